@@ -5,7 +5,6 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.gateway.Gateway;
-import dev.understudy.gateway.Resending;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.process.support.Termination;
@@ -26,7 +25,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "gateway",
     description = {
-      "Serves the hosted service over the Redis protocol: INBOX.APPEND alice hi [ID id].",
+      "Serves the hosted service over the Redis protocol: INBOX.APPEND alice hi ID id.",
       "SIGTERM makes it answer the commands that have begun first.",
       "The cluster describes its service, so --service is optional. With --tls it needs gateway keys."
     })
@@ -58,11 +57,12 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Threads that serve connections. Default: one for every 4 cores, up to 4.")
   private int loops = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
 
+  /** Spares programs the ids. Off, since most libraries resend: see journal/gateway-settles.md. */
   @Option(
       names = "--allow-writes-without-id",
       description =
-          "Also from libraries that resend commands, such as ioredis, Lettuce and redis-py."
-              + " Unless their resending is off, a write can then apply twice.")
+          "Takes every write without an id as if it had ID NONE. Only if no client resends"
+              + " commands, as ioredis, Lettuce and redis-py do: a write could apply twice.")
   private boolean allowWritesWithoutId;
 
   @Override
@@ -91,9 +91,9 @@ final class GatewayCommand implements Callable<Integer> {
     if (!service.isInbox()) {
       clients.get(0).service(service.bind().contract().type());
     }
-    Resending resending = allowWritesWithoutId ? Resending.TRUSTED : Resending.NEEDS_IDS;
     try (Gateway gateway =
-        new Gateway(clients, address, security, Gateway.Limits.of(maxConnections, resending))) {
+        new Gateway(
+            clients, address, security, Gateway.Limits.of(maxConnections, allowWritesWithoutId))) {
       Termination.before(() -> drain(gateway));
       System.out.printf(
           "Serving %s at %s:%s%n", clients.get(0).schema().name(), host, gateway.port());

@@ -41,9 +41,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 
 /** A gateway in a process of its own, which is stopped while clients write. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Execution(ExecutionMode.SAME_THREAD)
 class GatewayRestartTest {
   private static final String PYTHON = System.getenv().getOrDefault("REDIS_PY_PYTHON", "python3");
 
@@ -87,7 +90,7 @@ class GatewayRestartTest {
               () -> {
                 socket
                     .getOutputStream()
-                    .write("INBOX.APPEND a m\n".repeat(100_000).getBytes(UTF_8));
+                    .write("ID NONE INBOX.APPEND a m\n".repeat(100_000).getBytes(UTF_8));
                 return true;
               });
       BufferedReader replies =

@@ -118,6 +118,7 @@ class ReplayRulesTest {
         "manager",
         "node",
         "client",
+        "gateway.pipeline",
         "workload.load"
       })
   void protocolCodeUsesOnlyItsEnvironment(String name) {

@@ -20,7 +20,6 @@ import dev.understudy.client.RequestId;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.gateway.Gateway;
-import dev.understudy.gateway.Resending;
 import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
 import dev.understudy.remote.CallFailedException;
@@ -197,7 +196,8 @@ class CallingTest {
     StringBuilder wanted = new StringBuilder();
     for (int round = 1; round <= 30; round++) {
       for (int user = 0; user < 50; user++) {
-        sent.append("inbox.append p%s m\r\nPING\r\nINBOX.UNREAD p%s\r\n".formatted(user, user));
+        sent.append(
+            "id none inbox.append p%s m\r\nPING\r\nINBOX.UNREAD p%s\r\n".formatted(user, user));
         wanted.append(":%s\r\n+PONG\r\n:%s\r\n".formatted(round, round));
       }
     }
@@ -211,7 +211,7 @@ class CallingTest {
         exchange(
                 "GET x\r\nINBOX.APPEND bad\r\nINBOX.DELETE bad x\r\nINBOX.APPEND bad m ID 7\r\n"
                     + notUtf8
-                    + "INBOX.LIST bad -1\r\nINBOX.APPEND ID ID\r\nQUIT\r\nPING\r\n")
+                    + "INBOX.LIST bad -1\r\nID NONE INBOX.APPEND ID ID\r\nQUIT\r\nPING\r\n")
             .lines()
             .toList();
     List<String> wanted =
@@ -250,7 +250,7 @@ class CallingTest {
             cluster.clients().subList(0, 1),
             new Address("127.0.0.1", 0),
             Security.LOOPBACK,
-            new Gateway.Limits(9, 30_000, Resending.NEEDS_IDS))) {
+            new Gateway.Limits(9, 30_000, true))) {
       assertLinesMatch(wanted, exchange(small, sent.toString()).lines().toList());
     }
   }
@@ -276,7 +276,7 @@ class CallingTest {
 
   @Test
   void nothingRunsBetweenARefusedMultiAndItsEnd() throws IOException {
-    String transaction = "MULTI\nINBOX.APPEND multi m\n%s\nINBOX.UNREAD multi\n";
+    String transaction = "MULTI\nID NONE INBOX.APPEND multi m\n%s\nINBOX.UNREAD multi\n";
     assertLinesMatch(
         List.of(
             "-ERR .*", "-ERR not run.*", "-EXECABORT .*", ":0", "-ERR .*", "-ERR .*", "+OK", ":0"),
@@ -376,7 +376,7 @@ class CallingTest {
         run(
             ("redis-benchmark -q -c 8 -P 16 -n 12800 -r 100 -p "
                     + port
-                    + " INBOX.APPEND b:__rand_int__ m")
+                    + " ID NONE INBOX.APPEND b:__rand_int__ m")
                 .split(" ", -1));
 
     LocalProcess victim = cluster.processes().process(new ProcessId(ProcessId.Role.NODE, 0));

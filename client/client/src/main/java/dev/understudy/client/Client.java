@@ -173,7 +173,7 @@ public final class Client {
       Callback callback,
       long madeNanos) {
     long now = env.nanos();
-    Chain.Member member = chain.add(!write);
+    Chain.Member member = chain.add(key, !write);
     RequestId given = write ? id : null;
     RequestId used = given == null ? nextId(now) : given;
     submit(used, given != null, member, key, command, callback, madeNanos, now);

@@ -352,13 +352,16 @@ final class Dispatcher implements NodeConnection.Listener {
 
   /** A write that is known never to have been applied can safely take a later time of issue. */
   private void onExpired(Call call, NodeConnection link, byte[] horizon) {
-    long horizonMillis = horizon.length == Long.BYTES ? ByteBuffer.wrap(horizon).getLong() : 0;
+    long horizonMillis = horizon.length >= Long.BYTES ? ByteBuffer.wrap(horizon).getLong() : 0;
     clock.onHorizon(horizonMillis);
     if (call.explicit || call.doubts > 0 || call.reissues == MAX_REISSUES) {
       call.doubts += call.explicit ? 1 : 0;
       long aheadSeconds = (horizonMillis - clock.millis(env.nanos())) / 1000;
       String cause =
           ": the clocks have been put back, and the partition takes ids dated now again in %d s";
+      if (call.explicit && call.chained != null) {
+        call.chained.onSettled();
+      }
       call.callback.onExpired();
       giveUp(
           call,

@@ -1,6 +1,5 @@
 package dev.understudy.remote;
 
-import dev.understudy.client.Chain;
 import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
@@ -162,22 +161,6 @@ public final class Connection implements AutoCloseable {
   public CompletableFuture<byte[]> call(Signature method, byte[] command, @Nullable RequestId id) {
     return submit(
         new Submission<>(method.write(), id, method.key(command), command, Function.identity()));
-  }
-
-  /** Begins a chain, for {@link #callIn}. */
-  public Chain newChain() {
-    return onLoop(client::newChain);
-  }
-
-  /**
-   * As {@link #call}, for a call that takes effect only after the chain's earlier ones, which must
-   * have the same key. Add none to a chain in which one has failed.
-   */
-  public CompletableFuture<byte[]> callIn(
-      Chain chain, Signature method, byte[] command, @Nullable RequestId id) {
-    return submit(
-        new Submission<>(method.write(), id, method.key(command), command, Function.identity())
-            .in(chain));
   }
 
   /** The client's loop, for servers that share its thread. */

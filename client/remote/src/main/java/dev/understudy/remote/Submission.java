@@ -1,7 +1,6 @@
 package dev.understudy.remote;
 
 import dev.understudy.client.Callback;
-import dev.understudy.client.Chain;
 import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
@@ -19,7 +18,6 @@ final class Submission<R> implements Callback {
   private final Function<byte[], R> decoder;
   private final CompletableFuture<R> future = new CompletableFuture<>();
   private @Nullable Allowance allowance;
-  private @Nullable Chain chain;
   private long madeNanos;
 
   Submission(
@@ -55,16 +53,7 @@ final class Submission<R> implements Callback {
   }
 
   void startOn(Client client) {
-    if (chain == null) {
-      client.start(write, id, key, command, this, madeNanos);
-    } else {
-      client.startIn(chain, write, id, key, command, this, madeNanos);
-    }
-  }
-
-  Submission<R> in(Chain calls) {
-    chain = calls;
-    return this;
+    client.start(write, id, key, command, this, madeNanos);
   }
 
   void refuse(String reason) {

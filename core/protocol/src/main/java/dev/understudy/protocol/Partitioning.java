@@ -11,13 +11,22 @@ public final class Partitioning {
     return partitionOf(bytes, 0, bytes.length, partitions);
   }
 
-  /** For a key in UTF-8: FNV-1a, then a multiply that spreads similar keys. */
+  /** For a key in UTF-8. */
   public static int partitionOf(byte[] key, int offset, int length, int partitions) {
+    return (int) (((hashOf(key, offset, length) >>> 32) * partitions) >>> 32);
+  }
+
+  public static long hashOf(String key) {
+    byte[] bytes = key.getBytes(StandardCharsets.UTF_8);
+    return hashOf(bytes, 0, bytes.length);
+  }
+
+  /** FNV-1a, then a multiply that spreads similar keys. */
+  private static long hashOf(byte[] key, int offset, int length) {
     long hash = 0xCBF29CE484222325L;
     for (int i = offset; i < offset + length; i++) {
       hash = (hash ^ (key[i] & 0xFF)) * 0x100000001B3L;
     }
-    hash = (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
-    return (int) (((hash >>> 32) * partitions) >>> 32);
+    return (hash ^ (hash >>> 32)) * 0x9E3779B97F4A7C15L;
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.gateway;
 
+import dev.understudy.gateway.pipeline.Command;
 import dev.understudy.protocol.Write;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -17,8 +18,7 @@ import java.util.List;
 
 /**
  * Gathers the decoder's pieces into commands. Netty's aggregators would take 512 MB for a word;
- * this gives up a command at the header that shows it to be too large, or to find no room. From
- * there on it only counts commands, until each has been {@linkplain #takeSkipped taken}.
+ * this gives up a command at the header that shows it to be too large, or to find no room.
  */
 final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
   /** A method has at most 255 parameters, and its name and an id make three more words. */
@@ -38,16 +38,7 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
-  /** No gateway takes the command. Unlike nonsense, it may come from a library. */
-  static final class TooLargeException extends DecoderException {
-    private static final long serialVersionUID = 1;
-
-    TooLargeException(String reason) {
-      super(reason);
-    }
-  }
-
-  private final Budget budget;
+  private final Loop loop;
   private final Channel channel;
   private boolean halfSent;
   private long halfSentNanos;
@@ -56,12 +47,10 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
   private int bytesLeftInWord;
   private int bytes;
   private boolean broken;
-  private boolean skipping;
-  private long skipped;
 
-  CommandAssembler(Budget budget, Channel channel) {
+  CommandAssembler(Loop loop, Channel channel) {
     this.channel = channel;
-    this.budget = budget;
+    this.loop = loop;
   }
 
   boolean isBetweenCommands() {
@@ -70,35 +59,6 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
 
   int bytesLeftInWord() {
     return bytesLeftInWord;
-  }
-
-  boolean isSkipping() {
-    return skipping;
-  }
-
-  /**
-   * Gives up the command that is arriving, and those behind it.
-   *
-   * @param earlier how many that came just before it have been given up too
-   */
-  void skip(int earlier) {
-    skipping = true;
-    skipped += earlier;
-    budget.commands.giveBack(bytes);
-    forgetCommand();
-  }
-
-  /** For one that has been answered, though it may still be arriving. */
-  void forgetFirstSkipped() {
-    skipped--;
-  }
-
-  /** Returns how many skipped commands are to be answered now. After the last, skipping ends. */
-  int takeSkipped(int most) {
-    int taken = (int) Math.max(0, Math.min(most, skipped));
-    skipped -= taken;
-    skipping = skipped > 0 || (wordsLeft > 0 && !broken);
-    return taken;
   }
 
   @Override
@@ -117,10 +77,8 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
       if (piece instanceof FullBulkStringRedisMessage full) {
         addWord(full.isNull() ? -1 : length);
       }
-      if (!skipping) {
-        byte[] word = words.get(words.size() - 1);
-        content.content().readBytes(word, word.length - bytesLeftInWord, length);
-      }
+      byte[] word = words.get(words.size() - 1);
+      content.content().readBytes(word, word.length - bytesLeftInWord, length);
       bytesLeftInWord -= length;
       if (piece instanceof LastBulkStringRedisContent && --wordsLeft == 0) {
         emit(context);
@@ -140,9 +98,7 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
       checkCount(typed.size());
       for (byte[] word : typed) {
         addWord(word.length);
-        if (!skipping) {
-          words.set(words.size() - 1, word);
-        }
+        words.set(words.size() - 1, word);
       }
       bytesLeftInWord = 0;
       if (!typed.isEmpty()) {
@@ -153,44 +109,41 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
-  private void checkCount(long count) {
-    if (count > MAX_WORDS && !skipping) {
-      giveUp(new TooLargeException("a command may have at most " + MAX_WORDS + " words"));
+  private static void checkCount(long count) {
+    if (count > MAX_WORDS) {
+      throw new DecoderException("a command may have at most " + MAX_WORDS + " words");
     }
   }
 
   private void addWord(int length) {
     if (length < 0) {
       throw new DecoderException("a command may not hold a null");
+    } else if ((long) bytes + length > Write.MAX_COMMAND_BYTES) {
+      throw new DecoderException(
+          "a command may take at most " + Write.MAX_COMMAND_BYTES + " bytes");
+    } else if (!takeRoom(length + OVERHEAD_BYTES)) {
+      giveUp();
+      throw new NoRoomException();
     }
     bytesLeftInWord = length;
-    if (skipping) {
-      return;
-    }
-    if ((long) bytes + length > Write.MAX_COMMAND_BYTES) {
-      giveUp(
-          new TooLargeException(
-              "a command may take at most " + Write.MAX_COMMAND_BYTES + " bytes"));
-    } else if (takeRoom(length + OVERHEAD_BYTES)) {
-      bytes += length + OVERHEAD_BYTES;
-      words.add(new byte[length]);
-    } else {
-      giveUp(new NoRoomException());
-    }
+    bytes += length + OVERHEAD_BYTES;
+    words.add(new byte[length]);
   }
 
-  private void giveUp(DecoderException reason) {
-    skip(0);
-    channel.pipeline().fireExceptionCaught(reason);
+  private void giveUp() {
+    broken = true;
+    loop.commands.giveBack(bytes);
+    forgetCommand();
   }
 
   private boolean takeRoom(int more) {
-    while (!budget.commands.take(more)) {
-      CommandAssembler slowest = budget.halfSent.stream().findFirst().orElse(this);
+    while (!loop.commands.take(more)) {
+      CommandAssembler slowest = loop.halfSent.stream().findFirst().orElse(this);
       if (slowest.equals(this) || System.nanoTime() - slowest.halfSentNanos < SLOW_NANOS) {
         return false;
       }
-      slowest.giveUp(new NoRoomException());
+      slowest.giveUp();
+      slowest.channel.pipeline().fireExceptionCaught(new NoRoomException());
     }
     return true;
   }
@@ -200,7 +153,7 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
     if (bytes > 0 && !halfSent) {
       halfSent = true;
       halfSentNanos = System.nanoTime();
-      budget.halfSent.add(this);
+      loop.halfSent.add(this);
     }
     context.fireChannelReadComplete();
   }
@@ -210,15 +163,11 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
     bytes = 0;
     if (halfSent) {
       halfSent = false;
-      budget.halfSent.remove(this);
+      loop.halfSent.remove(this);
     }
   }
 
   private void emit(ChannelHandlerContext context) {
-    if (skipping) {
-      skipped++;
-      return;
-    }
     Command command = new Command(words, bytes);
     forgetCommand();
     context.fireChannelRead(command);
@@ -226,9 +175,7 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    broken = true;
-    budget.commands.giveBack(bytes);
-    forgetCommand();
+    giveUp();
     context.fireChannelInactive();
   }
 }

@@ -1,8 +1,11 @@
 package dev.understudy.gateway;
 
 import dev.understudy.env.Address;
+import dev.understudy.gateway.pipeline.Backend;
+import dev.understudy.gateway.pipeline.Reply;
 import dev.understudy.remote.Connection;
 import dev.understudy.runtime.Descriptors;
+import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.SetupException;
 import dev.understudy.runtime.Tls;
@@ -43,22 +46,20 @@ public final class Gateway implements AutoCloseable {
    * What a gateway takes from its clients.
    *
    * @param bytes for all open commands, and as much again for results that wait to be sent
+   * @param writesWithoutId whether every client is known never to send a command again
    * @param deafness for how long a client may take no byte while it has more to send than fits
    */
-  public record Limits(int connections, long bytes, Resending resending, Duration deafness) {
+  public record Limits(int connections, long bytes, boolean writesWithoutId, Duration deafness) {
     /** A slow reader's kernel takes bytes only in steps, which may be most of a minute apart. */
-    public Limits(int connections, long bytes, Resending resending) {
-      this(connections, bytes, resending, Duration.ofMinutes(2));
+    public Limits(int connections, long bytes, boolean writesWithoutId) {
+      this(connections, bytes, writesWithoutId, Duration.ofMinutes(2));
     }
 
-    public static Limits of(int connections, Resending resending) {
+    public static Limits of(int connections, boolean writesWithoutId) {
       return new Limits(
-          connections, Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8), resending);
+          connections, Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8), writesWithoutId);
     }
   }
-
-  /** What the connections on one thread share. */
-  private record Loop(Connection cluster, Catalog catalog, Budget budget) {}
 
   /**
    * Starts listening. With TLS, a client needs a certificate from the cluster's authority.
@@ -67,14 +68,19 @@ public final class Gateway implements AutoCloseable {
    * @throws SetupException if the port is taken, or is beyond loopback and unprotected
    */
   public Gateway(List<Connection> clients, Address address, Security security, int maxConnections) {
-    this(clients, address, security, Limits.of(maxConnections, Resending.NEEDS_IDS));
+    this(clients, address, security, Limits.of(maxConnections, false));
   }
 
   public Gateway(List<Connection> clients, Address address, Security security, Limits limits) {
     this.security = security;
     this.limits = limits;
     long bytes = limits.bytes() / clients.size();
-    clients.forEach(each -> loops.add(new Loop(each, new Catalog(each), new Budget(bytes))));
+    for (Connection each : clients) {
+      RealEnvironment env = each.environment();
+      Backend backend =
+          env.call(() -> new Backend(env, each.client(), bytes, limits.writesWithoutId())).join();
+      loops.add(new Loop(env.eventLoop(), backend));
+    }
     connections = new DefaultChannelGroup(clients.get(0).environment().eventLoop());
     ChannelFuture bound =
         new ServerBootstrap()
@@ -133,7 +139,7 @@ public final class Gateway implements AutoCloseable {
   public void close() {
     listener.close().awaitUninterruptibly();
     connections.close().awaitUninterruptibly();
-    loops.forEach(loop -> loop.catalog().news.close());
+    loops.forEach(loop -> loop.backend.close());
   }
 
   /** Deals accepted connections to the loops in turn. */
@@ -162,19 +168,16 @@ public final class Gateway implements AutoCloseable {
       boolean admitted = connections.size() < limits.connections() && !scarce;
       if (admitted) {
         connections.add(channel);
-        CommandAssembler assembler = new CommandAssembler(loop.budget(), channel);
+        CommandAssembler assembler = new CommandAssembler(loop, channel);
         channel
             .pipeline()
             .addLast(
                 new LineEnds(assembler),
                 new RedisDecoder(true),
                 assembler,
-                new Session(
-                    channel, assembler, loop.cluster(), loop.catalog(), loop.budget(), limits));
+                new Session(channel, loop, limits.deafness()));
       }
-      loop.cluster()
-          .environment()
-          .eventLoop()
+      loop.thread
           .register(channel)
           .addListener(
               registered -> {
@@ -187,7 +190,7 @@ public final class Gateway implements AutoCloseable {
 
   private static void turnAway(Channel channel, String detail) {
     ByteBuf out = channel.alloc().buffer();
-    Replies.write(Replies.Failure.usage("max number of clients reached" + detail), false, out);
+    Replies.write(Reply.Failure.usage("max number of clients reached" + detail), false, out);
     channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE);
   }
 }

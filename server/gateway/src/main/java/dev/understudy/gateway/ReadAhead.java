@@ -13,7 +13,7 @@ final class ReadAhead {
 
   private final Environment env;
   private final EpollSocketChannel channel;
-  private final Budget budget;
+  private final Loop loop;
   private final Duration deafness;
   private final Reader reader;
   private long heldBytes;
@@ -30,14 +30,10 @@ final class ReadAhead {
   }
 
   ReadAhead(
-      Environment env,
-      EpollSocketChannel channel,
-      Budget budget,
-      Duration deafness,
-      Reader reader) {
+      Environment env, EpollSocketChannel channel, Loop loop, Duration deafness, Reader reader) {
     this.env = env;
     this.channel = channel;
-    this.budget = budget;
+    this.loop = loop;
     this.deafness = deafness;
     this.reader = reader;
   }
@@ -49,7 +45,7 @@ final class ReadAhead {
    * @param wanted whether it takes commands, and its client takes no replies
    */
   boolean goesOn(long unstartedBytes, boolean wanted) {
-    budget.readAheadBytes += unstartedBytes - heldBytes;
+    loop.readAheadBytes += unstartedBytes - heldBytes;
     heldBytes = unstartedBytes;
     boolean goesOn = wanted && hasRoom();
     waitingSinceNanos = waiting ? waitingSinceNanos : env.nanos();
@@ -66,16 +62,16 @@ final class ReadAhead {
    * one that holds the most gets half, all others together an eighth, and a quarter stays free.
    */
   private boolean hasRoom() {
-    ReadAhead furthest = budget.furthestAhead;
+    ReadAhead furthest = loop.furthestAhead;
     if (furthest == null || heldBytes >= furthest.heldBytes) {
       furthest = this;
-      budget.furthestAhead = this;
+      loop.furthestAhead = this;
     }
-    long room = budget.commands.limit();
-    return budget.commands.free() > room / 4
+    long room = loop.commands.limit();
+    return loop.commands.free() > room / 4
         && (furthest == this
             ? heldBytes < room / 2
-            : budget.readAheadBytes - furthest.heldBytes < room / 8);
+            : loop.readAheadBytes - furthest.heldBytes < room / 8);
   }
 
   /** A slow reader leaves the socket unwritable for long, but the kernel sees it take bytes. */

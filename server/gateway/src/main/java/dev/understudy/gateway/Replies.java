@@ -1,9 +1,12 @@
 package dev.understudy.gateway;
 
 import dev.understudy.api.ServiceException;
+import dev.understudy.gateway.pipeline.Reply;
+import dev.understudy.gateway.pipeline.Reply.Failure;
+import dev.understudy.gateway.pipeline.Reply.Result;
+import dev.understudy.gateway.pipeline.Reply.Status;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape;
-import dev.understudy.service.Signature;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -16,31 +19,9 @@ import org.jspecify.annotations.Nullable;
  * here in its null and its maps.
  */
 final class Replies {
-  /** A reply of one word, such as OK. */
-  record Status(String word) {}
-
-  /** An error, whose code is its first word. */
-  record Failure(String code, String text) {
-    static Failure usage(@Nullable String text) {
-      return new Failure("ERR", String.valueOf(text));
-    }
-
-    /** For a command that did not run. One with an id may be a copy of a write that did. */
-    static Failure notRun(boolean mayHaveId, @Nullable String reason) {
-      return mayHaveId
-          ? new Failure("UNKNOWN", reason + "; only an earlier copy with its id can have run")
-          : new Failure("REFUSED", String.valueOf(reason));
-    }
-  }
-
-  /** A service's result. It stays encoded until it is written, as values take far more memory. */
-  record Result(Signature method, byte[] encoded) {}
-
-  static final Status OK = new Status("OK");
-
   private Replies() {}
 
-  /** Writes one of the records above, a plain value or bytes. */
+  /** Writes a {@link Reply}, a plain value or bytes. */
   static void write(@Nullable Object reply, boolean resp3, ByteBuf out) {
     if (reply == null) {
       line(resp3 ? '_' : '$', resp3 ? "" : "-1", out);
@@ -85,7 +66,7 @@ final class Replies {
   /** The protocol carries bytes as they are, so a result that is only bytes needs no Base64. */
   private static @Nullable Object withBytes(Shape shape, @Nullable Object value) {
     return switch (shape.required().kind()) {
-      case VOID -> OK;
+      case VOID -> Reply.OK;
       case BYTES -> value == null ? null : Base64.getDecoder().decode((String) value);
       default -> value;
     };

@@ -70,8 +70,9 @@ class NewVersionTest extends GatewayFixture {
     cluster.managerAnswers = false;
     cluster.script = NewVersionTest::returnLaterPage;
     assertStarts("-UNKNOWN", client.ask("DOCS.GET d"));
-    assertStarts("-UNKNOWN", client.ask("DOCS.TAG d ID " + RespClient.newId()));
     assertStarts("-ERR", client.ask("DOCS.TAG d"));
+    client.send("DOCS.TAG d ID " + RespClient.newId());
+    assertEquals(List.of(), client.readAll());
     echo();
     assertEquals("[d, x]", connect().ask("DOCS.PUT d x"));
   }
@@ -80,10 +81,8 @@ class NewVersionTest extends GatewayFixture {
   void nothingTakesEffectBehindACommandThatMayBeNewAndMayHaveRun() throws Exception {
     RespClient client = connect();
     cluster.managerAnswers = false;
-    echo();
     client.send("DOCS.TAG d ID " + RespClient.newId(), "DOCS.PUT d x");
-    assertStarts("-UNKNOWN", client.read());
-    assertStarts("-REFUSED", client.read());
     assertEquals(List.of(), client.readAll());
+    assertEquals(0, cluster.calls.size());
   }
 }

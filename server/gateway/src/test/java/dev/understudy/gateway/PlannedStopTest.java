@@ -10,7 +10,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class PlannedStopTest extends GatewayFixture {
   PlannedStopTest() throws IOException {
@@ -61,76 +60,53 @@ class PlannedStopTest extends GatewayFixture {
   /** A library would send the unanswered one again, and it would run behind one that never did. */
   @Test
   void noFailureIsFollowedByACommandWithoutAReply() throws Exception {
+    assertEquals(List.of("one"), repliesAtAStopBeside(withId("DOCS.PUT other x")));
+  }
+
+  /** That write has run and lost its reply, so the end is not orderly. */
+  @Test
+  void norBesideAWriteWithoutAnId() throws Exception {
+    assertEquals(List.of("one", "reset"), repliesAtAStopBeside("DOCS.PUT other x"));
+  }
+
+  private List<String> repliesAtAStopBeside(String other) throws Exception {
+    return repliesAtAStop(
+        withId("DOCS.PUT d 1"), withId("DOCS.PUT d 2"), other, withId("DOCS.PUT d 3"));
+  }
+
+  @Test
+  void aSenderWithoutIdsLosesNoReplyWithAFailure() throws Exception {
+    assertEquals(
+        List.of("one", "-REFUSED the gateway is stopping", "ran"),
+        repliesAtAStop("DOCS.PUT d 1", "DOCS.PUT d 2", "DOCS.PUT other x", "DOCS.PUT d 3"));
+  }
+
+  private List<String> repliesAtAStop(String slow, String queued, String other, String late)
+      throws Exception {
     RespClient client = connect();
-    client.send("DOCS.PUT d 1", "DOCS.PUT d 2");
+    client.send(slow, queued, other);
     StubCluster.Call open = cluster.nextCall();
+    cluster.nextCall().returns("ran");
     CompletableFuture<Boolean> stop = stop(Duration.ofMinutes(1));
     Thread.sleep(5000);
-    client.send("DOCS.PUT d 3");
+    client.send(late);
     Thread.sleep(500);
     open.returns("one");
-    assertEquals(List.of("one"), client.readAll());
+    List<String> replies = client.readAll();
     assertTrue(stop.join());
+    return replies;
   }
 
   @Test
-  void theEndIsNotOrderlyIfACommandThatRanLosesItsReplyWithAFailure() throws Exception {
+  void aResetLeavesTimeToReadTheRepliesBeforeIt() throws Exception {
     RespClient client = connect();
-    client.send(withId("DOCS.PUT d 1"), withId("DOCS.PUT other x"), "QUIT", withId("DOCS.PUT d 2"));
-    StubCluster.Call failing = cluster.nextCall();
-    cluster.nextCall().returns("ran");
-    Thread.sleep(500);
-    failing.refuse();
-    assertEquals(List.of("reset"), client.readAll());
-  }
-
-  @Test
-  void thatResetLeavesTimeToReadTheRepliesBeforeIt() throws Exception {
-    RespClient client = connect();
-    client.send(withId("DOCS.PUT first x"), withId("DOCS.PUT d 1"), "QUIT", withId("DOCS.PUT d 2"));
+    client.send(withId("DOCS.PUT first x"), "DOCS.PUT d 1", "QUIT", withId("DOCS.PUT d 2"));
     StubCluster.Call first = cluster.nextCall();
     cluster.nextCall().refuse();
     String longerThanTheClientsBuffer = "r".repeat(12_000);
     first.returns(longerThanTheClientsBuffer);
     Thread.sleep(300);
     assertEquals(List.of(longerThanTheClientsBuffer, "reset"), client.readAll());
-  }
-
-  /** It cannot be repeated, and a busy client may take a reset for an orderly end. */
-  @Test
-  void aWriteWithoutAnIdNeverLosesItsReplyWithAFailure() throws Exception {
-    RespClient client = connect();
-    client.send("DOCS.PUT d 1", "DOCS.PUT d 2", "DOCS.PUT other x");
-    StubCluster.Call open = cluster.nextCall();
-    cluster.nextCall().returns("ran");
-    CompletableFuture<Boolean> stop = stop(Duration.ofMinutes(1));
-    Thread.sleep(5000);
-    client.send("DOCS.PUT d 3");
-    Thread.sleep(500);
-    open.returns("one");
-    assertEquals(List.of("one", "-REFUSED the gateway is stopping", "ran"), client.readAll());
-    assertTrue(stop.join());
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the reply to a write without an id can only follow those of the failures",
-      withExceptions = AssertionError.class)
-  void besideSuchAWriteNoFailureIsToldWhileCommandsBehindItAreDropped() throws Exception {
-    RespClient client = connect();
-    client.send(withId("DOCS.PUT d 1"), withId("DOCS.PUT d 2"), "DOCS.PUT other x");
-    StubCluster.Call open = cluster.nextCall();
-    cluster.nextCall().returns("ran");
-    CompletableFuture<Boolean> stop = stop(Duration.ofMinutes(1));
-    Thread.sleep(5000);
-    client.send(withId("DOCS.PUT d 3"));
-    Thread.sleep(500);
-    open.returns("one");
-    List<String> replies = client.readAll().stream().map(String::valueOf).toList();
-    var unused = stop.join();
-    assertTrue(
-        replies.size() == 4 || replies.stream().noneMatch(reply -> reply.startsWith("-")),
-        replies.toString());
   }
 
   private static String withId(String write) {

@@ -10,7 +10,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RequestIdSyntaxTest extends GatewayFixture {
   private final UUID id = RespClient.newId();
@@ -49,44 +48,29 @@ class RequestIdSyntaxTest extends GatewayFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"INFO", "HELLO 2"})
-  void aNamelessLibraryThatOpensAsResendingOnesDoNeedsIds(String opening) throws IOException {
-    RespClient client = connect();
+  @ValueSource(
+      strings = {
+        "",
+        "INFO",
+        "HELLO 2",
+        "COMMAND DOCS",
+        "CLIENT SETINFO LIB-NAME jedis",
+        "CLIENT SETINFO LIB-NAME node-redis",
+        "CLIENT SETINFO LIB-NAME redis-cli"
+      })
+  void aWriteNeedsAnIdOrIdNoneHoweverTheClientOpens(String opening) throws IOException {
+    RespClient client = connect(cluster.startGateway(Gateway.Limits.of(9, false)));
     client.send(opening, "PING");
     while (!"+PONG".equals(client.read())) {
       // The opening's reply has several lines.
     }
-    assertStarts("-ERR this library may send commands again", client.ask("DOCS.PUT d x"));
-    assertEquals("[d, x] once", client.ask("DOCS.PUT d x ID " + id));
-  }
-
-  /** Their clients for several endpoints resend, and give the same name as the plain ones. */
-  @ParameterizedTest
-  @ValueSource(strings = {"jedis", "node-redis"})
-  void aLibraryOfWhichOneClientResendsNeedsIds(String name) throws IOException {
-    RespClient client = connect();
-    client.ask("CLIENT SETINFO LIB-NAME " + name);
-    assertStarts("-ERR this library may send commands again", client.ask("DOCS.PUT d x"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"COMMAND DOCS", "CLIENT SETINFO LIB-NAME redis-cli"})
-  void aPersonOrALibraryThatSendsOnceNeedsNone(String introduction) throws IOException {
-    RespClient client = connect();
-    client.send("HELLO 2", introduction, "HELLO 2");
-    client.read(3);
-    assertEquals("[d, x]", client.ask("DOCS.PUT d x"));
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "redis-py 4 sends exactly what `redis-cli COMMAND` does, which may write",
-      withExceptions = AssertionError.class)
-  void aLibraryThatSaysNothingAndResendsAppliesAWriteOnce() throws Exception {
     AtomicInteger applied = new AtomicInteger();
     cluster.script = call -> call.returns("copy " + applied.incrementAndGet());
-    connect().ask("DOCS.PUT d x");
-    connect().ask("DOCS.PUT d x");
-    assertTrue(applied.get() <= 1);
+    String error = client.ask("docs.put d x");
+    assertStarts("-ERR a write needs an id", error);
+    assertTrue(error.endsWith("ID NONE DOCS.PUT ARG..."), error);
+    assertEquals("copy 1", client.ask("DOCS.PUT d x ID " + id));
+    assertEquals("copy 2", client.ask("ID NONE DOCS.PUT d x"));
+    assertEquals(error, client.ask("DOCS.PUT d x"));
   }
 }

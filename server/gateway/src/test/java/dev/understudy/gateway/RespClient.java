@@ -39,6 +39,10 @@ final class RespClient implements AutoCloseable {
     socket.getOutputStream().write(text.getBytes(UTF_8));
   }
 
+  void endOutput() throws IOException {
+    socket.shutdownOutput();
+  }
+
   String ask(String command) throws IOException {
     send(command);
     return String.valueOf(read());

@@ -142,8 +142,9 @@ final class StubCluster implements AutoCloseable {
     return clients.get(clients.size() - 1);
   }
 
+  /** One that takes writes without ids. */
   Gateway startGateway(long budgetBytes) {
-    return startGateway(new Gateway.Limits(100, budgetBytes, Resending.NEEDS_IDS));
+    return startGateway(new Gateway.Limits(100, budgetBytes, true));
   }
 
   Gateway startGateway(Gateway.Limits limits) {

@@ -12,6 +12,7 @@ import dev.understudy.simulation.StoryClient.Pending;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +55,40 @@ class ChainTest {
       calls.forEach(call -> assertEquals(Outcome.REFUSED, call.await()));
       assertEquals(List.of("earlier"), story.client.bodies());
     }
+  }
+
+  @Test
+  void anExpiredIdClosesItsKeyToTheIdsMadeUntilThenInEveryChainAndTerm() {
+    try (Story story = new Story(1, "settings.id_window", "10s")) {
+      RequestId old = story.client.client.newId();
+      story.client.append("first");
+      story.run(Duration.ofSeconds(12));
+      RequestId used = story.client.client.newId();
+      story.client.sendAppend(used, "used").result();
+      RequestId near = story.client.client.newId();
+      RequestId late = story.client.client.newId();
+      RequestId unchained = story.client.client.newId();
+
+      Chain chain = story.client.client.newChain();
+      Pending expired = append(story, chain, old, "expired");
+      assertEquals(Outcome.UNKNOWN, append(story, chain, near, "near").await());
+      assertEquals(Outcome.UNKNOWN, expired.await());
+      story.stop(story.primary(), Machine::kill);
+      story.run(Duration.ofMillis(1100));
+
+      RequestId fresh = story.client.client.newId();
+      assertEquals(Outcome.UNKNOWN, append(story, Chain.ofOne(), late, "late").await());
+      assertEquals(2L, append(story, Chain.ofOne(), used, "used").result());
+      append(story, Chain.ofOne(), fresh, "fresh").result();
+      story.client.sendAppend(unchained, "unchained").result();
+      assertEquals(
+          Set.of("first", "used", "fresh", "unchained"), Set.copyOf(story.client.bodies()));
+    }
+  }
+
+  private static Pending append(Story story, Chain chain, RequestId id, String body) {
+    TypedMethod append = story.inbox.contract().method("append");
+    return send(story, chain, append, id, append.encode(Story.USER, body));
   }
 
   private static List<Pending> appendAndCount(Story story, int rounds) {

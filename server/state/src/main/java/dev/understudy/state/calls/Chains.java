@@ -22,8 +22,11 @@ final class Chains {
             >= place.position() - 1;
   }
 
-  /** The call has run or was found repeated, and its entry comes before any later call's. */
+  /** The call is settled, and its entry comes before any later call's. */
   void onTaken(int partition, long term, Place place) {
+    if (place.chain() == Place.ALONE) {
+      return;
+    }
     lastPositions.merge(new Key(partition, term, place.chain()), place.position(), Math::max);
     if (lastPositions.size() > MOST_CHAINS) {
       lastPositions.remove(lastPositions.keySet().iterator().next());

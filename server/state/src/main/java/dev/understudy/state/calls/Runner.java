@@ -1,6 +1,5 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
@@ -22,6 +21,7 @@ final class Runner {
   final CallHost shared;
   private final int partition;
   private final Pending pending = new Pending();
+  private final Expiries expiries = new Expiries();
 
   /** This partition's part of the host's. The loop takes off the results that it sends. */
   private final AtomicLong openBytes = new AtomicLong();
@@ -64,7 +64,7 @@ final class Runner {
       Effect known =
           first != null
               ? new Effect(Effect.Kind.REPEATED, first)
-              : machine.preview(request.write(), request.entry().wallMillis());
+              : expiries.preview(machine, request);
       if (known != null) {
         return known;
       }
@@ -125,7 +125,7 @@ final class Runner {
   Entry keep(Request request, Effect effect) {
     Entry entry = request.entry().withEffect(effect);
     Place place = request.write().place();
-    if (place != null && effect.status() == Status.OK) {
+    if (place != null && Expiries.settles(effect)) {
       shared.chains.onTaken(partition, entry.term(), place);
     }
     if (effect.kind() == Effect.Kind.RAN) {

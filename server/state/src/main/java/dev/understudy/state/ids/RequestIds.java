@@ -1,5 +1,6 @@
 package dev.understudy.state.ids;
 
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
@@ -39,6 +40,9 @@ public final class RequestIds {
 
   private static final int FORMAT = 2;
 
+  /** Has the closed keys, and then goes on as one of the other formats. */
+  private static final int FORMAT_WITH_CLOSED_KEYS = 3;
+
   private int windowMillis;
   private byte[] @Nullable [] table = new byte[4][];
   private int clients;
@@ -60,6 +64,9 @@ public final class RequestIds {
 
   /** Null unless a restore has begun here. */
   private @Nullable Restoration restoration;
+
+  /** Null until a key is closed. */
+  private @Nullable ClosedKeys closed;
 
   /** What to do with a write. */
   public enum Verdict {
@@ -128,6 +135,9 @@ public final class RequestIds {
       boolean crowded = weight > CROWDED_BYTES;
       int window = windowMillis;
       sweep(window, entry.wallMillis());
+      if (closed != null) {
+        closed.forgetBefore(entry.wallMillis() - window);
+      }
       // At the shortest window this frees the results of ids from the future, which cannot go.
       boolean shortOfRoom = crowded || windowMillis <= SHORTEST_WINDOW_MILLIS;
       long largeBytes = shortOfRoom && usesSecondRules() ? dropLargeResults() : 0;
@@ -219,6 +229,20 @@ public final class RequestIds {
     }
   }
 
+  /** Takes note of the {@link Closing} that an applied effect may carry. */
+  public void keepClosingIn(Effect effect) {
+    Closing closing = Closing.in(effect);
+    if (closing != null) {
+      closed = closed == null ? new ClosedKeys() : closed;
+      closed.add(closing);
+    }
+  }
+
+  /** The time of the latest {@link Closing} of the key with that hash. */
+  public long closedThroughMillis(long key) {
+    return closed == null ? Long.MIN_VALUE : closed.throughMillis(key);
+  }
+
   /** Reads where the client's next write will look first. The caller must keep the sum. */
   public int warm(long client) {
     byte[] record = table[homeOf(client)];
@@ -242,7 +266,7 @@ public final class RequestIds {
 
   /** About the memory that the ids take. */
   public long weightBytes() {
-    return weight;
+    return weight + (closed == null ? 0 : closed.weightBytes());
   }
 
   /** Equal histories give equal bytes. */
@@ -253,6 +277,9 @@ public final class RequestIds {
         .filter(Objects::nonNull)
         .sorted(Comparator.comparingLong(ClientRecord::client))
         .forEach(record -> ClientRecord.encode(record, out));
+    if (closed != null) {
+      closed.encode(out.putVar(HAS_FORMAT).putVar(FORMAT_WITH_CLOSED_KEYS));
+    }
     if (times != null) {
       times.encode(out.putVar(HAS_FORMAT).putVar(FORMAT));
     }
@@ -280,12 +307,15 @@ public final class RequestIds {
     if (in.remaining() > 0) {
       ids.windowMillis = in.getVarInt();
     }
-    if (ids.windowMillis == HAS_FORMAT) {
+    while (ids.windowMillis == HAS_FORMAT) {
       long format = in.getVar();
-      if (format != FORMAT) {
+      if (format == FORMAT_WITH_CLOSED_KEYS) {
+        ids.closed = ClosedKeys.decode(in);
+      } else if (format == FORMAT) {
+        ids.times = IssueTimes.decode(in);
+      } else {
         throw new MalformedException("request ids of format " + format + " are not known");
       }
-      ids.times = IssueTimes.decode(in);
       ids.windowMillis = in.getVarInt();
     }
     if (in.remaining() > 0) {

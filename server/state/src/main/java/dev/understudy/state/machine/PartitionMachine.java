@@ -138,6 +138,7 @@ public final class PartitionMachine {
         }
       } else {
         status = effect.status();
+        known.keepClosingIn(effect);
       }
       return effect.result();
     }
@@ -169,6 +170,11 @@ public final class PartitionMachine {
       case EXPIRED -> new Effect(Effect.Kind.EXPIRED, horizonOf(ids, write, wallMillis));
       case NO_ROOM -> new Effect(Effect.Kind.REFUSED, NOTHING);
     };
+  }
+
+  /** See {@link RequestIds#closedThroughMillis}. */
+  public long closedThroughMillis(long key) {
+    return ids == null ? Long.MIN_VALUE : ids.closedThroughMillis(key);
   }
 
   private static byte[] horizonOf(RequestIds ids, Write write, long wallMillis) {

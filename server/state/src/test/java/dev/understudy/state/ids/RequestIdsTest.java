@@ -93,6 +93,27 @@ class RequestIdsTest {
     }
   }
 
+  @Test
+  void aKeyStaysClosedInARestoredTableAndWhenItsClosingIsForgotten() {
+    ids.useSecondRules();
+    long through = wall;
+    ids.keepClosingIn(new Closing(7, through).toEffect(0));
+    ids = RequestIds.decode(ids.encode(), 1);
+    assertTrue(ids.usesSecondRules());
+    assertEquals(through, ids.closedThroughMillis(7));
+    assertEquals(Long.MIN_VALUE, ids.closedThroughMillis(8));
+
+    for (int key = 10; key < 100_000; key++) {
+      ids.keepClosingIn(new Closing(key, through + key).toEffect(0));
+    }
+    assertTrue(ids.closedThroughMillis(7) >= through);
+    assertTrue(ids.weightBytes() < 1 << 20);
+
+    pass(HOUR, HOUR);
+    assertEquals(0, ids.weightBytes());
+    assertEquals(through + 99_999, ids.closedThroughMillis(99_999));
+  }
+
   private List<Object> history(int seed, boolean restoring) {
     ids = new RequestIds(WINDOW);
     wall = 100 * HOUR;

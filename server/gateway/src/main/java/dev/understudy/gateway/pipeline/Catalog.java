@@ -1,7 +1,9 @@
-package dev.understudy.gateway;
+package dev.understudy.gateway.pipeline;
 
+import dev.understudy.client.Client;
+import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
-import dev.understudy.remote.Connection;
+import dev.understudy.env.Environment;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Shape;
 import dev.understudy.service.Signature;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns commands such as {@code INBOX.APPEND alice hi} into calls to the hosted service. */
 final class Catalog {
-  static final long MOST_AHEAD_MILLIS = 300_000;
+  private static final long MOST_AHEAD_MILLIS = 300_000;
 
   /**
    * A call that is ready to be made.
@@ -27,20 +29,21 @@ final class Catalog {
 
   final SchemaNews news;
 
-  private final Connection cluster;
+  private final Client client;
+  private final boolean writesWithoutId;
   private final Map<String, Signature> methods = new LinkedHashMap<>();
   private Schema schema;
 
-  Catalog(Connection cluster) {
-    this.cluster = cluster;
-    schema = cluster.schema();
+  Catalog(Environment env, Client client, boolean writesWithoutId) {
+    this.client = client;
+    this.writesWithoutId = writesWithoutId;
     load();
-    news = new SchemaNews(cluster, this::load);
+    news = new SchemaNews(env, client, this::load);
   }
 
   /** Takes the schema as the client last heard it. */
   private void load() {
-    schema = cluster.schema();
+    schema = Schema.decode(client.schema());
     for (Signature method : schema.methods()) {
       methods.put(commandName(method.name()), method);
     }
@@ -60,7 +63,15 @@ final class Catalog {
           if (fresh) {
             then.accept(Optional.of(methods.getOrDefault(commandName(method.name()), method)));
           } else {
-            var unused = cluster.askPrimaryAbout(method, key, result).thenAccept(then);
+            client.read(
+                key,
+                Schema.question(),
+                (outcome, own) ->
+                    then.accept(
+                        outcome == Outcome.OK
+                            ? Optional.ofNullable(Schema.decode(own).counterpart(method))
+                                .filter(latest -> latest.knowsAllOf(result))
+                            : Optional.empty()));
           }
         });
   }
@@ -147,14 +158,22 @@ final class Catalog {
     return new Invocation(method, method.key(encoded), encoded, method.write() ? id : null);
   }
 
-  long ageMillis(RequestId id) {
-    return cluster.newId().issuedMillis() - id.issuedMillis();
+  /** The error for a write that has neither an id nor its sender's word that it needs none. */
+  Reply.@Nullable Failure objectionTo(Invocation call, Command command) {
+    if (!call.method().write() || call.id() != null || writesWithoutId || startsWithId(command)) {
+      return null;
+    }
+    return Reply.Failure.usage(
+        ("a write needs an id, so that it applies once if it is sent again: %1$s ARG... ID <a new"
+                + " UUIDv7, or an id from NEWID>. From a client that never resends, such as"
+                + " redis-cli: ID NONE %1$s ARG...")
+            .formatted(commandName(call.method().name())));
   }
 
   /** A partition keeps an id until its time has passed, so a wrong clock would fill its table. */
   private RequestId parseId(String text) {
     RequestId id = RequestId.parse(text);
-    long aheadMillis = -ageMillis(id);
+    long aheadMillis = id.issuedMillis() - client.newId().issuedMillis();
     // The cluster's own ids are ahead on purpose after its clocks have been put back.
     if (aheadMillis > MOST_AHEAD_MILLIS && !text.equals(id.toString())) {
       throw new IllegalArgumentException(

@@ -1,39 +1,30 @@
-package dev.understudy.gateway;
+package dev.understudy.gateway.pipeline;
 
-import dev.understudy.runtime.SendBudget;
 import dev.understudy.service.Signature;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
-/** The memory that one thread's connections together may hold. */
-final class Budget {
+/** The memory and the calls that one thread's connections together may hold. */
+public final class Budget {
   private static final int FIRST_GUESS_BYTES = 256 << 10;
 
-  final Pool commands;
+  /** Enough to keep a cluster busy. More would only wait, and so make every answer late. */
+  private static final int MOST_CALLS = 16_384;
+
+  public final Pool commands;
 
   /** Results that wait for earlier replies, or for their client to read. */
   final Pool results;
 
-  /** Replies that the socket has not taken yet. */
-  final SendBudget unsent = new SendBudget();
-
   /** The connections that have taken from {@link #results}. */
   final Set<ResultHolder> resultHolders = new LinkedHashSet<>();
 
-  /** The connections that are in the middle of a command, those that began first in front. */
-  final Set<CommandAssembler> halfSent = new LinkedHashSet<>();
-
-  /** What all connections have read and not started. */
-  long readAheadBytes;
-
-  /** The one that held the most of that when it last asked. */
-  @Nullable ReadAhead furthestAhead;
-
   private final Map<Integer, Integer> recentResultBytes = new HashMap<>();
+  private int openCalls;
+  private int callers;
 
   interface ResultHolder {
     long heldResultBytes();
@@ -45,6 +36,24 @@ final class Budget {
   Budget(long bytesEach) {
     commands = new Pool(bytesEach);
     results = new Pool(bytesEach);
+  }
+
+  /**
+   * Whether a connection with so many open calls may add one. Each can always have an even share,
+   * so calls that wait for a lost partition keep no other connection out.
+   */
+  boolean hasRoomForCall(int own) {
+    return openCalls < MOST_CALLS || (long) own * callers < MOST_CALLS;
+  }
+
+  void onCallAdded(boolean firstOfItsConnection) {
+    openCalls++;
+    callers += firstOfItsConnection ? 1 : 0;
+  }
+
+  void onCallEnded(boolean lastOfItsConnection) {
+    openCalls--;
+    callers -= lastOfItsConnection ? 1 : 0;
   }
 
   /** Takes room for a result that cannot be had again, from those who hold more if need be. */
@@ -75,7 +84,7 @@ final class Budget {
   }
 
   /** Counts bytes against a limit. */
-  static final class Pool {
+  public static final class Pool {
     private final long limit;
     private long used;
 
@@ -83,15 +92,15 @@ final class Budget {
       this.limit = limit;
     }
 
-    long limit() {
+    public long limit() {
       return limit;
     }
 
-    long free() {
+    public long free() {
       return limit - used;
     }
 
-    boolean take(long bytes) {
+    public boolean take(long bytes) {
       return takeWithin(limit, bytes);
     }
 
@@ -108,7 +117,7 @@ final class Budget {
       return true;
     }
 
-    void giveBack(long bytes) {
+    public void giveBack(long bytes) {
       used -= bytes;
     }
   }

@@ -1,4 +1,4 @@
-package dev.understudy.gateway;
+package dev.understudy.gateway.pipeline;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -10,7 +10,7 @@ import java.util.Locale;
  *
  * @param bytes what it has taken from the {@link Budget}
  */
-record Command(List<byte[]> words, int bytes) {
+public record Command(List<byte[]> words, int bytes) {
   int size() {
     return words.size();
   }

@@ -1,19 +1,23 @@
-package dev.understudy.gateway;
+package dev.understudy.gateway.pipeline;
 
+import dev.understudy.client.Client;
+import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
-import dev.understudy.remote.Connection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
 /** Keeps one thread's schema up to date: every second, and whenever something does not fit it. */
 final class SchemaNews {
+  static final String NONE = "no manager answers that could tell of a new version";
+
   private static final long ASK_EVERY_NANOS = 1_000_000_000;
 
   /** Long enough to have tried several managers. */
   private static final long PATIENCE_NANOS = 3_000_000_000L;
 
-  private final Connection cluster;
+  private final Environment env;
+  private final Client client;
   private final Runnable onSchema;
 
   /** Those who wait for the open question, and those for whom it was asked too early. */
@@ -25,16 +29,17 @@ final class SchemaNews {
   private boolean overdue;
   private volatile boolean closed;
 
-  SchemaNews(Connection cluster, Runnable onSchema) {
-    this.cluster = cluster;
+  SchemaNews(Environment env, Client client, Runnable onSchema) {
+    this.env = env;
+    this.client = client;
     this.onSchema = onSchema;
-    cluster.environment().execute(this::ask);
+    env.schedule(0, this::ask);
   }
 
   /** Calls back later: with true if a manager has since given the schema, or else with false. */
   void await(Consumer<Boolean> then) {
     if (overdue) {
-      cluster.environment().schedule(0, () -> then.accept(false));
+      env.schedule(0, () -> then.accept(false));
     } else {
       next.add(then);
       ask();
@@ -54,8 +59,8 @@ final class SchemaNews {
     asked.addAll(next);
     next.clear();
     timer.cancel();
-    timer = cluster.environment().schedule(PATIENCE_NANOS, this::onSilence);
-    cluster.refreshSchema(this::onAnswer);
+    timer = env.schedule(PATIENCE_NANOS, this::onSilence);
+    client.refreshSchema(this::onAnswer);
   }
 
   private void onSilence() {
@@ -70,7 +75,7 @@ final class SchemaNews {
     tell(asked, true);
     asking = false;
     timer.cancel();
-    timer = cluster.environment().schedule(next.isEmpty() ? ASK_EVERY_NANOS : 0, this::ask);
+    timer = env.schedule(next.isEmpty() ? ASK_EVERY_NANOS : 0, this::ask);
   }
 
   private static void tell(List<Consumer<Boolean>> waiting, boolean fresh) {

@@ -1,11 +1,13 @@
-package dev.understudy.gateway;
+package dev.understudy.gateway.pipeline;
 
 import dev.understudy.client.Chain;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -77,13 +79,14 @@ final class KeyQueue<T extends KeyQueue.Member> {
     return returnedLittle.get(method);
   }
 
-  /** Gives up those that wait. */
-  void refuseWaiting(Consumer<T> refuse) {
-    chain = null;
-    for (T next = waiting.poll(); next != null; next = waiting.poll()) {
-      writes -= next.writes() ? 1 : 0;
-      refuse.accept(next);
+  /** Takes commands that wait off the end, for as long as they match. */
+  List<T> removeLatest(Predicate<T> unwanted) {
+    List<T> removed = new ArrayList<>();
+    while (!waiting.isEmpty() && unwanted.test(waiting.getLast())) {
+      writes -= waiting.getLast().writes() ? 1 : 0;
+      removed.add(waiting.removeLast());
     }
+    return removed;
   }
 
   boolean isEmpty() {

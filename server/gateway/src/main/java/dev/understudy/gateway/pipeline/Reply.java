@@ -1,0 +1,32 @@
+package dev.understudy.gateway.pipeline;
+
+import dev.understudy.service.Signature;
+import org.jspecify.annotations.Nullable;
+
+/** The replies that are not plain values or bytes. */
+public final class Reply {
+  /** A reply of one word, such as OK. */
+  public record Status(String word) {}
+
+  /** An error, whose code is its first word. */
+  public record Failure(String code, String text) {
+    public static Failure usage(@Nullable String text) {
+      return new Failure("ERR", String.valueOf(text));
+    }
+
+    static Failure refused(String reason) {
+      return new Failure("REFUSED", reason);
+    }
+
+    static Failure ranBut(String trouble) {
+      return new Failure("UNKNOWN", "the command ran, but " + trouble);
+    }
+  }
+
+  /** A service's result. It stays encoded until it is written, as values take far more memory. */
+  public record Result(Signature method, byte[] encoded) {}
+
+  public static final Status OK = new Status("OK");
+
+  private Reply() {}
+}

@@ -1,0 +1,73 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Place;
+import dev.understudy.protocol.Write;
+import dev.understudy.state.ids.Closing;
+import dev.understudy.state.machine.PartitionMachine;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps what was sent behind an expired write from taking effect, on one primary. The sender is
+ * told of that failure, and the rest of its pipeline may then come at any time, through any
+ * gateway. So the partition closes the key to the ids that have been made so far.
+ */
+final class Expiries {
+  /** By how much the clock that dates a sender's ids may be ahead. */
+  private static final long CLOCK_ERROR_MILLIS = 1000;
+
+  /** By key, the latest that may not have been applied yet, in the order of their entries. */
+  private final Map<Long, Logged> unapplied = new LinkedHashMap<>();
+
+  private record Logged(long index, long throughMillis) {}
+
+  /** Whether a chain may go on behind a write: it has taken effect, or has closed its key. */
+  static boolean settles(Effect effect) {
+    return effect.status() == Status.OK || Closing.in(effect) != null;
+  }
+
+  /** As {@link PartitionMachine#preview}, and it heeds and makes closings. */
+  @Nullable Effect preview(PartitionMachine machine, Request request) {
+    Write write = request.write();
+    long wallMillis = request.entry().wallMillis();
+    Effect known = machine.preview(write, wallMillis);
+    Place place = write.place();
+    boolean hasGivenId = write.confirmedBelow() == 0;
+    if (place == null || !hasGivenId || (known != null && known.kind() != Effect.Kind.EXPIRED)) {
+      return known;
+    }
+    long through = closedThroughMillis(machine, place.key());
+    if (known == null && write.issuedMillis() > through) {
+      return null;
+    }
+    long latestMade = wallMillis + CLOCK_ERROR_MILLIS;
+    // After the clocks were put back, this has the client date new ids beyond the closing.
+    long horizon = through > latestMade ? through : 0;
+    // Were a refused write to close the key again, a steady sender would never get through.
+    if (known != null) {
+      through = Math.max(through, latestMade);
+      horizon = Math.max(horizon, ByteBuffer.wrap(known.result()).getLong());
+    }
+    unapplied.remove(place.key());
+    unapplied.put(place.key(), new Logged(request.entry().index(), through));
+    return new Closing(place.key(), through).toEffect(horizon);
+  }
+
+  private long closedThroughMillis(PartitionMachine machine, long key) {
+    long applied = machine.closedThroughMillis(key);
+    if (unapplied.isEmpty()) {
+      return applied;
+    }
+    Iterator<Logged> oldestFirst = unapplied.values().iterator();
+    while (oldestFirst.hasNext() && oldestFirst.next().index() <= machine.position().index()) {
+      oldestFirst.remove();
+    }
+    Logged logged = unapplied.get(key);
+    return logged == null ? applied : Math.max(applied, logged.throughMillis());
+  }
+}

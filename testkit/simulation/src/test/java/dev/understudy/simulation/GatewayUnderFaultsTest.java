@@ -1,0 +1,158 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.client.ClientSettings;
+import dev.understudy.client.RequestId;
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.SeededRandom;
+import dev.understudy.inbox.Message;
+import dev.understudy.simulation.gateway.EmulatedGateway;
+import dev.understudy.simulation.gateway.OnceAndInOrder;
+import dev.understudy.simulation.gateway.RedisProgram;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The gateway's pipelines between Redis libraries and a whole cluster, under drawn faults. For more
+ * seeds, give {@code -Dgateway.seeds=1000}, and {@code -Dgateway.first=N} to begin elsewhere.
+ */
+class GatewayUnderFaultsTest {
+  private static final int FAULTS = 8;
+  private static final int KEPT_MESSAGES = 10_000;
+
+  @Test
+  void commandsTakeEffectOnceAndInOrder() {
+    long first = Long.getLong("gateway.first", 1);
+    for (long seed = first; seed < first + Long.getLong("gateway.seeds", 20); seed++) {
+      String idWindow = seed % 2 == 0 ? "5s" : "300s";
+      try (Story story =
+          new Story(
+              seed,
+              "fleet.partitions",
+              3,
+              "workload.keep",
+              KEPT_MESSAGES,
+              "settings.id_window",
+              idWindow)) {
+        new Episode(story, new SeededRandom(seed)).run();
+      } catch (AssertionError | RuntimeException failure) {
+        throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
+      }
+    }
+  }
+
+  private static final class Episode {
+    private final Story story;
+    private final SeededRandom random;
+    private final Machine machine;
+    private final EmulatedGateway gateway;
+    private final List<RedisProgram> programs = new ArrayList<>();
+
+    Episode(Story story, SeededRandom random) {
+      this.story = story;
+      this.random = random;
+      // A client with room for few calls refuses as an overloaded one does.
+      var settings =
+          new ClientSettings(pick(1, 4, 30) * 1_000_000_000L, pick(150, 100_000), 1 << 30, 9, true);
+      machine = story.world.add("gateway");
+      gateway =
+          new EmulatedGateway(
+              machine, story.cluster.managerAddresses, settings, pick(100_000, 1 << 24));
+      for (RedisProgram.Library library : RedisProgram.Library.values()) {
+        programs.add(new RedisProgram(library, gateway, random, this::drawId));
+      }
+    }
+
+    void run() {
+      for (int i = 0; i < FAULTS; i++) {
+        pass(pick(100, 3000, 6000));
+        Runnable undo = drawFault();
+        pass(pick(100, 1500, 6000, 6000, 33_000));
+        undo.run();
+      }
+      for (int millis = 0; !hasSettled(); millis += RedisProgram.STEP_MILLIS) {
+        assertTrue(millis < 60_000, "a command is unanswered, or the gateway still holds room");
+        step(false);
+      }
+      for (RedisProgram program : programs) {
+        program.users().forEach(user -> OnceAndInOrder.check(program, user, bodiesOf(user)));
+      }
+    }
+
+    private boolean hasSettled() {
+      return programs.stream().allMatch(RedisProgram::isDone) && gateway.holdsNothing();
+    }
+
+    /** Returns what ends it. */
+    private Runnable drawFault() {
+      List<Host> nodes = story.cluster.nodes;
+      List<Host> hit =
+          switch (random.nextInt(5)) {
+            case 0 -> story.cluster.managers;
+            case 1, 2 -> nodes;
+            default -> List.of(nodes.get(random.nextInt(nodes.size())));
+          };
+      List<Machine> machines = hit.stream().map(host -> host.loops.get(0)).toList();
+      Duration sync = Duration.ofNanos(story.world.hardware().syncNanos());
+      return switch (random.nextInt(7)) {
+        case 0 -> strike(hit, host -> host.hold(Machine::kill), Host::release);
+        case 1 -> strike(hit, host -> host.hold(Machine::powerLoss), Host::release);
+        case 2 -> strike(machines, Machine::pause, Machine::resume);
+        case 3 -> strike(machines, Machine::isolate, Machine::rejoin);
+        case 4 ->
+            strike(
+                machines,
+                each -> each.drive().slow(Duration.ofMillis(800)),
+                each -> each.drive().slow(sync));
+        case 5 -> story.world.cutOneWay(machines, List.of(machine));
+        default -> story.world.cut(machines, List.of(machine));
+      };
+    }
+
+    private static <T> Runnable strike(List<T> hit, Consumer<T> harm, Consumer<T> undo) {
+      hit.forEach(harm);
+      return () -> hit.forEach(undo);
+    }
+
+    private void pass(int millis) {
+      for (int left = millis; left > 0; left -= RedisProgram.STEP_MILLIS) {
+        switch (random.nextInt(4000)) {
+          case 0 -> gateway.kill();
+          case 1, 2 -> gateway.stop();
+          default -> {}
+        }
+        step(true);
+      }
+    }
+
+    private void step(boolean busy) {
+      gateway.supervise();
+      programs.forEach(program -> program.step(busy));
+      story.run(Duration.ofMillis(RedisProgram.STEP_MILLIS));
+    }
+
+    private RequestId drawId() {
+      RequestId id = story.client.client.newId();
+      long ageMillis = random.nextInt(50) == 0 ? 600_000 : 0;
+      return new RequestId(id.client(), id.sequence(), id.issuedMillis() - ageMillis);
+    }
+
+    private List<String> bodiesOf(String user) {
+      return ((List<?>) story.client.send("list", user, KEPT_MESSAGES).result())
+          .stream()
+              .map(Message.class::cast)
+              .sorted(Comparator.comparingLong(Message::id))
+              .map(Message::body)
+              .toList();
+    }
+
+    private int pick(int... choices) {
+      return choices[random.nextInt(choices.length)];
+    }
+  }
+}

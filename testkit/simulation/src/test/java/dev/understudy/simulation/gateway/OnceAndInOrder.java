@@ -1,0 +1,89 @@
+package dev.understudy.simulation.gateway;
+
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds what a program sent and was told against an inbox as it is in the end. The order spans all
+ * connections of a library that resends, and otherwise one connection.
+ */
+public final class OnceAndInOrder {
+  private final Map<String, Long> ids = new HashMap<>();
+  private long latestId;
+
+  /** A command behind which no write may have taken effect. */
+  private @Nullable Sent failed;
+
+  /** The first that was lost to an expired id since a write last took effect. */
+  private @Nullable Sent expired;
+
+  private OnceAndInOrder(List<String> bodies) {
+    for (String body : bodies) {
+      assertNull(ids.put(body, ids.size() + 1L), body + " was applied twice");
+    }
+  }
+
+  /** Throws at the first violation. The bodies are the user's whole inbox, oldest first. */
+  public static void check(RedisProgram program, String user, List<String> bodies) {
+    OnceAndInOrder checker = new OnceAndInOrder(bodies);
+    boolean resends = program.library != RedisProgram.Library.SENDS_ONCE;
+    Socket socket = null;
+    for (Sent command : program.made) {
+      if (!command.words.contains(user)) {
+        continue;
+      }
+      if (!resends && command.socket != socket) {
+        socket = command.socket;
+        checker.latestId = 0;
+        checker.failed = null;
+      }
+      if (command.body == null) {
+        checker.onRead(command);
+      } else {
+        checker.onWrite(command, checker.ids.get(command.body));
+      }
+    }
+  }
+
+  private void onRead(Sent read) {
+    if (read.result == null) {
+      failed = read.error.equals("REFUSED") ? read : failed;
+      return;
+    }
+    require(read.result >= latestId, read, "missed an earlier write");
+    // One that was sent again may have seen later writes.
+    latestId = read.copies == 1 ? read.result : latestId;
+  }
+
+  private void onWrite(Sent write, @Nullable Long id) {
+    require(write.result == null || write.result.equals(id), write, "is stored as " + id);
+    if (id == null) {
+      if (!write.expired || write.words.contains("NONE")) {
+        failed = write;
+      } else if (expired == null) {
+        expired = write;
+      }
+      return;
+    }
+    require(!write.error.equals("REFUSED"), write, "took effect");
+    require(failed == null, write, "took effect behind " + failed);
+    require(id > latestId, write, "passed an earlier command");
+    // The failure cannot have been found before it was sent.
+    require(
+        expired == null || write.madeStep > expired.firstSentStep,
+        write,
+        "took effect behind " + expired);
+    expired = null;
+    latestId = id;
+  }
+
+  private static void require(boolean holds, Sent command, String otherwise) {
+    if (!holds) {
+      throw new AssertionError(command + " " + otherwise);
+    }
+  }
+}

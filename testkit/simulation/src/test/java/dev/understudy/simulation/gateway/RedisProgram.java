@@ -1,0 +1,123 @@
+package dev.understudy.simulation.gateway;
+
+import dev.understudy.client.RequestId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A program that pipelines on inboxes of its own through a Redis library. It pauses at any point,
+ * for up to longer than a gateway takes to stop, and never repeats a command that got a reply.
+ */
+public final class RedisProgram {
+  /** How often {@link #step} is to be called. */
+  public static final int STEP_MILLIS = 10;
+
+  private static final int MOST_UNANSWERED = 300;
+  private static final int TIMEOUT_STEPS = 5000 / STEP_MILLIS;
+
+  /** What becomes of unanswered commands when a connection ends. */
+  public enum Library {
+    /** Sends them again, in front of newer ones. */
+    IOREDIS,
+    /** Has one pipeline at a time, and sends all of it again, also after 5 s without a reply. */
+    REDIS_PY,
+    /** Gives them up, and so may write with ID NONE. */
+    SENDS_ONCE
+  }
+
+  final Library library;
+  final List<Sent> made = new ArrayList<>();
+
+  private final EmulatedGateway gateway;
+  private final RandomGenerator random;
+  private final Supplier<RequestId> ids;
+  private @Nullable Socket socket;
+  private long steps;
+  private int pipelineStart;
+  private int sent;
+  private int answered;
+  private int pausedSteps;
+  private int silentSteps;
+
+  public RedisProgram(
+      Library library, EmulatedGateway gateway, RandomGenerator random, Supplier<RequestId> ids) {
+    this.library = library;
+    this.gateway = gateway;
+    this.random = random;
+    this.ids = ids;
+  }
+
+  public List<String> users() {
+    return List.of(library + "-a", library + "-b", library + "-c");
+  }
+
+  public boolean isDone() {
+    return answered == made.size();
+  }
+
+  /** Sends and reads a little. Only one that is busy makes new commands, and pauses. */
+  public void step(boolean busy) {
+    steps++;
+    if (busy && pausedSteps-- > 0) {
+      return;
+    }
+    int allowed = library == Library.REDIS_PY ? 0 : MOST_UNANSWERED;
+    if (busy && made.size() - answered <= allowed && random.nextInt(100) == 0) {
+      makePipeline();
+    }
+    socket = socket == null ? gateway.connect() : socket;
+    if (socket != null) {
+      exchange(socket);
+    }
+    if (!isDone() && random.nextInt(200) == 0) {
+      pausedSteps = 1 << random.nextInt(13);
+    }
+  }
+
+  private void makePipeline() {
+    pipelineStart = made.size();
+    for (int left = 1 << random.nextInt(8); left > 0; left--) {
+      String user = users().get(random.nextInt(users().size()));
+      if (random.nextInt(4) == 0) {
+        made.add(new Sent(List.of("INBOX.UNREAD", user), null, steps));
+      } else {
+        String id = library == Library.SENDS_ONCE ? "NONE" : ids.get().toString();
+        String body = "m" + made.size();
+        made.add(new Sent(List.of("ID", id, "INBOX.APPEND", user, body), body, steps));
+      }
+    }
+  }
+
+  private void exchange(Socket open) {
+    for (int left = random.nextInt(20); left > 0 && sent < made.size(); left--) {
+      Sent next = made.get(sent++);
+      next.firstSentStep = next.copies++ == 0 ? steps : next.firstSentStep;
+      next.socket = open;
+      open.commands.add(next.words);
+    }
+    silentSteps = isDone() || !open.replies.isEmpty() ? 0 : silentSteps + 1;
+    while (!open.replies.isEmpty()) {
+      made.get(answered++).onReply(open.replies.remove());
+    }
+    if (open.closedByGateway || (library == Library.REDIS_PY && silentSteps > TIMEOUT_STEPS)) {
+      onEnd(open);
+    }
+  }
+
+  private void onEnd(Socket ended) {
+    if (library == Library.SENDS_ONCE) {
+      String meaning = ended.endedInOrder ? "REFUSED" : "UNKNOWN";
+      made.subList(answered, sent).forEach(unanswered -> unanswered.error = meaning);
+      answered = sent;
+    } else if (library == Library.REDIS_PY && !isDone()) {
+      answered = pipelineStart;
+    }
+    sent = answered;
+    silentSteps = 0;
+    ended.closedByClient = true;
+    socket = null;
+  }
+}
