@@ -164,6 +164,18 @@
       </build>
     </profile>
 
+    <!-- mvn -Pquick test: leaves out the tests that wait for real time, and the long searches. -->
+    <profile>
+      <id>quick</id>
+      <properties>
+        <surefire.excludes>
+          **/cli/**, **/gateway/**, **/runtime/**, **/rocks/**, **/*$*,
+          **/*Fuzz*, **/Many*, **/*ScenariosTest, **/ModelTest, **/RandomFaultTest, **/ExplorationTest,
+          **/OwnServiceTest, **/InboxJudgeTest, **/SaturationTest, **/LoadBalanceTest
+        </surefire.excludes>
+      </properties>
+    </profile>
+
     <!-- mvn -Prelease package: adds source and Javadoc jars, and the archive with the launcher. -->
     <profile>
       <id>release</id>

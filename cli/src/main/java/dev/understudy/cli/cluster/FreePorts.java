@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Picks ports for a cluster whose user has named none. */
 public final class FreePorts {
-  /** The system property that names the first port to try. */
+  /** The system property by which a parent of many clusters names the first port for this one. */
   public static final String SET_ASIDE = "understudy.firstFreePort";
 
   /** Any outgoing connection may take a port in this range while its server is down. */
@@ -24,20 +24,18 @@ public final class FreePorts {
   private static final int CHOICES = 9_000;
   private static final int ATTEMPTS = 50;
 
-  /**
-   * How far above the lowest port the next search begins. A port looks free until its server binds
-   * it, so processes begin at random, unless a parent that starts many has set a run aside for
-   * each.
-   */
+  /** A port looks free until its server binds it, so clusters started at once begin apart. */
   private static final AtomicInteger nextOffset =
-      new AtomicInteger(
-          Integer.getInteger(SET_ASIDE, LOWEST + ThreadLocalRandom.current().nextInt(CHOICES))
-              - LOWEST);
+      new AtomicInteger(ThreadLocalRandom.current().nextInt(CHOICES));
 
   private FreePorts() {}
 
   /** The first of a run of free ports, which follows the last run that this process was given. */
   public static int firstOf(int count) {
+    Integer setAside = Integer.getInteger(SET_ASIDE);
+    if (setAside != null) {
+      return setAside;
+    }
     int choices = choices(count, firstOutgoing());
     for (int attempt = 1; ; attempt++) {
       int first = LOWEST + Math.floorMod(nextOffset.getAndAdd(count), choices);
