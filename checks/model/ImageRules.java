@@ -1,8 +1,8 @@
 import java.util.Set;
 
 /**
- * One partition on three nodes with intact disks, under managers that are all restored from an
- * image. Nodes learn each version in their own time, and a search ends where one of them accuses
+ * One partition on three nodes, under managers that are all restored from an image. A node may be
+ * emptied before they hear it. Nodes learn each version in their own time, and a search ends where one of them accuses
  * the managers, since {@link RebuildRules} goes on from there.
  */
 final class ImageRules implements Model<ImageRules.Cluster> {
@@ -13,9 +13,11 @@ final class ImageRules implements Model<ImageRules.Cluster> {
   enum Rule {
     /** Restored managers change nothing about a partition until each member has been heard. */
     HEAR_EVERY_MEMBER,
-/** Nor until each learner has, since the primary may have proposed it. */
-HEAR_EVERY_LEARNER,
-/** Their versions leap, so that a forgotten one is never taken for one of theirs. */
+    /** Nor until each learner has, since the primary may have proposed it. */
+    HEAR_EVERY_LEARNER,
+    /** A node that has been emptied knows nothing, so its word does not count. */
+    EMPTIED_IS_NOT_HEARD,
+    /** Their versions leap, so that a forgotten one is never taken for one of theirs. */
     LEAP,
     /** A node remembers the highest version that it has heard of, also without a copy. */
     REMEMBER_WITHOUT_A_COPY
@@ -32,6 +34,10 @@ HEAR_EVERY_LEARNER,
     int leapFrom;
     int leapTo;
     int unheard;
+
+    /** These accuse nobody and acknowledge nothing, whatever they knew. */
+    int emptied;
+
     int decisions;
     boolean isAccused;
     boolean hasLostAWrite;
@@ -49,6 +55,7 @@ HEAR_EVERY_LEARNER,
       copy.leapFrom = leapFrom;
       copy.leapTo = leapTo;
       copy.unheard = unheard;
+      copy.emptied = emptied;
       copy.decisions = decisions;
       copy.committed = committed;
       copy.known = known.clone();
@@ -88,8 +95,11 @@ HEAR_EVERY_LEARNER,
       decide(now, steps);
     }
     for (int node = 0; node < NODES; node++) {
-      if (Sets.has(now.unheard, node)) {
+      if (Sets.has(now.emptied, node)) {
+        continue;
+      } else if (Sets.has(now.unheard, node)) {
         steps.take(heard(now, node), "the managers hear N", node);
+        steps.take(emptied(now, node), "N is emptied", node);
       } else if (now.known[node] < now.managers.membersVersion) {
         steps.take(told(now, node), "N learns the members", node);
       }
@@ -148,6 +158,16 @@ HEAR_EVERY_LEARNER,
     return next;
   }
 
+  private Cluster emptied(Cluster now, int node) {
+    Cluster next = now.copy();
+    next.emptied |= Sets.only(node);
+    if (!rules.contains(Rule.EMPTIED_IS_NOT_HEARD)) {
+      next.unheard = Sets.without(now.unheard, node);
+    }
+    next.ends[node] = 0;
+    return next;
+  }
+
   private Cluster heard(Cluster now, int node) {
     Cluster next = now.copy();
     int known = now.known[node];
@@ -186,7 +206,7 @@ if (Sets.has(now.managers.members, node) ? ahead != 0 : Sets.has(now.managers.le
         return false;
       }
     }
-    return true;
+    return (now.managers.members & now.emptied) == 0;
   }
 
   private static int bestEnd(Cluster now) {
@@ -210,7 +230,7 @@ if (Sets.has(now.managers.members, node) ? ahead != 0 : Sets.has(now.managers.le
       hash = each == null ? hash : Model.hash(hash, each.version, each.membersVersion, each.members, each.learners);
     }
     for (int node = 0; node < NODES; node++) {
-      hash = Model.hash(hash, state.known[node], state.ends[node], state.committed, 0);
+      hash = Model.hash(hash, state.known[node], state.ends[node], state.committed, state.emptied);
     }
     return hash;
   }

@@ -13,7 +13,7 @@ final class Partition {
     /** The entries whose bytes are here, in the log or in a state. */
     int bytes;
 
-    /** For the judge: the committed entries that this disk acknowledged since its last fault. */
+    /** For the judge: the committed entries that this node acknowledged since it was last restored. */
     int owed;
 
     Disk copy() {
@@ -31,9 +31,6 @@ final class Partition {
     /** The members as this primary knows them. */
     int members;
 
-    /** Those of them that have come back with a new disk, and so no longer answer as members. */
-    int replaced;
-
     /** The takeover's floor, whom it has yet to hear, and what it has heard. */
     int floor;
 
@@ -41,6 +38,9 @@ final class Partition {
     int best;
     boolean heardMember;
     boolean heardSure;
+
+    /** Those of the awaited that can give it no answer. */
+    int silent;
 
     /** The entry before the opening entry. */
     int parent;
@@ -53,7 +53,7 @@ final class Partition {
     /** How many entries of this term each node has acknowledged, in two bits a node. */
     int acks;
 
-    /** For the judge: nodes whose disk has had a fault since their acknowledgement. */
+    /** For the judge: nodes whose disk has been restored since their acknowledgement. */
     int spoiled;
 
     /** The nodes from which this primary holds a lease. */
@@ -79,9 +79,9 @@ final class Partition {
     Term copy() {
       Term copy = new Term();
       copy.members = members;
-      copy.replaced = replaced;
       copy.floor = floor;
       copy.awaited = awaited;
+      copy.silent = silent;
       copy.best = best;
       copy.heardMember = heardMember;
       copy.heardSure = heardSure;
@@ -106,12 +106,12 @@ final class Partition {
   int sure;
   int floor;
 
+  /** The vouchers that were emptied or written off. */
+  int silent;
+
   // The proposal that the managers may still accept, if it names anybody.
   int proposed;
   int proposedFloor;
-
-  /** For the judge: nodes that were written off and may still be running. */
-  int writtenOff;
 
   int writes;
   int faults;
@@ -163,7 +163,7 @@ final class Partition {
     copy.floor = floor;
     copy.proposed = proposed;
     copy.proposedFloor = proposedFloor;
-    copy.writtenOff = writtenOff;
+    copy.silent = silent;
     copy.writes = writes;
     copy.faults = faults;
     return copy;
@@ -188,13 +188,13 @@ final class Partition {
   private long fingerprint(int node) {
     long bits = 0;
     for (Term term : terms) {
-      bits = bits * 4 + term.ack(node);
+      bits = Sets.note(bits * 4 + term.ack(node), term.silent, node);
       bits = Sets.note(Sets.note(bits, term.members, node), term.awaited, node);
       bits = Sets.note(Sets.note(bits, term.leases, node), term.fenced, node);
-      bits = Sets.note(Sets.note(bits, term.spoiled, node), term.replaced, node);
+      bits = Sets.note(bits, term.spoiled, node);
     }
     bits = Sets.note(Sets.note(Sets.note(bits, members, node), vouchers, node), sure, node);
-    bits = Sets.note(Sets.note(bits, proposed, node), writtenOff, node);
+    bits = Sets.note(Sets.note(bits, proposed, node), silent, node);
     Disk disk = disks[node];
     long content = (((long) disk.bytes << 24 | disk.owed) * 32 + disk.end) * 8 + disk.fence;
     return Model.scramble(Model.scramble(bits) + content);

@@ -14,7 +14,7 @@ final class PartitionJudge {
   /** Notes who acknowledged the entries just committed, which no later term may lack. */
   static void onCommit(Partition state, int term, int entries) {
     Partition.Term primary = state.terms[term];
-    int intact = primary.members & ~primary.spoiled & ~state.writtenOff;
+    int intact = primary.members & ~primary.spoiled;
     for (int node = 0; node < Partition.NODES; node++) {
       int acknowledged = Entries.first(term, primary.ack(node));
       state.disks[node].owed |= Sets.has(intact, node) ? entries & acknowledged : 0;
@@ -33,13 +33,10 @@ final class PartitionJudge {
       Partition.Disk disk = state.disks[node];
       disk.owed |= Sets.has(state.proposed, node) ? committed & state.log(disk.end) : 0;
     }
-    for (int earlier = 0; earlier < state.latest(); earlier++) {
-      state.terms[earlier].spoiled |= state.writtenOff;
-    }
-    state.writtenOff &= ~state.proposed;
   }
 
-  static void onFault(Partition state, int node) {
+  /** Only this excuses a loss. A disk that is emptied or written off goes on owing. */
+  static void onRestored(Partition state, int node) {
     state.disks[node].owed = 0;
     for (Partition.Term term : state.terms) {
       term.spoiled |= Sets.only(node);
@@ -87,7 +84,7 @@ final class PartitionJudge {
   private static void judgeMissing(Partition state, int missing) {
     for (Partition.Disk disk : state.disks) {
       if ((missing & disk.owed) != 0) {
-        state.brokenPromise = "a write has vanished though a member that acknowledged it is intact";
+        state.brokenPromise = "a write has vanished though a member that acknowledged it was not restored";
       }
     }
   }

@@ -11,12 +11,14 @@ final class PartitionRules implements Model<Partition> {
     REGISTER,
     /** A primary forgets the earlier acknowledgements of a node that attaches again. */
     FORGET_ACKS,
-    /** A new disk's acknowledgement never counts for the member that it replaced. */
-    NEW_DISK_IS_NO_MEMBER,
     /** A node that has answered a takeover refuses earlier terms. */
     FENCE,
     /** Without a sure answer, a takeover hears every member and voucher. */
     HEAR_ALL,
+    /** A member or voucher that has lost its disk stays a voucher, and never answers. */
+    EMPTIED_HAS_NOT_ANSWERED,
+    /** So does one that is written off. */
+    WRITTEN_OFF_HAS_NOT_ANSWERED,
     /** A voucher's answer is never enough, even if it has not restarted. */
     VOUCHER_IS_NOT_ENOUGH,
     /** A takeover's log must contain the floor. */
@@ -113,6 +115,7 @@ final class PartitionRules implements Model<Partition> {
       Partition.Term term = new Partition.Term();
       term.members = state.members;
       term.awaited = state.members | state.vouchers;
+      term.silent = state.silent;
       term.floor = state.floor;
       term.isPastGrace = !bounds.leases() || !rules.contains(Rule.GRACE);
       next.terms = Arrays.copyOf(next.terms, state.terms.length + 1);
@@ -137,7 +140,6 @@ final class PartitionRules implements Model<Partition> {
     Partition told = state.copy();
     told.terms[told.latest()].members = state.members;
     told.terms[told.latest()].awaited &= state.members | state.vouchers;
-    told.terms[told.latest()].replaced = 0;
     steps.take(told, "term T learns that the members are S", state.latest(), state.members);
   }
 
@@ -145,6 +147,7 @@ final class PartitionRules implements Model<Partition> {
     PartitionJudge.onAcceptance(state);
     state.vouchers = rules.contains(Rule.LEFT_OUT_VOUCH) ? state.members & ~state.proposed : 0;
     state.members = state.sure = state.proposed;
+    state.silent = 0;
     state.floor = state.proposedFloor;
     // The primary goes on needing both sets until it learns the outcome.
     state.terms[state.latest()].members |= rules.contains(Rule.JOINT_ACKS) ? state.proposed : 0;
@@ -160,31 +163,39 @@ final class PartitionRules implements Model<Partition> {
     state.vouchers = Sets.without(state.vouchers, node);
   }
 
+  private void lose(Partition state, int node, Rule staysAwaited) {
+    boolean isWitness = Sets.has(state.members | state.vouchers, node);
+    expel(state, node);
+    if (isWitness && rules.contains(staysAwaited)) {
+      state.vouchers |= Sets.only(node);
+      state.silent |= Sets.only(node);
+    }
+  }
+
   private void diskFails(Partition state, int node, Steps<Partition> steps) {
     if (state.faults >= bounds.faults()
         || (!Sets.has(state.named(), node) && state.disks[node].bytes == 0)) {
       return;
     }
     Partition rolledBack = restart(fault(state, node), node);
+    PartitionJudge.onRestored(rolledBack, node);
     steps.take(rolledBack, "N is restored from an old image", node);
 
     Partition wiped = restart(fault(state, node), node);
-    expel(wiped, node);
-    if (rules.contains(Rule.NEW_DISK_IS_NO_MEMBER)) {
-      wiped.terms[wiped.latest()].replaced |= Sets.only(node);
+    lose(wiped, node, Rule.EMPTIED_HAS_NOT_ANSWERED);
+    for (Partition.Term term : wiped.terms) {
+      term.silent |= Sets.only(node);
     }
     steps.take(wiped, "N comes back with a new disk, and is expelled", node);
 
     Partition writtenOff = fault(state, node);
-    expel(writtenOff, node);
-    writtenOff.writtenOff |= Sets.only(node);
+    lose(writtenOff, node, Rule.WRITTEN_OFF_HAS_NOT_ANSWERED);
     steps.take(writtenOff, "N is written off, but keeps running", node);
   }
 
   private Partition fault(Partition state, int node) {
     Partition next = state.copy();
     next.faults += bounds.faults() == ANY ? 0 : 1;
-    PartitionJudge.onFault(next, node);
     if (Sets.has(next.proposed, node) && rules.contains(Rule.REFUSE_ENDED_BOOT)) {
       next.proposed = 0;
     }
@@ -203,7 +214,7 @@ final class PartitionRules implements Model<Partition> {
   private void hear(Partition state, int term, Steps<Partition> steps) {
     for (int node = 0; node < Partition.NODES; node++) {
       Partition.Disk disk = state.disks[node];
-      if (!Sets.has(state.terms[term].awaited, node) || disk.fence > term) {
+      if (!Sets.has(state.terms[term].awaited & ~state.terms[term].silent, node) || disk.fence > term) {
         continue;
       }
       Partition next = state.copy();
@@ -265,7 +276,7 @@ final class PartitionRules implements Model<Partition> {
       steps.take(next, "write E arrives", Entries.entry(term, ++next.terms[term].length));
     }
     int log = state.logOfTerm(term);
-    int followers = state.named() & ~primary.replaced;
+    int followers = state.named();
     for (int node = 0; node < Partition.NODES; node++) {
       if (!Sets.has(followers, node) || state.disks[node].fence > term) {
         continue;
@@ -369,15 +380,13 @@ final class PartitionRules implements Model<Partition> {
       next.disks[node].end = 0;
       steps.take(next, "voucher N erases its log to take a copy", node);
     }
-    if (!bounds.bytes()) {
-      return;
-    }
     int anywhere = 0;
     int complete = 0;
     for (int other = 0; other < Partition.NODES; other++) {
       Partition.Disk disk = state.disks[other];
       anywhere |= disk.bytes;
-      complete |= Sets.hasAll(disk.bytes, state.log(disk.end)) ? Sets.only(other) : 0;
+      boolean hasAll = !bounds.bytes() || Sets.hasAll(disk.bytes, state.log(disk.end));
+      complete |= hasAll ? Sets.only(other) : 0;
     }
     Partition filled = state.copy();
     filled.disks[node].bytes |= state.log(state.disks[node].end) & anywhere;

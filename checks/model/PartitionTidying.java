@@ -4,7 +4,6 @@ final class PartitionTidying {
 
   static void tidy(Partition state) {
     int belowEveryFloor = state.log(state.floor);
-    int known = 0;
     int mayAnswer = state.members | state.vouchers;
     for (int term = 0; term <= state.latest(); term++) {
       Partition.Term primary = state.terms[term];
@@ -16,11 +15,9 @@ final class PartitionTidying {
         primary.members = 0;
       }
       tidyAcks(primary, primary.members | (term == state.latest() ? state.proposed : 0));
-      primary.replaced &= primary.members;
-      known |= primary.members;
+      primary.silent &= primary.awaited;
     }
     state.proposedFloor = state.proposed == 0 ? 0 : state.proposedFloor;
-    state.writtenOff &= known;
     state.sure &= mayAnswer;
     int named = state.named();
     for (int node = 0; node < Partition.NODES; node++) {

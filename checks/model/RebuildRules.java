@@ -22,7 +22,7 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
     FLOOR_STAYS,
     /** Every member is doubted. */
     DOUBT_ALL,
-    /** A partition goes on only if no member of the highest version has lost its disk. */
+    /** A partition goes on only if no member or voucher of the highest version has lost its disk. */
     EVERY_MEMBER_ANSWERS,
     /** Nor any of its learners, since the primary may have proposed them. */
     EVERY_LEARNER_ANSWERS,
@@ -267,7 +267,7 @@ final class RebuildRules implements Model<RebuildRules.Cluster> {
 
   private boolean goesOn(Cluster state, int version) {
     Config config = state.version(version);
-    int needed = rules.contains(Rule.EVERY_MEMBER_ANSWERS) ? config.members() : 0;
+    int needed = rules.contains(Rule.EVERY_MEMBER_ANSWERS) ? config.members() | config.vouchers() : 0;
     needed |= rules.contains(Rule.EVERY_LEARNER_ANSWERS) ? config.learners() : 0;
     return (needed & state.wiped) == 0;
   }

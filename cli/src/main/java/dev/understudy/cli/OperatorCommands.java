@@ -106,7 +106,7 @@ final class OperatorCommands {
   @Command(
       name = "write-off",
       description =
-          "Declares absent nodes or managers gone for good, so that whatever waits for them goes on.")
+          "Declares absent nodes or managers gone for good, so that the managers, a rebuild and repairs go on without them. A partition that waits for one needs `recover`.")
   static final class WriteOff extends Order {
     @Parameters(paramLabel = "NAME", description = "Such as node:3 or manager:1.")
     private List<String> names = new ArrayList<>();

@@ -53,7 +53,7 @@ final class RecoverCommand implements Callable<Integer> {
     Recovery recovery = operations.ask(new Recover(number, version), Recovery.class);
     String next =
         recovery.done() ? "Partition " + number + " is recovered." : GO_AHEAD + recovery.version();
-    System.out.println(output.json() ? Json.line(recovery) : recovery.loss() + "\n" + next);
+    System.out.println(output.json() ? Json.line(recovery) : String.join("\n", recovery.loss(), recovery.toErase(), next));
     return 0;
   }
 
@@ -80,7 +80,8 @@ final class RecoverCommand implements Callable<Integer> {
     if (all.leftOut() > 0) {
       lines.add("Another " + all.leftOut() + " are left for the next run.");
     }
-    lines.add(GO_AHEAD + all.version());
+    lines.add(all.toErase());
+lines.add(GO_AHEAD + all.version());
     return String.join("\n", lines);
   }
 
@@ -89,6 +90,6 @@ final class RecoverCommand implements Callable<Integer> {
         + " partitions are recovered."
         + (all.remaining() == 0
             ? ""
-            : " " + all.remaining() + " have changed since the dry run, and are not; repeat it.");
+            : " " + all.remaining() + " have changed since the dry run, and are not; repeat it.") + (all.recovered() == 0 ? "" : "\n" + all.toErase());
   }
 }

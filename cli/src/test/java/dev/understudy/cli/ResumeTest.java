@@ -22,7 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What real processes resume from unaided, and the one case in which they wait. */
+/** What real processes resume from unaided, and where they wait. */
 class ResumeTest {
   @TempDir private Path scratch;
   private LocalCluster cluster;
@@ -43,8 +43,13 @@ class ResumeTest {
 
     await(Operations::isWhole);
     reboot("KILL");
-    named("node:0", "node:1").forEach(node -> Linux.deleteTree(node.directory()));
-    startAllBut();
+startAllBut();
+write();
+await(Operations::isWhole);
+
+cluster.stopAll();
+named("node:0", "node:1").forEach(node -> Linux.deleteTree(node.directory()));
+startAllBut();
     write();
 
     await(Operations::isWhole);
@@ -66,15 +71,19 @@ class ResumeTest {
   }
 
   @Test
-  void aNodeThatStaysAwayAfterABlackoutMustBeWrittenOff() throws Exception {
+  void aNodeThatStaysAwayAfterABlackoutMustBeGivenUp() throws Exception {
     up(3);
     reboot("KILL");
     startAllBut("node:2");
     await(status -> status.unavailable() == status.partitions() && status.nodesUp() == 2);
-    assertTrue(run("status").exits(0).contains("`understudy write-off node:2`"));
-    assertTrue(run("write-off", "--absent").exits(0).contains("Nothing has changed"));
+    assertTrue(run("status").exits(0).contains("waiting for node:2"));
+    assertTrue(run("write-off", "--absent").exits(0).contains("`understudy recover`"));
     assertEquals("[\"node:2\"]", run("status", "--json").json().get("awaited").toString());
-    run("write-off", "--absent", "--yes").exits(0);
+    run("write-off", "--absent", "--yes").exits(1);
+
+String dryRun = run("recover").exits(0);
+assertTrue(dryRun.contains("Erase the missing disks of node:2"), dryRun);
+run("recover", "--accept-loss", dryRun.substring(dryRun.lastIndexOf(' ') + 1)).exits(0);
     write();
   }
 

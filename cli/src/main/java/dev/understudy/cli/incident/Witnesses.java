@@ -78,7 +78,6 @@ public final class Witnesses {
   }
 
   private LogMessage ask(Address member, int partition, Position after) {
-    return cluster.askAboutLogs(
-        member, tag -> new LogMessage.Ask(tag, partition, after, false, List.of()));
+    return cluster.askAboutLogs(member, tag -> new LogMessage.Ask(tag, partition, after, false));
   }
 }

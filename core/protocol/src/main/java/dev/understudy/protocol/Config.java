@@ -46,40 +46,15 @@ public record Config(
    *
    * @param floor every member has synced the log through it, so every later term contains it
    * @param vouchers formers that may have acknowledged writes above the floor. A takeover that no
-   *     sure member answers must hear them all, but their answers alone never suffice.
+   *     sure member answers must hear them all, but their answers alone never suffice. One that is
+   *     lost cannot answer.
    * @param gaps where managers that had lost their memory went on from an earlier configuration
-   * @param writtenOff voters without whose logs a term may have begun on doubted ones
    */
-  public record Evidence(
-      EntryId floor,
-      List<Integer> vouchers,
-      Openings openings,
-      List<Gap> gaps,
-      List<WrittenOff> writtenOff) {
+  public record Evidence(EntryId floor, List<Integer> vouchers, Openings openings, List<Gap> gaps) {
     public static final Evidence NONE = new Evidence(EntryId.START, List.of(), List.of());
 
     public Evidence(EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings) {
-      this(floor, vouchers, Openings.ofDoubted(doubtedOpenings), List.of(), List.of());
-    }
-
-    public boolean isWrittenOff(int node) {
-      return writtenOff.stream().anyMatch(each -> each.node == node);
-    }
-  }
-
-  /**
-   * A member or voucher that an operator wrote off.
-   *
-   * @param floorTerm the term of the floor at that time
-   */
-  public record WrittenOff(int node, long disk, long floorTerm) {
-    public boolean isOf(Member life) {
-      return life.node() == node && life.disk() == disk;
-    }
-
-    /** Whether that term can have begun without this node's answer. */
-    public boolean precedes(EntryId opening) {
-      return floorTerm < opening.term();
+      this(floor, vouchers, Openings.ofDoubted(doubtedOpenings), List.of());
     }
   }
 
@@ -141,19 +116,14 @@ public record Config(
         0);
   }
 
-  /**
-   * Whether an operator has let a later term begin without writes that may have been acknowledged.
-   * A primary that the members do not yet name may not have reported its doubts.
-   *
-   * @param harmless write-offs after which the asker has had all that was acknowledged
-   */
-  public boolean mayHaveGivenUpSince(long earlierTerm, List<WrittenOff> harmless) {
-    return forcedAt > earlierTerm
-        || (term > earlierTerm
-            && !harmless.containsAll(evidence.writtenOff())
-            && (!members.contains(primary)
-                || evidence.openings().doubted().stream()
-                    .anyMatch(opening -> opening.term() > earlierTerm)));
+  /** The formers that vouch. */
+  public List<Member> vouchers() {
+    return formers.stream().filter(former -> evidence.vouchers().contains(former.node())).toList();
+  }
+
+  /** Whether a recovery has begun a history that has no floor of its own yet. */
+  public boolean isRecovering() {
+    return forcedAt > evidence.floor().term();
   }
 
   /** The member on that node, if there is one. */
@@ -196,19 +166,6 @@ public record Config(
     long committedTerm = log.termAt(index);
     return committedTerm >= forcedAt
         && evidence.openings().exclude(new EntryId(committedTerm, index));
-  }
-
-  /**
-   * Whether a written-off node's log goes on where a term began on doubted logs without it. Any
-   * entry from there on may have been acknowledged, since a commit is stored only some time later.
-   */
-  public boolean mayHaveLostTailOf(int node, LogSummary log) {
-    return log.lastTerm() >= forcedAt
-        && evidence.writtenOff().stream()
-            .filter(each -> each.node() == node)
-            .flatMap(each -> evidence.openings().doubted().stream().filter(each::precedes))
-            .anyMatch(
-                opening -> opening.index() <= log.lastIndex() && opening.term() > log.lastTerm());
   }
 
   /** Whether a log on that node, which ends in that term, is of a forgotten history (rule 7). */

@@ -33,8 +33,7 @@ class OpeningsTest {
 
   @Test
   void allOfItIsStored() {
-    Config.Evidence evidence =
-        new Config.Evidence(EntryId.START, List.of(), openings, List.of(), List.of());
+    Config.Evidence evidence = new Config.Evidence(EntryId.START, List.of(), openings, List.of());
     Config config =
         new Config(
             0,

@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import dev.understudy.simulation.check.Disks;
+import dev.understudy.protocol.Member;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
@@ -23,13 +25,13 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * An operator who writes off the nodes that a partition waits for, or else runs {@code recover}.
+ * An operator who runs {@code recover} where a partition waits, and writes absent nodes off.
  * Nobody knows in advance when that will be, so the crashes that follow it are drawn here too.
  */
 final class Rescuer {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final long PATIENCE_NANOS = 5_000_000_000L;
-  private static final int LOOKS_PER_WRITE_OFF = 4;
+  private static final int LOOKS_PER_DEED = 4;
   private static final long MILLIS = 1_000_000;
 
   private final World world;
@@ -74,15 +76,16 @@ final class Rescuer {
   }
 
   private void look(int partition) {
-    if (!isBeyondHelp(partition)) {
-      // Most waits end by themselves, and an operator is not always at hand.
-      if (waits(config(partition)) && random.nextInt(LOOKS_PER_WRITE_OFF) == 0) {
-        writeOff(partition);
-      } else {
-        lookLater(partition);
-      }
-      return;
-    }
+    // Most waits end by themselves, and an operator is not always at hand.
+boolean atHand = random.nextInt(LOOKS_PER_DEED) == 0;
+if (!isBeyondHelp(partition) || (!atHand && hasRunningMember(config(partition)))) {
+if (atHand && random.nextInt(LOOKS_PER_DEED) == 0) {
+writeOff(partition);
+} else {
+lookLater(partition);
+}
+return;
+}
     ask(
         new Recover(partition, 0),
         reply -> {
@@ -150,14 +153,26 @@ final class Rescuer {
   }
 
   /**
-   * A member that still runs may be serving out of the managers' sight, so it is never given up.
+   * A member that runs in its named boot may be serving out of the managers' sight, so it is never
+   * given up. Nor is an absent one, if the scenario lets no write go.
    */
   private boolean isBeyondHelp(int partition) {
     Config config = config(partition);
+    boolean waitsForNobody = Prospects.voters(config).stream().allMatch(each -> each.isLost() || !cluster.node(each.node()).isOut());
     return !watch.checkers.hasForked(partition)
-        && (harms.allowsDisasters() || config.members().isEmpty())
-        && config.members().stream().noneMatch(each -> cluster.node(each.node()).isRunning())
+        && (harms.allowsDisasters() || config.members().isEmpty() || waitsForNobody)
+        && config.members().stream().noneMatch(each -> mayServe(each, config))
         && waits(config);
+  }
+
+  private boolean mayServe(Member member, Config config) {
+    Disks disks = watch.checkers.disks();
+    return cluster.node(member.node()).isRunning()
+        && (disks.isLatest(member) || (member.node() == config.primary().node() && disks.isLatest(config.primary())));
+  }
+
+  private boolean hasRunningMember(Config config) {
+    return config.members().stream().anyMatch(each -> cluster.node(each.node()).isRunning());
   }
 
   private void crashSoon(int source) {

@@ -82,7 +82,7 @@ class ArchiveTest implements LogTail.Listener {
   }
 
   @Test
-  void itEndsWhereAWriteOffLetAnOldImageGoOn() {
+  void itEndsWhereARecoveryLetAnOldImageGoOn() {
     try (Story story = new Story(1, "fleet.replicas", 2)) {
       story.client.append("archived");
       int old = story.backups().get(0);
@@ -100,7 +100,7 @@ class ArchiveTest implements LogTail.Listener {
       story.world.heal();
       story.start(old);
       story.run(ofSeconds(10));
-      new StoryOperator(story).writeOff(intact);
+      new StoryOperator(story).recover();
       story.client.append("since");
 
       members = List.of(story.node(story.primary()).address());
@@ -135,7 +135,7 @@ class ArchiveTest implements LogTail.Listener {
   }
 
   @Test
-  void aWriteOffFromBeforeItBeganDoesNotEndItAtALaterReboot() {
+  void aRecoveryFromBeforeItBeganDoesNotEndItAtALaterReboot() {
     try (Story story = new Story(1)) {
       story.client.append("before");
       int gone = story.backups().get(0);
@@ -143,8 +143,7 @@ class ArchiveTest implements LogTail.Listener {
       List.of(0, 1, 2).forEach(node -> story.stop(node, Machine::powerLoss));
       left.forEach(story::start);
       story.run(ofSeconds(10));
-      new StoryOperator(story).writeOff(gone);
-      story.client.append("after the write-off");
+      new StoryOperator(story).recover(); story.client.append("after the recovery");
       members = List.of(story.node(story.primary()).address());
       startArchiver(story, lastCommitted(story));
       story.run(ofSeconds(2));
@@ -295,7 +294,7 @@ class ArchiveTest implements LogTail.Listener {
   private static void keepAsking(LogLinks links, Address node, Position after) {
     links.ask(
         node,
-        tag -> new LogMessage.Ask(tag, 0, after, false, List.of()),
+        tag -> new LogMessage.Ask(tag, 0, after, false),
         1_000_000_000,
         answer ->
             keepAsking(links, node, answer instanceof LogMessage.Gone gone ? gone.base() : after));

@@ -112,13 +112,15 @@ class CutFromManagersTest {
       stopCleanly(story, story.cluster.nodes);
       List<Drive.Snapshot> images = images(story);
       List<Drive.Snapshot> ofNodes = stale.stream().map(story::image).toList();
-      if (newDisk) {
-        story.node(witness).wipe();
-      }
       story.cluster.managers.forEach(Host::release);
-      story.cluster.nodes.forEach(Host::release);
-      story.run(ofSeconds(5));
-      story.awaitWhole(3);
+story.cluster.nodes.forEach(Host::release);
+story.run(ofSeconds(5));
+if (newDisk) {
+story.stop(witness, Machine::wipe);
+story.start(witness);
+story.run(ofSeconds(5));
+}
+story.awaitWhole(3);
       stale.forEach(node -> story.stop(node, Machine::kill));
       story.client.append("after the image");
 
@@ -134,8 +136,7 @@ class CutFromManagersTest {
       }
       story.run(ofSeconds(15));
       assertNull(story.node(witness).haltReason());
-      // By then the others have dropped it, and have no link to it.
-      assertTrue(late || story.count(logged(Level.ALARM, "restored from old images")) > 0);
+      assertTrue( story.count(logged(Level.ALARM, "restored from old images")) > 0);
       mend.run();
       story.run(ofSeconds(10));
       assertEquals(List.of("before", "after the image"), story.client.bodies());

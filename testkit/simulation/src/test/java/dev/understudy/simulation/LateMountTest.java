@@ -78,7 +78,7 @@ class LateMountTest {
       if (othersAreGone) {
         intact.forEach(node -> story.stop(node, Machine::kill));
         story.run(ofSeconds(6));
-        intact.forEach(operator::writeOff);
+        operator.recover();
         assertEquals(List.of("before"), story.client.bodies());
       } else {
         intact.forEach(node -> story.rollBack(node, volumes.get(node)));

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.protocol.Member;
 import static dev.understudy.simulation.Seen.decidedOn;
 import static dev.understudy.simulation.Seen.event;
 import static dev.understudy.simulation.Seen.logged;
@@ -67,6 +68,7 @@ class OldDiskTest {
       story.start(old);
       story.assertWaits(LONG);
       peers.forEach(story::start);
+recoverIfAnImageWasFoundOut(story);
       assertEquals(SAVED, story.client.bodies());
       story.awaitWhole(3);
     }
@@ -87,6 +89,7 @@ class OldDiskTest {
       rollBackAndStart(story, members, images);
       story.assertWaits(LONG);
       story.start(dropped);
+recoverIfAnImageWasFoundOut(story);
       assertEquals(SAVED, story.client.bodies());
     }
   }
@@ -158,7 +161,7 @@ class OldDiskTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void aPowerLossThatRollsThroughTheNodesLosesNothingWhenTheLastIsWrittenOff(long seed) {
+  void aPowerLossThatRollsThroughTheNodesLosesNothingWhenTheLastIsGivenUp(long seed) {
     try (Story story = new Story(seed, "fleet.nodes", 6, "fleet.ballast", "20GB")) {
       story.client.append("on three disks");
       int last = story.primary();
@@ -175,35 +178,12 @@ class OldDiskTest {
       story.stop(last, Machine::powerLoss);
       others.forEach(story::start);
       story.assertWaits(ofSeconds(20));
-      new StoryOperator(story).writeOff(last);
+      new StoryOperator(story).recover();
       assertEquals(List.of("on three disks"), story.client.bodies());
       story.client.append("without the last member");
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
-  void aNodeThatReturnsAfterItsWriteOffKeepsTheWritesThatWereLost(long seed) {
-    try (Story story = new Story(seed, "fleet.replicas", 2)) {
-      int intact = story.primary();
-      int old = story.backups().get(0);
-      story.client.append("in the image");
-      Drive.Snapshot image = story.image(old);
-      writeUnseenByManagers(story);
-      // A commit point is stored within a second.
-      story.run(ofSeconds(1));
-      story.stop(intact, Machine::powerLoss);
-      rollBackAndStart(story, List.of(old), List.of(image));
-      story.assertWaits(ofSeconds(10));
-      story.losesAWrite = true;
-      new StoryOperator(story).writeOff(intact);
-      story.awaitWhole(2);
-      assertEquals(1, story.count(logged(Level.ALARM, "goes on from one rebooted disk")));
-      story.client.append("since the write-off");
-      story.start(intact);
-      assertKeepsLostWrites(story, intact);
-    }
-  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -234,17 +214,50 @@ class OldDiskTest {
     }
   }
 
+  /** No new term or restart forgets that the learner is owed a hearing. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
-  void aLearnerThatReturnsLateKeepsTheWritesThatEveryMemberHasLost(long seed) {
+  void membersThatWereAllRolledBackWaitForALearner(long seed) {
     try (Story story = new Story(seed)) {
       int learner = story.backups().get(1);
       Runnable rollBackMembers = writeBeyondImagesWith(story, learner);
       story.node(learner).pause();
-      story.losesAWrite = true;
       rollBackMembers.run();
-      story.run(ofSeconds(10));
+      story.assertWaits(ofSeconds(20));
+      for (Member member : story.config().members()) {
+        story.stop(member.node(), Machine::powerLoss);
+        story.start(member.node());
+      }
+      story.assertWaits(ofSeconds(20));
+
       story.node(learner).resume();
+      assertEquals(
+          List.of("in the image", "after it", "which tells the learner of the commit"),
+          story.client.bodies());
+    }
+  }
+
+  /** The learner starts without its volume and is let go, so every witness is an old image. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aNodeKeepsTheCommittedWritesThatEveryWitnessHasForgotten(long seed) {
+    try (Story story = new Story(seed)) {
+      int learner = story.backups().get(1);
+      Runnable rollBackMembers = writeBeyondImagesWith(story, learner);
+      // A commit point is stored within a second.
+      story.run(ofSeconds(1));
+      Drive.Snapshot volume = story.image(learner);
+      story.leaveTheModel();
+      story.wipe(learner);
+      story.config().members().forEach(member -> story.stop(member.node(), Machine::powerLoss));
+      story.world.heal();
+      story.start(learner);
+      story.await(() -> story.config().learners().isEmpty());
+      rollBackMembers.run(); story.config().members().forEach(member -> story.start(member.node()));
+      story.client.append("since");
+
+      story.rollBack(learner, volume);
+      story.start(learner);
       assertKeepsLostWrites(story, learner);
     }
   }
@@ -268,7 +281,14 @@ class OldDiskTest {
     return () -> rollBackAndStart(story, members, images);
   }
 
-  private static void assertKeepsLostWrites(Story story, int node) {
+  /** That witness is then lost, and no other is a sure member. */
+private static void recoverIfAnImageWasFoundOut(Story story) {
+if (story.count(Seen.decided(Event.Kind.DISK_ROLLED_BACK)) > 0) {
+new StoryOperator(story).recover();
+}
+}
+
+private static void assertKeepsLostWrites(Story story, int node) {
     story.run(LONG);
     assertEquals(1, story.count(logged(Level.ALARM, "has committed writes").on(story.node(node))));
     assertEquals(
@@ -329,135 +349,15 @@ class OldDiskTest {
     }
   }
 
-  /** The story has no last check: whether a write counts as lost is what a fix would change. */
-  private static Story afterAWriteOffBesideAnOldImage(Duration untilThePowerLoss) {
-    Story story = new Story(1, "fleet.replicas", 2);
-    int intact = story.primary();
-    int old = story.backups().get(0);
-    story.client.append("in the image");
-    Drive.Snapshot image = story.image(old);
-    story.run(ofSeconds(1));
-    writeUnseenByManagers(story);
-    story.run(untilThePowerLoss);
-    story.stop(intact, Machine::powerLoss);
-    rollBackAndStart(story, List.of(old), List.of(image));
-    story.run(ofSeconds(10));
-    new StoryOperator(story).writeOff(intact);
-    story.awaitWhole(2);
-    story.start(intact);
-    story.run(ofSeconds(10));
-    return story;
-  }
+
+
+
+
+
+
 
   @Test
-  void anOldImageBesideAWrittenOffNodeLosesNothingOnceThatReturns() {
-    Story story = afterAWriteOffBesideAnOldImage(ofSeconds(1));
-    try {
-      assertEquals(SAVED, story.client.bodies());
-    } finally {
-      story.world.close();
-    }
-  }
-
-  @Test
-  void aWrittenOffNodeKeepsAlsoTheLostWriteOfItsLastMoment() {
-    Story story = afterAWriteOffBesideAnOldImage(Duration.ZERO);
-    try {
-      assertHasKeptTheLastWrite(story);
-    } finally {
-      story.world.close();
-    }
-  }
-
-  /** Gives the member that was written off, after the other had been rolled back. */
-  private static int writeOffAtTheLastMoment(Story story, boolean writesOffThePrimary) {
-    int intact = writesOffThePrimary ? story.primary() : story.backups().get(0);
-    int old = writesOffThePrimary ? story.backups().get(0) : story.primary();
-    story.client.append("in the image");
-    story.run(ofSeconds(1));
-    Drive.Snapshot image = story.image(old);
-    writeUnseenByManagers(story);
-    story.stop(intact, Machine::powerLoss);
-    rollBackAndStart(story, List.of(old), List.of(image));
-    story.run(ofSeconds(10));
-    story.losesAWrite = true;
-    new StoryOperator(story).writeOff(intact);
-    return intact;
-  }
-
-  private static void assertHasKeptTheLastWrite(Story story) {
-    assertEquals(1, story.count(logged(Level.ALARM, "may have been acknowledged")));
-    assertEquals(
-        1,
-        story.nodes().stream()
-            .map(Machine::drive)
-            .flatMap(
-                drive ->
-                    drive.list().keySet().stream()
-                        .filter(name -> name.startsWith("kept-entries-0-"))
-                        .map(drive::read))
-            .filter(bytes -> new String(bytes, StandardCharsets.ISO_8859_1).contains("after it"))
-            .count());
-  }
-
-  /** On two machines, the managers cannot have been told how the term began. */
-  @ParameterizedTest
-  @CsvSource({"2, false", "2, true", "3, false", "3, true"})
-  void theLastMomentsWriteIsKeptAndItsNodeGoesOn(int nodes, boolean ofThePrimary) {
-    try (Story story =
-        new Story(1, "fleet.replicas", 2, "fleet.racks", nodes, "fleet.nodes", nodes)) {
-      int intact = writeOffAtTheLastMoment(story, ofThePrimary);
-      story.run(ofSeconds(5));
-      story.start(intact);
-      story.run(ofSeconds(5));
-      story.awaitWhole(2);
-      story.client.append("since the write-off");
-      story.stop(intact, Machine::powerLoss);
-      assertHasKeptTheLastWrite(story);
-    }
-  }
-
-  @Test
-  void aTailThatCannotBeReadDoesNotCountAsSaved() {
-    try (Story story =
-        Story.withSmallLog(
-            1, "memory", "4KB", "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
-      int intact = story.primary();
-      int old = story.backups().get(0);
-      story.client.append("before");
-      story.stop(old, Machine::powerLoss);
-      for (String body : List.of("after it", "x".repeat(1500), "y".repeat(1500))) {
-        story.client.sendAppend(body);
-        story.run(ofMillis(10));
-      }
-      story.stop(intact, Machine::powerLoss);
-      story.start(old);
-      story.run(ofSeconds(30));
-      new StoryOperator(story).writeOff(intact);
-      story.run(ofSeconds(5));
-      story.client.append("since the write-off");
-
-      Drive drive = story.node(intact).drive();
-      for (String name : drive.list().keySet()) {
-        int at = new String(drive.read(name), StandardCharsets.ISO_8859_1).indexOf("after it");
-        if (at >= 0) {
-          drive.failSector(name, at);
-        }
-      }
-      story.start(intact);
-      story.run(ofSeconds(10));
-      assertEquals(1, story.count(logged(Level.WARN, "cannot save")));
-      story.stop(intact, Machine::kill);
-      drive.heal();
-      story.start(intact);
-      story.awaitWhole(2);
-      story.stop(intact, Machine::powerLoss);
-      assertHasKeptTheLastWrite(story);
-    }
-  }
-
-  @Test
-  void nodesThatAreWrittenOffAfterABlackoutRejoinWithTailsThatNobodyWasPromised() {
+  void nodesThatAreGivenUpAfterABlackoutRejoinWithTailsThatNobodyWasPromised() {
     try (Story story = new Story(1)) {
       story.client.append("saved");
       int first = story.backups().get(0);
@@ -468,70 +368,15 @@ class OldDiskTest {
       others.forEach(node -> story.stop(node, Machine::powerLoss));
       story.start(first);
       story.run(ofSeconds(5));
-      others.forEach(new StoryOperator(story)::writeOff);
+      new StoryOperator(story).recover();
       story.client.append("alone");
       others.forEach(story::start);
       story.awaitWhole(3);
     }
   }
 
-  /** Gives the member that was written off with a write that it knows to be committed. */
-  private static int writeOffLater(Story story) {
-    int intact = story.primary();
-    int old = story.backups().get(0);
-    story.client.append("in the image");
-    Drive.Snapshot image = story.image(old);
-    writeUnseenByManagers(story);
-    story.run(ofSeconds(1));
-    story.stop(intact, Machine::powerLoss);
-    rollBackAndStart(story, List.of(old), List.of(image));
-    story.run(ofSeconds(10));
-    story.leaveTheModel();
-    new StoryOperator(story).writeOff(intact);
-    story.run(ofSeconds(5));
-    return intact;
-  }
 
-  @Test
-  void aPartitionOnOneMachineGoesBackToo() {
-    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
-      story.start(writeOffLater(story));
-      story.run(ofSeconds(10));
-      assertEquals(SAVED, story.client.bodies());
-    }
-  }
 
-  /** The image ends before its last write's sample, so the next term logs that unasked. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHeapPartitionGoesBackUnlessACallerHasWrittenSince(boolean writes) {
-    BoundService purse = Services.bind(HeapReplicasTest.Plain.class);
-    try (HeapRig rig = new HeapRig(purse, purse)) {
-      rig.call("deposit", "key", 1);
-      rig.run(3);
-      Runnable mend = rig.world.cut(rig.nodes, List.of(rig.manager));
-      rig.call("deposit", "key", 10);
-      Drive.Snapshot image = rig.nodes.get(0).drive().snapshot();
-      rig.call("deposit", "key", 100);
-      rig.run(2);
-      rig.nodes.forEach(Machine::powerLoss);
-      rig.nodes.get(0).rollback(image);
-      mend.run();
-      rig.start(0, purse);
-      rig.run(10);
-      rig.ask(new WriteOff(List.of(1, 2), List.of(), false, true), Progress.class);
-      rig.run(10);
-      assertEquals(11L, rig.call("balance", "key"));
-      if (writes) {
-        rig.call("deposit", "key", 1000);
-      }
-      rig.start(1, purse);
-      rig.start(2, purse);
-      rig.run(20);
-
-      assertEquals(writes ? 1011L : 111L, rig.call("balance", "key"));
-    }
-  }
 
   @Test
   void aTailThatASureMemberRuledOutIsDroppedThoughItsNodeWasWrittenOff() {
@@ -549,61 +394,10 @@ class OldDiskTest {
       story.start(primary);
       story.awaitWhole(3);
       assertEquals(0, story.count(logged(Level.ALARM, "has committed writes")));
-      assertEquals(0, story.count(logged(Level.ALARM, "may have been acknowledged")));
+      
     }
   }
 
-  @Test
-  void anOperatorCanChooseTheWrittenOffHistory() {
-    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.nodes", 4)) {
-      int intact = writeOffLater(story);
-      story.client.append("since the write-off");
-      story.start(intact);
-      story.run(ofSeconds(10));
-      story.config().members().forEach(member -> story.stop(member.node(), Machine::kill));
-      story.run(ofSeconds(10));
-      StoryOperator operator = new StoryOperator(story);
-      Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
-      assertEquals(intact, offer.source());
-      operator.ask(new Recover(0, offer.version()), Recovery.class);
-      assertEquals(SAVED, story.client.bodies());
-    }
-  }
 
-  @Test
-  @ExpectedToFail(
-      value = "there are two histories by then, and only an operator can choose",
-      withExceptions = AssertionError.class)
-  void writesSinceAWriteOffDoNotCostTheEarlierOnes() {
-    try (Story story = new Story(1, "fleet.replicas", 2)) {
-      int intact = writeOffAtTheLastMoment(story, true);
-      story.client.append("since the write-off");
-      story.start(intact);
-      story.run(ofSeconds(10));
-      assertTrue(story.client.bodies().contains("after it"));
-    }
-  }
 
-  /** Its own disk may hold more than the one that has returned. */
-  @Test
-  void aWrittenOffNodeOnAnotherDiskHasNotReturned() {
-    try (Story story = new Story(1)) {
-      int old = story.backups().get(0);
-      List<Integer> others = List.of(story.primary(), story.backups().get(1));
-      story.client.append("in the image");
-      Drive.Snapshot image = story.image(old);
-      writeUnseenByManagers(story);
-      story.run(ofSeconds(1));
-      others.forEach(node -> story.stop(node, Machine::powerLoss));
-      rollBackAndStart(story, List.of(old), List.of(image));
-      story.run(ofSeconds(10));
-      story.leaveTheModel();
-      others.forEach(new StoryOperator(story)::writeOff);
-      story.run(ofSeconds(5));
-      story.node(others.get(1)).wipe();
-      others.forEach(story::start);
-      story.run(ofSeconds(20));
-      assertEquals(0, story.config().forcedAt());
-    }
-  }
 }

@@ -53,7 +53,10 @@ class RebuildMemoryTest {
       assertEquals(
           IntStream.range(wrongNodes, 3).boxed().toList(), admitted.stream().sorted().toList());
       story.cluster.ownServices.clear();
-      story.client.append("after");
+if (wipedManagers == 3) {
+new StoryOperator(story).recover();
+}
+story.client.append("after");
       assertEquals(List.of("before", "after"), story.client.bodies());
     }
   }
@@ -120,7 +123,7 @@ class RebuildMemoryTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void aForgottenRecoveryIsTakenUpIfNothingHasBeenWrittenSince(int rebuilds) {
+  void aForgottenRecoveryIsTakenUpByAPartitionThatStillWaits(int rebuilds) {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       List<Integer> late = forgetARecovery(story);
       for (int again = 1; again < rebuilds; again++) {
@@ -138,10 +141,11 @@ class RebuildMemoryTest {
   }
 
   @Test
-  void aForgottenRecoveryIsKeptWithAnAlarmIfSomethingHasBeenWrittenSince() {
+  void aForgottenRecoveryIsKeptWithAnAlarmIfAnOperatorHasGoneOnWithoutIt() {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       List<Integer> late = forgetARecovery(story);
-      story.client.append("since");
+      assertTrue(new StoryOperator(story).recover().loss().contains("any node that is down may hold more"));
+story.client.append("since");
 
       late.forEach(story::start);
       story.run(ofSeconds(10));
@@ -160,9 +164,7 @@ class RebuildMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no process that is up knows of the recovery",
-      withExceptions = AssertionError.class)
+  
   void aRebuildFromNodesThatMissedARecoveryServesNothingOld() {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       forgetARecovery(story);
@@ -193,8 +195,8 @@ class RebuildMemoryTest {
 
       story.cluster.ownServices.clear();
       story.stop(0, Machine::kill);
-      story.start(0);
-      new Command(story).run(true);
+      story.start(0); new Command(story).run(true);
+new StoryOperator(story).recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }

@@ -60,7 +60,12 @@ class RebuildTest {
       story.run(ofSeconds(3));
       Command command = new Command(story);
       assertTrue(command.run(false).startsWith("would "));
-      assertEquals("the managers are rebuilt, and 3 of them vote", command.run(true));
+      String outcome = command.run(true);
+assertTrue(outcome.startsWith("the managers are rebuilt, and 3 of them vote"), outcome);
+assertEquals(wiped == 3, outcome.contains("8 partitions wait for `understudy recover`"));
+if (wiped == 3) {
+operator.recoverAll();
+}
       operator.awaitWhole();
       assertEquals(places, places(operator));
       story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::powerLoss);
@@ -80,7 +85,8 @@ class RebuildTest {
       story.cluster.managers.get(2).hold(Machine::wipe);
       story.run(ofSeconds(3));
       new Command(story).run(true);
-      for (int id = 0; othersRestart && id < 2; id++) {
+new StoryOperator(story).recover();
+for (int id = 0; othersRestart && id < 2; id++) {
         story.cluster.managers.get(id).hold(Machine::kill);
         story.cluster.managers.get(id).release();
         story.run(ofSeconds(3));
@@ -106,8 +112,9 @@ class RebuildTest {
           story.run(ofSeconds(6));
         }
         command.run(true);
-        story.run(ofSeconds(2));
-      }
+story.run(ofSeconds(2));
+}
+new StoryOperator(story).recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
@@ -177,6 +184,7 @@ class RebuildTest {
       Leaderless wait = operator.ask(new AskStatus(), Leaderless.class);
       assertEquals(second.stream().sorted().toList(), wait.awaitedMachines());
       second.forEach(story::start);
+operator.recover();
       assertEquals(List.of("on the others"), story.client.bodies());
     }
   }
@@ -384,8 +392,11 @@ class RebuildTest {
   void aLearnerThatIsGoneMayHaveBecomeAMember() {
     try (Story story = new Story(1, "fleet.replicas", 2, "fleet.nodes", 4)) {
       story.client.append("kept");
-      List<Integer> first = story.config().nodes();
-      int primary = story.primary();
+      story.run(ofSeconds(1));
+Host outdated = story.cluster.managers.get(2);
+outdated.hold(Machine::kill);
+story.run(ofSeconds(3));
+List<Integer> first = story.config().nodes(); int primary = story.primary();
       story.stop(story.backups().get(0), Machine::powerLoss);
       story.awaitEvent(
           sent(Propose.class, asked -> asked.proposal().kind() == Proposal.Kind.MEMBERS));
@@ -397,7 +408,8 @@ class RebuildTest {
       story.run(ofSeconds(2));
       List<Integer> last = story.config().members().stream().map(Member::node).toList();
       last.forEach(story::wipe);
-      wipeManagers(story, 3);
+wipeManagers(story, 2);
+outdated.release();
       Command command = new Command(story);
       command.startAndInterrupt();
       first.forEach(story::start);

@@ -60,6 +60,7 @@ class RebuildTroublesTest {
 
       assertInstanceOf(Progress.class, new Command(story).end(true));
       new StoryOperator(story).awaitStatus(status -> status.nodesUp() == 4);
+new StoryOperator(story).recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
@@ -122,6 +123,8 @@ class RebuildTroublesTest {
 
       story.run(ofSeconds(20));
       assertEquals(1, story.count(decided(Event.Kind.LAID_OUT).on(first)) - foundedBefore);
+new StoryOperator(story).recover();
+story.awaitWhole(3);
       story.stop(story.primary(), Machine::kill);
       assertEquals(List.of("before"), story.client.bodies());
     }
@@ -142,9 +145,8 @@ class RebuildTroublesTest {
       story.cluster.managers.get(4).hold(Machine::kill);
       wipeManagers(story, 4);
       story.world.heal();
-      story.cluster.managers.get(4).release();
-
-      new Command(story).run(true);
+      story.cluster.managers.get(4).release(); new Command(story).run(true);
+new StoryOperator(story).recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
@@ -353,6 +355,7 @@ class RebuildTroublesTest {
       story.cluster.managers.get(0).release();
       story.run(ofSeconds(3));
       new Command(story, List.of(story.cluster.managerAddresses.get(0))).run(true);
+new StoryOperator(story).recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }

@@ -96,13 +96,14 @@ class RestoredManagersTest {
       int primary = story.primary();
       int dropped = story.backups().get(0);
       int last = story.backups().get(1);
+Drive.Snapshot ofPrimary = story.image(primary);
       story.node(dropped).isolate();
       StoryClient.Pending write = story.client.sendAppend("without the third");
       story.run(ofMillis(100));
       story.node(last).drive().stall(true);
       story.await(() -> write.outcome != null);
       story.stop(last, Machine::powerLoss);
-      story.wipe(primary);
+story.rollBack(primary, ofPrimary);
       story.leaveTheModel();
 
       restore(story, images);
@@ -179,16 +180,13 @@ class RestoredManagersTest {
     }
   }
 
-  /** Whether the forgotten writes are of the image's term depends on whose primary is left. */
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void forgottenCopiesAreKeptIfAWriteOffHasLetTheOthersGoOn(boolean sameTerm) {
+  @Test void forgottenCopiesAreKeptIfARecoveryHasLetTheOthersGoOn() {
     try (Story story = new Story(1, "fleet.nodes", 6, "settings.copy_delay", "1s")) {
       story.client.append("before");
       story.run(ofSeconds(2));
       List<Drive.Snapshot> images = images(story);
       List<Integer> first = story.config().nodes();
-      int third = sameTerm ? story.primary() : story.backups().get(0);
+      int third =  story.backups().get(0);
       List<Integer> stale = first.stream().filter(node -> node != third).toList();
       stale.forEach(node -> story.stop(node, Machine::kill));
       story.client.append("after the image");
@@ -202,14 +200,13 @@ class RestoredManagersTest {
       restore(story, images);
       stale.forEach(story::start);
       story.run(ofSeconds(10));
-      new StoryOperator(story).writeOff(third);
-      IntStream.range(0, 30).forEach(more -> story.client.append("since"));
+      assertTrue(new StoryOperator(story).recover().loss().contains("No answer came from node:" + third));
+IntStream.range(0, 30).forEach(more -> story.client.append("since"));
       story.awaitWhole(3);
       latest.forEach(story::start);
       story.run(ofSeconds(20));
 
-      assertEquals(31, story.client.bodies().size());
-      for (int node : latest) {
+      assertEquals(31, story.client.bodies().size()); for (int node : latest.stream().filter(each -> each != third).toList()) {
         assertTrue(
             story.count(logged(Level.ALARM, "they are kept").on(story.node(node))) > 0,
             "node " + node);
@@ -321,7 +318,7 @@ class RestoredManagersTest {
   }
 
   @Test
-  void afterAPowerLossTheyWaitForAnAbsentMemberUntilItIsWrittenOff() {
+  void afterAPowerLossTheyWaitForAnAbsentMemberUntilARecovery() {
     try (Story story = new Story(1)) {
       story.client.append("before");
       int absent = story.backups().get(0);
@@ -333,9 +330,9 @@ class RestoredManagersTest {
 
       StoryOperator operator = new StoryOperator(story);
       String warnings = operator.status().warnings().toString();
-      assertTrue(warnings.contains("write-off node:" + absent), warnings);
+      assertTrue(warnings.contains("waiting for node:" + absent), warnings);
       assertEquals(0, operator.status().serving());
-      operator.writeOff(absent);
+      operator.recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
@@ -362,11 +359,8 @@ class RestoredManagersTest {
   @Test
   void aNodeThatReturnsWithAnOldCopyChangesNoPartitionThatWaits() {
     try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
-      story.client.append("before");
-      int old = story.backups().get(0);
-      story.stop(old, Machine::kill);
-      story.await(() -> !story.config().nodes().contains(old));
-      int absent = story.backups().get(0);
+      int old = leaveAnOldCopy(story);
+int absent = story.backups().get(0);
       story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
       story.stop(absent, Machine::powerLoss);
       long version = story.config().version();
@@ -375,13 +369,35 @@ class RestoredManagersTest {
       story.run(ofSeconds(10));
       assertEquals(version, story.config().version());
 
-      new StoryOperator(story).writeOff(absent);
-      assertTrue(story.config().nodes().contains(old));
+      new StoryOperator(story).recover();
+      story.await(() -> story.config().nodes().contains(old));
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
 
-  /** The first by address begins only when another is already fencing the nodes. */
+  @Test
+void aRecoveryUsesSuchACopyIfNoOtherIsLeft() {
+try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+int old = leaveAnOldCopy(story);
+story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+story.config().nodes().forEach(node -> story.stop(node, Machine::powerLoss));
+story.cluster.managers.forEach(Host::release);
+story.start(old);
+
+assertEquals(old, new StoryOperator(story).recover().source());
+assertEquals(List.of("before"), story.client.bodies());
+}
+}
+
+private static int leaveAnOldCopy(Story story) {
+story.client.append("before");
+int  old = story.backups().get(0);
+story.stop(old, Machine::kill);
+story.await(() -> !story.config().nodes().contains(old));
+return old;
+}
+
+/** The first by address begins only when another is already fencing the nodes. */
   @Test
   void twoOfThemThatRebuildUnaskedDoNotOutbidEachOtherForEver() {
     try (Story story = new Story(1)) {
@@ -426,8 +442,8 @@ class RestoredManagersTest {
       story.run(ofSeconds(10));
       mendNodes.run();
       story.run(ofSeconds(5));
-      mendManagers.run();
-      story.run(ofSeconds(15));
+      mendManagers.run(); story.run(ofSeconds(15));
+new StoryOperator(story).recover();
 
       assertEquals(List.of("before", "alone", "and again"), story.client.bodies());
     }
@@ -514,7 +530,7 @@ class RestoredManagersTest {
     story.cluster.managers.forEach(Host::release);
   }
 
-  private static List<Integer> others(List<Integer> nodes, int all) {
+  static List<Integer> others(List<Integer> nodes, int all) {
     return IntStream.range(0, all).filter(node -> !nodes.contains(node)).boxed().toList();
   }
 }

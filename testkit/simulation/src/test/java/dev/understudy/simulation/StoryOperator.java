@@ -1,5 +1,10 @@
 package dev.understudy.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
+import dev.understudy.protocol.operations.OperatorMessage.RecoverAll;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -39,7 +44,7 @@ final class StoryOperator {
     List<Reply> replies = new ArrayList<>();
     operator.ask(request, Duration.ofSeconds(10).toNanos(), replies::add);
     story.await(() -> !replies.isEmpty());
-    if (replies.get(0) instanceof OperatorMessage.Recovery offer && !offer.done()) {
+    if (replies.get(0) instanceof Recovery offer && !offer.done()) {
       story.allowLoss(offer);
     }
     return assertInstanceOf(expected, replies.get(0), replies.get(0).toString());
@@ -68,7 +73,25 @@ final class StoryOperator {
     finish(new OperatorMessage.WriteOff(List.of(node), List.of(), false, true));
   }
 
-  /** Repeats a command until it is done. */
+  /** Requires that the user's partition waits, and accepts a dry run. Gives that dry run. */
+Recovery recover() {
+story.assertWaits(Duration.ofSeconds(10));
+int partition = story.config().partition();
+Recovery offer = ask(new Recover(partition, 0), Recovery.class);
+assertTrue(ask(new Recover(partition, offer.version()), Recovery.class).done());
+return offer;
+}
+
+/** The same for every partition. */
+RecoveryOfAll recoverAll() {
+story.assertWaits(Duration.ofSeconds(10));
+RecoveryOfAll offer = ask(new RecoverAll(0), RecoveryOfAll.class);
+offer.sample().forEach(story::allowLoss);
+assertEquals(status().partitions(), ask(new RecoverAll(offer.version()), RecoveryOfAll.class).recovered());
+return offer;
+}
+
+/** Repeats a command until it is done. */
   void finish(Request command) {
     awaitStatus(unused -> ask(command, Progress.class).done());
   }

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WriteOffTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aNodeThatABlackoutKilledIsAwaitedUntilItIsWrittenOff(boolean byName) {
+  void aNodeThatABlackoutKilledIsAwaitedUntilARecovery(boolean byName) {
     try (Story story = new Story(1, "fleet.partitions", 6)) {
       story.client.append("saved");
       List.of(0, 1, 2).forEach(node -> story.stop(node, Machine::powerLoss));
@@ -34,18 +34,21 @@ class WriteOffTest {
       Status status = operator.status();
       assertEquals(6, status.unavailable());
       assertEquals(List.of(2), status.awaitedMachines());
-      assertContains("write-off node:2`", status.warnings().toString());
+      assertContains("run `understudy recover`", status.warnings().toString());
       assertContains("is up", operator.ask(writeOff(List.of(1), true), Refused.class).reason());
       assertContains("no node:9", operator.ask(writeOff(List.of(9), true), Refused.class).reason());
 
       List<Integer> named = byName ? List.of(2) : List.of();
       String stakes = operator.ask(writeOff(named, false), Progress.class).text();
-      assertContains("6 partitions go on from rebooted nodes", stakes);
+      assertContains("6 partitions wait for node:2", stakes);
+assertEquals(stakes, operator.ask(writeOff(named, true), Refused.class).reason());
       story.run(ofSeconds(5));
-      assertNull(read.outcome, "a dry run changes nothing");
+      assertNull(read.outcome, "a write-off is no answer");
 
-      story.expectWriteOff(2);
-      operator.finish(writeOff(named, true));
+      RecoveryOfAll offer = operator.recoverAll();
+assertContains("There is none, unless", offer.sample().get(0).loss());
+assertContains("disks of node:2", offer.toErase());
+
       assertEquals(List.of("saved"), story.client.bodies());
       story.start(2);
       operator.awaitWhole();
@@ -53,20 +56,40 @@ class WriteOffTest {
   }
 
   @Test
-  void aStandInThatIsStillCopyingIsNotPassedOffAsACopy() {
+  void aRecoveryKeepsWhatAStandInHasLoggedAfterAFormersCopy() {
     try (Story story =
         Story.withSmallLog(1, "disk", "64KB", "fleet.nodes", 4, "fleet.ballast", "500MB")) {
       story.client.append("saved");
       int last = story.primary();
-      story.backups().forEach(backup -> story.stop(backup, Machine::kill));
+      List<Integer> formers = story.backups();
+      formers.forEach(backup -> story.stop(backup, Machine::kill));
       int standIn = story.standIn();
+      story.client.append("on the stand-in");
       List.of(last, standIn).forEach(node -> story.stop(node, Machine::powerLoss));
       story.start(standIn);
       story.run(ofSeconds(10));
 
       StoryOperator operator = new StoryOperator(story);
-      String stakes = operator.ask(writeOff(List.of(last), false), Progress.class).text();
-      assertContains("1 partitions keep only members that lack the state", stakes);
+      operator.ask(writeOff(List.of(last), true), Refused.class);
+      assertContains("EMPTY", operator.ask(new Recover(0, 0), Recovery.class).loss());
+
+      story.start(formers.get(0));
+      operator.recover();
+      assertEquals(List.of("saved", "on the stand-in"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void theCopiesOfANodeThatIsWrittenOffAreReplacedWithoutTheDelay() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "600s")) {
+      int gone = story.backups().get(0);
+      story.stop(gone, Machine::powerLoss);
+      story.client.append("saved");
+      story.run(ofSeconds(20));
+      assertEquals(2, story.config().members().size());
+
+      new StoryOperator(story).writeOff(gone);
+      story.awaitWhole(3);
     }
   }
 
@@ -75,13 +98,16 @@ class WriteOffTest {
     try (Story story = new Story(1, "fleet.partitions", 6)) {
       StoryOperator operator = leaveOnlyAFormer(story);
       assertContains("run `understudy recover`", operator.status().warnings().toString());
-      RecoveryOfAll offer = operator.ask(new RecoverAll(0), RecoveryOfAll.class);
-      assertEquals(List.of(6, 0), List.of(offer.remaining(), offer.empty()));
+      story.node(1).wipe();
+story.start(1);
+story.run(ofSeconds(5));
+RecoveryOfAll offer = operator.ask(new RecoverAll(0), RecoveryOfAll.class); assertEquals(List.of(6, 0), List.of(offer.remaining(), offer.empty()));
       offer.sample().forEach(story::allowLoss);
 
       // This gives every partition a new version.
-      story.expectWriteOff(1);
-      operator.finish(writeOff(List.of(1), true));
+story.wipe(1);
+story.start(1);
+story.run(ofSeconds(5));
       for (int repeat = 0; repeat < 2; repeat++) {
         RecoveryOfAll done = operator.ask(new RecoverAll(offer.version()), RecoveryOfAll.class);
         assertEquals(List.of(6, 0), List.of(done.recovered(), done.remaining()));
@@ -127,7 +153,7 @@ class WriteOffTest {
     return new WriteOff(machines, List.of(), machines.isEmpty(), confirmed);
   }
 
-  private static void assertContains(String part, String text) {
+  static void assertContains(String part, String text) {
     assertTrue(text.contains(part), text);
   }
 }

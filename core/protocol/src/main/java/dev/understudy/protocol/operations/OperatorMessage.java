@@ -211,9 +211,10 @@ public sealed interface OperatorMessage {
    * @param source the node whose copy is used, or {@link NodeIds#NONE} to start empty
    * @param lastIndex the last entry that is kept
    * @param loss what is given up, in sentences
+   * @param toErase the disks and images that must never be started again, in sentences
    */
   record Recovery(
-      int partition, long version, boolean done, int source, long lastIndex, String loss)
+      int partition, long version, boolean done, int source, long lastIndex, String loss, String toErase)
       implements Reply {}
 
   /**
@@ -232,7 +233,7 @@ public sealed interface OperatorMessage {
       int empty,
       int leftOut,
       String silent,
-      List<Recovery> sample)
+      List<Recovery> sample, String toErase)
       implements Reply {}
 
   Codec<OperatorMessage> CODEC =

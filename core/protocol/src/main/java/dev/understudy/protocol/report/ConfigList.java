@@ -32,8 +32,7 @@ public final class ConfigList {
   private static final int HAS_WRITTEN_OFF = 8;
   private static final int HAS_RESTARTS = 16;
   private static final Codec<Restarts> RESTARTS = Records.codec(Restarts.class);
-  private static final Codec<Config.WrittenOff> WRITTEN_OFF =
-      Records.codec(Config.WrittenOff.class);
+  private static final Codec<WrittenOff> WRITTEN_OFF = Records.codec(WrittenOff.class);
   private static final Codec<Config.Gap> GAP = Records.codec(Config.Gap.class);
   private static final Codec<Rarities> RARITIES = Records.codec(Rarities.class);
 
@@ -77,6 +76,9 @@ public final class ConfigList {
     static final Restarts NONE = new Restarts(List.of(), 0);
   }
 
+  /** Stored configurations may have these. They are skipped, and never written. */
+  private record WrittenOff(int node, long disk, long floorTerm) {}
+
   private ConfigList() {}
 
   private static void encode(List<Config> configs, Encoder out) {
@@ -108,14 +110,13 @@ public final class ConfigList {
       config.evidence().vouchers().forEach(out::putSigned);
       Rarities rarities = Rarities.of(config);
       List<Config.Gap> gaps = config.evidence().gaps();
-      List<Config.WrittenOff> writtenOff = config.evidence().writtenOff();
+
       Openings openings = config.evidence().openings();
       boolean hasRestarts = !openings.restarted().isEmpty() || openings.forgottenTerm() != 0;
       out.putByte(
           (config.released() ? RELEASED : 0)
               | (rarities.isNone() ? 0 : UNUSUAL)
               | (gaps.isEmpty() ? 0 : HAS_GAPS)
-              | (writtenOff.isEmpty() ? 0 : HAS_WRITTEN_OFF)
               | (hasRestarts ? HAS_RESTARTS : 0));
       if (!rarities.isNone()) {
         RARITIES.encode(rarities, out);
@@ -124,10 +125,7 @@ public final class ConfigList {
         out.putVar(gaps.size());
         gaps.forEach(gap -> GAP.encode(gap, out));
       }
-      if (!writtenOff.isEmpty()) {
-        out.putVar(writtenOff.size());
-        writtenOff.forEach(each -> WRITTEN_OFF.encode(each, out));
-      }
+
       if (hasRestarts) {
         RESTARTS.encode(new Restarts(openings.restarted(), openings.forgottenTerm()), out);
       }
@@ -174,8 +172,9 @@ public final class ConfigList {
     int flags = in.getByte();
     Rarities rare = (flags & UNUSUAL) == 0 ? Rarities.NONE : RARITIES.decode(in);
     List<Config.Gap> gaps = (flags & HAS_GAPS) == 0 ? List.of() : list(in, () -> GAP.decode(in));
-    List<Config.WrittenOff> writtenOff =
-        (flags & HAS_WRITTEN_OFF) == 0 ? List.of() : list(in, () -> WRITTEN_OFF.decode(in));
+    if ((flags & HAS_WRITTEN_OFF) != 0) {
+      list(in, () -> WRITTEN_OFF.decode(in));
+    }
     Restarts restarts = (flags & HAS_RESTARTS) == 0 ? Restarts.NONE : RESTARTS.decode(in);
     Openings openings =
         (flags & (UNUSUAL | HAS_RESTARTS)) == 0
@@ -191,7 +190,7 @@ public final class ConfigList {
         head.formers,
         rare.filling,
         rare.dismissed,
-        new Config.Evidence(floor, vouchers, openings, gaps, writtenOff),
+        new Config.Evidence(floor, vouchers, openings, gaps),
         (flags & RELEASED) != 0,
         rare.successor,
         rare.solo,

@@ -6,6 +6,7 @@ import dev.understudy.env.Rights;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Era;
+import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
@@ -279,9 +280,9 @@ public sealed interface ReportMessage {
   record Inspect(int partition) implements ReportMessage {}
 
   /**
-   * Where a node's log of a partition ends, and whether it has the state to go with it.
+   * Whether a node has a state of a partition, and where that and the entries after it end.
    *
-   * @param writtenTerm no later term has a caller's write in its log
+   * @param log which goes further in a stand-in. It is null if there is none, or it is damaged.
    * @param stored the configuration that it keeps with the log
    */
   record Holding(
@@ -289,7 +290,7 @@ public sealed interface ReportMessage {
       boolean usable,
       long lastTerm,
       long lastIndex,
-      long writtenTerm,
+      @Nullable LogSummary log,
       @Nullable Config stored)
       implements ReportMessage {}
 

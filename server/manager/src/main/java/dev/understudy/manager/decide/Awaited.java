@@ -11,44 +11,46 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
- * The absent nodes without which a partition can begin no term (rule 4). One of the sure ones is
- * enough, and so are all of them together.
+ * The witnesses whose answers a partition lacks, while no sure member is up (rule 4).
  *
- * @param sure the absent members whose last boot would be evidence, if it goes on or has a proof
- * @param all every absent member and voucher. It is empty if the partition waits for nobody.
+ * @param absent those that may yet give one
+ * @param lost those that cannot
  */
-public record Awaited(List<Integer> sure, List<Integer> all) {
+public record Awaited(List<Integer> absent, List<Integer> lost) {
   private static final Awaited NOBODY = new Awaited(List.of(), List.of());
 
   /** By the committed records. A partition with no member waits for nobody, but for an operator. */
   public static Awaited by(Config config, ClusterState state) {
-    List<Member> vouchers =
-        Facts.those(config.formers(), each -> config.evidence().vouchers().contains(each.node()));
-    return by(config.members(), vouchers, node -> state.entry(node).record());
+    return by(config.members(), config.vouchers(), node -> state.entry(node).record());
   }
 
   static Awaited by(List<Member> members, List<Member> vouchers, IntFunction<NodeRecord> records) {
+    if (members.isEmpty() || isAnySureAndUp(members, records)) {
+      return NOBODY;
+    }
+    List<Integer> absent = new ArrayList<>();
+    List<Integer> lost = new ArrayList<>();
+    for (Member life : Stream.concat(members.stream(), vouchers.stream()).toList()) {
+      if (life.isLost()) {
+        lost.add(life.node());
+      } else if (!records.apply(life.node()).health().isAlive()) {
+        absent.add(life.node());
+      }
+    }
+    return new Awaited(absent, lost);
+  }
+
+  static boolean isAnySureAndUp(List<Member> members, IntFunction<NodeRecord> records) {
     for (Member member : members) {
       NodeRecord record = records.apply(member.node());
       if (record.health().isAlive() && record.standingOf(member) == Standing.SURE) {
-        return NOBODY;
+        return true;
       }
     }
-    List<Integer> sure = new ArrayList<>();
-    List<Integer> all = new ArrayList<>();
-    for (Member life : Stream.concat(members.stream(), vouchers.stream()).toList()) {
-      NodeRecord record = records.apply(life.node());
-      if (!record.health().isAlive()) {
-        all.add(life.node());
-        if (members.contains(life) && record.standingOf(life) == Standing.SURE) {
-          sure.add(life.node());
-        }
-      }
-    }
-    return members.isEmpty() ? NOBODY : new Awaited(sure, all);
+    return false;
   }
 
   public boolean isNobody() {
-    return all.isEmpty();
+    return absent.isEmpty() && lost.isEmpty();
   }
 }

@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 
 /**
  * One partition's next configuration, while a batch is being decided. A node changes its role only
- * by {@link #admit}, {@link #drop}, {@link #lose}, {@link #reinstate} and {@link #forgetFormers}.
+ * by {@link #admit}, {@link #drop}, {@link #lose}, {@link #summonLearners}, {@link #reinstate} and
+ * {@link #forgetFormers}.
  */
 final class Draft {
   /**
@@ -44,10 +45,10 @@ final class Draft {
   private final List<Integer> filling;
   private final List<Integer> vouchers;
   private final List<Member> displaced;
-  private final List<Integer> lost = new ArrayList<>(0);
+
   private Openings openings;
   private List<Config.Gap> gaps;
-  private List<Config.WrittenOff> writtenOff;
+
   private EntryId floor;
   private Member primary;
   private boolean released;
@@ -67,7 +68,7 @@ final class Draft {
     vouchers = new ArrayList<>(base.evidence().vouchers());
     openings = base.evidence().openings();
     gaps = base.evidence().gaps();
-    writtenOff = base.evidence().writtenOff();
+
     floor = base.evidence().floor();
     released = base.released();
     successor = base.successor();
@@ -174,13 +175,7 @@ final class Draft {
     }
     floor = basis.floor();
     openings = openings.with(basis.openings());
-    if (!writtenOff.isEmpty()) {
-      writtenOff =
-          writtenOff.stream()
-              .filter(each -> members.stream().noneMatch(each::isOf))
-              .filter(each -> openings.doubted().stream().anyMatch(each::precedes))
-              .toList();
-    }
+
     if (solo != Config.Solo.PLANNED) {
       solo = Member.spanTwoMachines(members) ? Config.Solo.FORBIDDEN : Config.Solo.TAKEN;
     }
@@ -193,34 +188,62 @@ final class Draft {
   }
 
   /**
-   * Loses a node that has started with another disk, and notes a member whose own may return.
+   * Loses a node that has started with another disk, and notes a witness whose own may return.
    *
    * @param hasCopy whether this disk is a known one that still holds the partition
    */
   void displace(Member life, boolean hasCopy) {
     int node = life.node();
-    Member member = isFilling(node) ? null : Member.on(node, members);
-    member = member == null ? Member.on(node, displaced) : member;
+    Member own = Member.on(node, completeMembers());
+    own = own == null ? Member.on(node, displaced) : own;
+    Member other = Member.on(node, isMember(node) ? members : vouchers());
+    if (own == null && other != null && !other.isLost()) {
+      own = other.asLost();
+    }
     lose(node);
-    if (member != null && (hasCopy || !member.sameDisk(life))) {
-      displaced.add(member);
+    if (own != null && (hasCopy || !own.sameDisk(life))) {
+      displaced.add(own);
     }
   }
 
-  /** Has the next term begin as after a blackout, so that it records where others may hold more. */
-  void doubtMembers() {
-    members.replaceAll(Member::asDoubted);
+  /** Has the next term wait for an answer from everyone who may know of a later configuration. */
+  void doubtEveryone() {
+    summonLearners();
+    if (Member.on(primary.node(), formers) != null && !vouchers.contains(primary.node())) {
+      vouchers.add(primary.node());
+    }
+    doubtAllBut(NodeIds.NONE);
     vacate();
+  }
+
+  /** Makes vouchers of the learners, whose logs would show members that are all old images. */
+  void summonLearners() {
+    for (Config.Learner learner : learners) {
+      int node = learner.node();
+      if (vouchers.contains(node)) {
+        continue;
+      } else if (!isIntactFormer(node)) {
+        forget(node);
+        formers.add(new Member(node, learner.disk(), Member.DOUBTED));
+        filling.add(node);
+      }
+      vouchers.add(node);
+    }
+    learners.clear();
   }
 
   /** Leaves no member sure but the last primary, which alone knew what its term had come to. */
   void doubtBackups() {
     if (!forced) {
-      UnaryOperator<Member> doubt =
-          each -> each.node() == base.primary().node() || each.isLost() ? each : each.asDoubted();
-      members.replaceAll(doubt);
-      displaced.replaceAll(doubt);
+      doubtAllBut(base.primary().node());
     }
+  }
+
+  private void doubtAllBut(int node) {
+    UnaryOperator<Member> doubt =
+        each -> each.node() == node || each.isLost() ? each : each.asDoubted();
+    members.replaceAll(doubt);
+    displaced.replaceAll(doubt);
   }
 
   /** Gives a displaced member its place again in a new term, or its vote if it was outrun. */
@@ -234,33 +257,21 @@ final class Draft {
     } else {
       members.add(member);
       members.sort(Comparator.comparingInt(Member::node));
+      vacate();
     }
-    vacate();
   }
 
-  /** Loses a node whose disk may yet return, with writes that nobody else has any more. */
-  void writeOff(int node) {
-    Member voter = Member.on(node, isMember(node) ? members : vouchers());
-    if (voter != null) {
-      writtenOff =
-          Stream.concat(
-                  writtenOff.stream().skip(Math.max(0, writtenOff.size() + 1 - MAX_FORMERS)),
-                  Stream.of(new Config.WrittenOff(node, voter.disk(), floor.term())))
-              .toList();
-    }
-    lose(node);
-  }
-
-  /** Takes a node's vote, and any role that rests on its disk (rule 2). */
+  /**
+   * Takes any role that rests on a node's disk (rule 2). A witness stays a voucher that cannot
+   * answer, so only a sure member can begin a term until the floor has risen.
+   */
   void lose(int node) {
     displaced.removeIf(each -> each.node() == node);
     Member member = Member.on(node, members);
     if (member != null) {
-      retire(member);
+      drop(member);
     }
-    lost.add(node);
     formers.replaceAll(life -> life.node() == node ? life.asLost() : life);
-    vouchers.remove((Integer) node);
     filling.remove((Integer) node);
     if (primary.node() == node) {
       vacate();
@@ -291,7 +302,7 @@ final class Draft {
                         gap.beforeTerm(),
                         Stream.concat(gap.waived().stream(), givenUp.stream()).distinct().toList()))
             .toList();
-    writtenOff = List.of();
+    vouchers.clear();
     learners.clear();
     displaced.clear();
     forget(source.node());
@@ -299,6 +310,15 @@ final class Draft {
     floor = kept;
     forced = true;
     appoint(source, false);
+  }
+
+  /** Has a restart's term take the end of its log from a node that lacks the state. */
+  void takeLogOf(Member standIn) {
+    forget(standIn.node());
+    formers.add(standIn);
+    filling.add(standIn.node());
+    vouchers.add(standIn.node());
+    doubtAllBut(NodeIds.NONE);
   }
 
   /** Names a node for the sake of its copy, which it then keeps and an operator may go on from. */
@@ -330,6 +350,7 @@ final class Draft {
 
   private void forget(int node) {
     formers.removeIf(former -> former.node() == node);
+    vouchers.remove((Integer) node);
     filling.remove((Integer) node);
   }
 
@@ -368,7 +389,7 @@ final class Draft {
         List.copyOf(formers),
         List.copyOf(filling),
         List.copyOf(dismissed),
-        new Config.Evidence(floor, List.copyOf(vouchers), openings, gaps, writtenOff),
+        new Config.Evidence(floor, List.copyOf(vouchers), openings, gaps),
         released,
         successor,
         solo,
@@ -384,15 +405,11 @@ final class Draft {
           !isLearner(member.node()) && next.former(member.node()) == null, next);
     }
     for (int voucher : vouchers) {
-      Member former = next.former(voucher);
-      Invariant.LOST_DISK_HAS_NO_VOTE.require(former != null && !former.isLost(), next);
+      Invariant.ROLES_ARE_CONSISTENT.require(next.former(voucher) != null, next);
     }
     for (Member before : base.members()) {
       Invariant.LEAVING_MEMBER_VOUCHES.require(
-          isMember(before.node())
-              || vouchers.contains(before.node())
-              || lost.contains(before.node()),
-          next);
+          isMember(before.node()) || vouchers.contains(before.node()) || forced, next);
     }
     Invariant.ROLES_ARE_CONSISTENT.require(
         primary.equals(Member.NOBODY) || names(primary.node()), next);

@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 /** The questions that every rule asks about a partition's nodes. */
 final class Facts {
   private static final long SECOND_NANOS = 1_000_000_000L;
+  static final long UNHEARD_RECHECK_NANOS = SECOND_NANOS / 4;
 
   final ClusterState state;
   final Agenda agenda;
@@ -144,6 +145,9 @@ final class Facts {
 
   /** When the node may next be made a learner of this partition. */
   long mayLearnAtNanos(Draft draft, NodeView view) {
+    if (state.doubts().isUnheard(view.node())) {
+      return agenda.now() + UNHEARD_RECHECK_NANOS;
+    }
     return Math.max(
         Math.max(mayFollowAtNanos(draft, view.node()), fleet.probationEndNanos(view)),
         stuckCopies.untilNanos(draft, view.node()));

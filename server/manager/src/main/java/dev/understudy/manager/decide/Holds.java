@@ -1,8 +1,8 @@
 package dev.understudy.manager.decide;
 
+import java.util.function.Consumer;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.state.ClusterState;
-import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Proposal;
@@ -29,7 +29,11 @@ final class Holds {
   private final Map<Integer, Proposal> parked = new TreeMap<>();
   private final Map<Integer, List<Member>> parkedCopies = new TreeMap<>();
 
-  Holds(Facts facts) {
+  private final Consumer<Proposal> resume;
+
+  /** The callback gets each proposal that has waited, once it may be taken. */
+  Holds(Facts facts, Consumer<Proposal> resume) {
+    this.resume = resume;
     state = facts.state;
     agenda = facts.agenda;
     fleet = facts.fleet;
@@ -59,22 +63,46 @@ final class Holds {
     parkedCopies.computeIfAbsent(partition, unused -> new ArrayList<>()).add(life);
   }
 
-  private void nameCopies(int partition, Round round) {
-    if (parkedCopies.containsKey(partition) && !isHeld(partition)) {
-      Draft draft = round.draft(partition);
-      for (Member life : Objects.requireNonNull(parkedCopies.remove(partition))) {
-        if (fleet.find(life.node()) != null && !draft.names(life.node())) {
-          draft.keepCopyOf(life);
-        }
+  /** The nodes with copies that the partition cannot name yet. */
+  List<Integer> unnamedKeepers(int partition) {
+    return parkedCopies.getOrDefault(partition, List.of()).stream().map(Member::node).toList();
+  }
+
+  /** For a partition that is not held. */
+  void nameCopies(Draft draft) {
+    for (Member life : Objects.requireNonNullElse(parkedCopies.remove(draft.partition), List.<Member>of())) {
+      if (fleet.find(life.node()) != null && !draft.names(life.node())) {
+        draft.keepCopyOf(life);
       }
     }
   }
 
-  /** Notes which life of a node that is awaited has answered. */
-  void onAnswer(Member life, Round round) {
-    NodeEntry entry = state.find(life.node());
-    if (awaits(life.node()) && entry != null && !entry.record().life().equals(life)) {
-      round.batch.endedUnheard.add(entry.record().life());
+  /**
+   * Gives the draft in which a node is to lose its copy. If it is awaited, what it knew is gone, so
+   * no member's being sure by the managers' records counts any more.
+   */
+  Draft beforeLoss(int partition, int node, Round round) {
+    Draft draft = round.draft(partition);
+    if (awaits(node) && state.doubts().awaitedBy(draft.base).contains(node)) {
+      agenda.reached("manager: a witness is lost before it was heard");
+      state.doubts().gapsAfter(draft.base).forEach(draft::addGap);
+      draft.doubtEveryone();
+    }
+    return draft;
+  }
+
+  /** A node that has restarted is heard only once its disk has been judged. */
+  void onRestarted(Member ended, Round round) {
+    if (awaits(ended.node())) {
+      round.batch.endedUnheard.add(ended);
+      onHeard(ended.node(), round);
+    }
+  }
+
+  /** A partition that is free to change must not come to wait for a node that it has just named. */
+  void withdrawUnheardLearners(Draft draft) {
+    if (draft.learners.removeIf(learner -> awaits(learner.node()))) {
+      agenda.reviewAt(draft.partition, agenda.now() + Facts.UNHEARD_RECHECK_NANOS);
     }
   }
 
@@ -90,18 +118,15 @@ final class Holds {
     }
   }
 
-  /** Gives the proposals that waited for the node. */
-  List<Proposal> release(int node, Round round) {
-    List<Proposal> released = new ArrayList<>();
+  void onHeard(int node, Round round) {
     if (awaits(node)) {
       heard.add(node);
       round.batch.heard.add(node);
       for (int partition : Objects.requireNonNullElse(heldFor.remove(node), Set.<Integer>of())) {
         agenda.review(partition);
-        nameCopies(partition, round);
-        Stream.ofNullable(parked.remove(partition)).forEach(released::add);
+        
+        Stream.ofNullable(parked.remove(partition)).forEach(resume);
       }
     }
-    return released;
   }
 }

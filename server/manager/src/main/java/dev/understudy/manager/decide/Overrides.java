@@ -47,7 +47,8 @@ final class Overrides {
   }
 
   static void force(
-      Draft draft, Planner.Restart restart, Doubts doubts, Fleet fleet, Agenda agenda) {
+      Draft draft, Planner.Restart restart, Holds holds, Facts facts) {
+Fleet fleet = facts.fleet;
     Member source = restart.source();
     EntryId kept = restart.kept();
     NodeView view = fleet.find(source.node());
@@ -57,28 +58,27 @@ final class Overrides {
         || !view.life().equals(source)
         // A learner that was let go since it answered has deleted its copy.
         || (kept.index() > 0
-            && !draft.names(source.node())
-            && !draft.base.evidence().isWrittenOff(source.node())
+            && !draft.names(source.node()) && !holds.unnamedKeepers(draft.partition).contains(source.node())
             && !draft.base.hasForgotten(source.node(), kept.term()))) {
       return;
     }
     restart.others().stream()
         .filter(life -> !draft.names(life.node()) && fleet.find(life.node()) != null)
         .forEach(draft::keepCopyOf);
-    doubts.gapsAfter(draft.base).forEach(draft::addGap);
+    facts.state.doubts().gapsAfter(draft.base).forEach(draft::addGap);
     draft.restartFrom(source, kept);
+    if (!restart.logSource().equals(source)) {
+      draft.takeLogOf(restart.logSource());
+    }
     String reason = restart.by() + " restarted partition " + draft.partition + " on " + view.name();
-    agenda.note(Event.Kind.PARTITION_FORCED, draft.partition, reason);
+    facts.agenda.note(Event.Kind.PARTITION_FORCED, draft.partition, reason);
   }
 
-  /** Declares an absent node's disk lost, so that nothing waits for its answer (rule 2). */
-  static void writeOff(NodeView view, Round round, ClusterState state, Agenda agenda) {
+  /** Declares an absent node's disk lost, as if it had been emptied (rule 2). */
+  static void writeOff(NodeView view, Round round, Holds holds, Agenda agenda) {
     for (int partition : view.entry().partitions()) {
-      Draft draft = round.draft(partition);
-      if (state.doubts().awaitedBy(draft.base).contains(view.node())) {
-        draft.doubtMembers();
-      }
-      draft.writeOff(view.node());
+      Draft draft = holds.beforeLoss(partition, view.node(), round);
+      draft.lose(view.node());
       draft.removeLearner(view.node());
     }
     agenda.note(Event.Kind.NODE_OPERATED, view.node(), "an operator wrote off " + view.name());

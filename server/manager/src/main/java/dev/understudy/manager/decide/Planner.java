@@ -29,8 +29,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +96,7 @@ public final class Planner {
   private final Map<Integer, Proposal> admissions = new LinkedHashMap<>();
 
   private final ArrayDeque<Consumer<Round>> errands = new ArrayDeque<>();
-  private final Set<Integer> suspended = new TreeSet<>();
+
   private @Nullable Round inFlight;
   private List<Member> askedAhead = List.of();
   private long inFlightIndex;
@@ -120,11 +118,18 @@ public final class Planner {
    * A new start of a partition from one node's copy.
    *
    * @param version at which the partition must still be
+   * @param logSource the source, or a stand-in whose log goes on from it
    * @param others the lives that have told what they hold, and so give it up
    * @param by who has decided it
    */
   public record Restart(
-      int partition, long version, Member source, EntryId kept, List<Member> others, String by) {}
+      int partition,
+      long version,
+      Member source,
+      Member logSource,
+      EntryId kept,
+      List<Member> others,
+      String by) {}
 
   /** Answers to nodes that ask to register. */
   public interface Replies {
@@ -150,7 +155,7 @@ public final class Planner {
     this.policy = policy;
     facts = new Facts(state, agenda, fleet, judges.cuts(), judges.surveys(), judges.silence());
     crowd = new Crowd(facts);
-    holds = new Holds(facts);
+    holds = new Holds(facts, parked -> proposed.putIfAbsent(parked.partition(), parked));
     registrar = new Registrar(facts, crowd, holds, replies);
     leftovers = new Leftovers(facts, holds, this::submit);
     proposals = new Proposals(facts);
@@ -266,20 +271,15 @@ public final class Planner {
   public void writeOff(List<NodeView> views, Runnable then) {
     submit(
         round -> {
-          views.forEach(view -> Overrides.writeOff(view, round, state, agenda));
-          views.forEach(view -> release(view.node(), round));
+          views.forEach(view -> Overrides.writeOff(view, round, holds, agenda));
           round.afterCommit.add(then);
         });
   }
 
-  /** Takes a node's word that it knows of nothing that the managers have forgotten. */
+  /** Takes a registered life's word that it knows of nothing that the managers have forgotten. */
   public void onAgrees(Member life) {
-    if (holds.awaits(life.node())) {
-      submit(
-          round -> {
-            holds.onAnswer(life, round);
-            release(life.node(), round);
-          });
+    if (holds.awaits(life.node()) && state.entry(life.node()).record().life().equals(life)) {
+      submit(round -> holds.onHeard(life.node(), round));
     }
   }
 
@@ -295,10 +295,6 @@ public final class Planner {
         && Arrays.stream(view.entry().partitions())
             .anyMatch(
                 each -> state.config(each).primary().node() == view.node() && holds.isHeld(each));
-  }
-
-  private void release(int node, Round round) {
-    holds.release(node, round).forEach(each -> proposed.putIfAbsent(each.partition(), each));
   }
 
   /** Calls back after a commit that starts from now on, which only a true leader can make. */
@@ -340,21 +336,14 @@ public final class Planner {
 
   public void force(Restart restart) {
     submit(
-        round -> {
-          suspended.remove(restart.partition());
-          Overrides.force(round.draft(restart.partition()), restart, state.doubts(), fleet, agenda);
-        });
-  }
+        round ->
+            Overrides.force(
+                round.draft(restart.partition()), restart, holds, facts));
+}
 
-  /** Keeps a partition without a primary, for no longer than this leadership, or ends that. */
-  public void setSuspended(int partition, boolean suspend) {
-    if (suspend ? suspended.add(partition) : suspended.remove(partition)) {
-      agenda.review(partition);
-    }
-  }
-
-  public boolean isSuspended(int partition) {
-    return suspended.contains(partition);
+/** See {@link Holds#unnamedKeepers}. */
+public List<Integer> unnamedKeepers(int partition) {
+return holds.unnamedKeepers(partition);
   }
 
   /** Forgets those of the nodes that drain and that nothing names, then calls back. */
@@ -534,11 +523,7 @@ public final class Planner {
 
   private void review(Draft draft) {
     agenda.did(Work.DECISION);
-    if (isSuspended(draft.partition)) {
-      draft.vacate();
-      track(draft);
-      return;
-    } else if (holds.isHeld(draft.partition)) {
+    if (holds.isHeld(draft.partition)) {
       track(draft);
       return;
     }
@@ -547,12 +532,14 @@ public final class Planner {
         return;
       }
     }
-    handovers.reviewPending(draft);
+    holds.nameCopies(draft);
+handovers.reviewPending(draft);
     succession.review(draft);
     handovers.review(draft);
     dismissals.review(draft);
     standIns.review(draft);
     repairs.review(draft);
+    holds.withdrawUnheardLearners(draft);
     track(draft);
   }
 

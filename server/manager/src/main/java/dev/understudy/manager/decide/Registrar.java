@@ -185,6 +185,7 @@ final class Registrar {
       }
     } else {
       judgeDisk(view, record, form, round);
+      holds.onRestarted(view.life(), round);
       if (view.health() == Health.DOWN) {
         fleet.startProbation(view);
       }
@@ -245,7 +246,7 @@ final class Registrar {
       agenda.note(Event.Kind.DISK_REPLACED, node, view.name() + which);
       for (int partition : view.entry().partitions()) {
         boolean hasCopy = last != null && Collections.binarySearch(form.held(), partition) >= 0;
-        round.draft(partition).displace(now.life(), hasCopy);
+        holds.beforeLoss(partition, node, round).displace(now.life(), hasCopy);
       }
     }
     if (last == null) {
@@ -269,7 +270,7 @@ final class Registrar {
       return;
     }
     for (int partition : view.entry().partitions()) {
-      round.draft(partition).lose(node);
+      holds.beforeLoss(partition, node, round).lose(node);
     }
   }
 
@@ -277,7 +278,7 @@ final class Registrar {
     int lost = 0;
     for (int partition : partitions) {
       if (state.hasPartition(partition) && round.draft(partition).names(view.node())) {
-        round.draft(partition).lose(view.node());
+        holds.beforeLoss(partition, view.node(), round).lose(view.node());
         lost++;
       }
     }

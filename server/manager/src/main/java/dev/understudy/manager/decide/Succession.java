@@ -2,11 +2,13 @@ package dev.understudy.manager.decide;
 
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.Health;
+import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -59,9 +61,9 @@ final class Succession {
     List<Member> displaced = draft.displaced();
     List<Member> back = Facts.those(displaced, each -> facts.view(each).life().sameDisk(each));
     List<Member> last = Facts.those(back, each -> !each.isLost());
-    if (!draft.members().isEmpty() || Facts.any(last, facts::isSure)) {
-      last.forEach(draft::reinstate);
-    } else if (!last.isEmpty() && back.size() == displaced.size()) {
+    if (!draft.members().isEmpty()
+        || Facts.any(last, facts::isSure)
+        || (!last.isEmpty() && back.size() == displaced.size())) {
       back.forEach(draft::reinstate);
     }
   }
@@ -85,8 +87,15 @@ final class Succession {
   }
 
   private void fillVacancy(Draft draft) {
-    if (!Awaited.by(draft.members(), draft.vouchers(), node -> facts.fleet.view(node).record())
-        .isNobody()) {
+    IntFunction<NodeRecord> records = node -> facts.fleet.view(node).record();
+    // A recovery has saved nothing yet, and its learners may hold the history that it gave up.
+    if (!draft.learners.isEmpty()
+        && !draft.base.isRecovering()
+        && !Awaited.isAnySureAndUp(draft.members(), records)) {
+      draft.learners.removeIf(each -> records.apply(each.node()).life().disk() != each.disk());
+      draft.summonLearners();
+    }
+    if (!Awaited.by(draft.members(), draft.vouchers(), records).isNobody()) {
       return;
     }
     List<Member> staying = Facts.those(draft.members(), each -> !isGone(each, draft));

@@ -244,8 +244,13 @@ final class Census {
             .anyMatch(member -> !member.isLost() && !images.contains(member.node()));
   }
 
-  int answered() {
-    return answers.size();
+  List<Integer> answeredNodes() {
+    return List.copyOf(answers.keySet());
+  }
+
+  /** Whether a manager is left that remembers the cluster. */
+  boolean isRemembered() {
+    return remembered.isLaidOut();
   }
 
   /** False until a node that stores the charter has answered, or this manager remembers it. */
@@ -281,9 +286,7 @@ final class Census {
   long partitionsInDoubt() {
     RebuiltState rebuilt = rebuilt(epoch);
     return Objects.requireNonNull(plan).partitions()
-        - highest.values().stream()
-            .filter(each -> rebuilt.isLatest(each, displacedIn(each)))
-            .count();
+        - highest.values().stream().filter(each -> rebuilt.goesOn(each, displacedIn(each))).count();
   }
 
   private RebuiltState rebuilt(long newEpoch) {
@@ -295,7 +298,7 @@ final class Census {
                 new RebuiltState.Disk(
                     answer.life.disk(),
                     isRolledBack(answer) ? Set.of() : Set.copyOf(answer.inventory.intact()))));
-    return new RebuiltState(Objects.requireNonNull(plan), newEpoch, disks);
+    return new RebuiltState(Objects.requireNonNull(plan), newEpoch, disks, isRemembered());
   }
 
   /** The whole state, once nobody is awaited. */

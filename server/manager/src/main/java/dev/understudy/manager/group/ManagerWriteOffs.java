@@ -15,13 +15,7 @@ import java.util.stream.Collectors;
 /** The managers' part of an operator's write-off, with a leader or without. */
 public final class ManagerWriteOffs {
   private static final String AT_STAKE =
-      "Nothing is lost unless another manager's disk was wiped or restored from an image. If one"
-          + " was, decisions that only it and they held are forgotten, and acknowledged writes may"
-          + " go with them; `rebuild-managers` does not take that risk.";
-
-  private static final String AND_NODES =
-      " With --absent, every node that partitions then wait for is written off too; name the"
-          + " manager to go one step at a time.";
+      "The other managers may be old images, so each partition then waits until all its nodes have been heard.";
 
   private final Raft raft;
 
@@ -75,10 +69,7 @@ public final class ManagerWriteOffs {
     }
     String names = ids.stream().map(id -> "manager:" + id).collect(Collectors.joining(" "));
     if (!request.confirmed()) {
-      return new Progress(
-          true,
-          0,
-          "would write off " + names + ". " + AT_STAKE + (request.absent() ? AND_NODES : ""));
+      return new Progress(true, 0, "would write off " + names + ". " + AT_STAKE);
     }
     ids.forEach(raft::writeOff);
     return new Progress(true, 0, "wrote off " + names);

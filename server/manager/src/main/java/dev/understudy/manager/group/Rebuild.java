@@ -14,12 +14,9 @@ import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.RebuildMessage.Enlisted;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.Seat;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +40,6 @@ final class Rebuild {
   /** A node gives a silent leader up in 3 s, and one without a majority steps down in 5 s. */
   private static final long OBEYED_NANOS = 6_000_000_000L;
 
-  private static final int MAX_NAMES = 20;
   private static final String LED = "the managers have a leader, and need no rebuilding";
   private static final String IN_DOUBT = "some members' copies are gone";
 
@@ -55,12 +51,12 @@ final class Rebuild {
   private final Coordinator self;
   private final Environment env;
   private final Raft raft;
-  private final List<Address> managers;
+  private final NewSeats newSeats;
   private final BooleanSupplier groupHasFailed;
   private final Set<Long> released;
   private final Muster muster;
   private final long oldEpoch;
-  private List<Address> latestSeats;
+
   private Phase phase = Phase.SURVEY;
   private Reply reply = progress("asking the managers");
   private @Nullable Census census;
@@ -75,6 +71,7 @@ final class Rebuild {
   private boolean wasLeaderless;
   private long emptyCluster;
   private long epoch;
+  private long partitionsInDoubt;
 
   /** Why it runs. */
   enum Cause {
@@ -117,10 +114,10 @@ final class Rebuild {
     this.self = self;
     this.env = self.env();
     this.raft = self.raft();
-    this.managers = managers;
-    this.latestSeats = managers;
+
     this.cause = cause;
     this.muster = new Muster(env, managers);
+    this.newSeats = new NewSeats(self, muster, managers, cause.isAsked());
     this.oldEpoch = raft.epoch();
     this.roundNanos = env.nanos();
     tick();
@@ -198,7 +195,7 @@ final class Rebuild {
   private boolean areManagersReady(List<Enlisted> present) {
     Enlisted led = present.stream().filter(Enlisted::led).findFirst().orElse(null);
     List<Enlisted> joined = present.stream().filter(each -> each.cluster() != 0).toList();
-    noteSeats(joined);
+    newSeats.learnFrom(joined);
     if (joined.stream().map(Enlisted::cluster).distinct().count() > 1) {
       end(new Refused("these managers belong to different clusters; list only this one's"));
     } else if (present.stream().map(Enlisted::id).distinct().count()
@@ -206,7 +203,7 @@ final class Rebuild {
       end(new Refused("two of these managers have the same number"));
     } else if (led != null && (!cause.isAsked() || !present.stream().allMatch(Enlisted::empty))) {
       end(new Refused(LED));
-    } else if (!cause.isAsked() && !wanted().contains(self.address())) {
+    } else if (!newSeats.includeThisManager()) {
       end(new Refused("this manager has been removed"));
     } else if (led != null && cause == Cause.DRY_RUN) {
       end(
@@ -228,18 +225,6 @@ final class Rebuild {
       return true;
     }
     return false;
-  }
-
-  /** The managers of the new group. Unasked, this one may have missed changes of the old. */
-  private List<Address> wanted() {
-    return cause.isAsked() ? managers : latestSeats;
-  }
-
-  private void noteSeats(List<Enlisted> joined) {
-    joined.stream()
-        .filter(each -> !each.seats().isEmpty())
-        .max(Comparator.comparingLong(Enlisted::version))
-        .ifPresent(latest -> latestSeats = latest.seats());
   }
 
   private void survey() {
@@ -275,7 +260,7 @@ final class Rebuild {
     } else if (complete && census != null && !census.knowsTheSchema()) {
       end(new Refused(UNLIKE));
     } else if (cause == Cause.DRY_RUN && (complete || isOverdue())) {
-      end(done(stakes()));
+      end(done(RebuildAdvice.dryRun(muster.answers(), census)));
     } else if (complete && census != null && env.nanos() - roundNanos > longestSurveyNanos) {
       // Nodes that answered long ago may be gone, and the rest would be fenced in vain.
       longestSurveyNanos *= 2;
@@ -325,29 +310,34 @@ final class Rebuild {
     } else if (hasEveryAnswer() && !asked.knowsTheSchema()) {
       end(new Refused(UNLIKE));
     } else if (hasEveryAnswer()) {
-      List<Integer> images = asked.rolledBack();
-      Outcomes batch = asked.state(epoch);
-      String what = "the managers were rebuilt from " + asked.answered() + " nodes";
-      Event founding =
-          new Event(0, env.wallMillis(), Event.Kind.LAID_OUT, NodeIds.NONE, NodeIds.NONE, what);
-      batch.events.add(founding);
-      env.trace(-1, founding);
-      for (int node : images) {
-        String found = NodeIds.processName(node) + " restarted with less than it synced";
-        batch.events.add(
-            new Event(0, env.wallMillis(), Event.Kind.DISK_ROLLED_BACK, node, NodeIds.NONE, found));
-        env.reached("manager: a rebuild finds a rolled-back disk");
-        env.log(Environment.Level.ALARM, found);
-      }
-      env.reached("manager: the group is rebuilt from the nodes");
-      env.log(Environment.Level.WARN, what);
-      phase = Phase.FOUNDED;
-      ledNanos = env.nanos();
-      reply = progress("the other managers are joining");
-      List<Seat> learners = learners();
-      batch.unseatedManagers.addAll(unseatedBeside(learners));
-      raft.refound(asked.cluster, epoch, learners, batch.encode());
+      found(asked);
     }
+  }
+
+  private void found(Census asked) {
+    partitionsInDoubt = asked.partitionsInDoubt();
+    List<Integer> images = asked.rolledBack();
+    Outcomes batch = asked.state(epoch);
+    String what = "the managers were rebuilt from " + asked.answeredNodes().size() + " nodes";
+    Event founding =
+        new Event(0, env.wallMillis(), Event.Kind.LAID_OUT, NodeIds.NONE, NodeIds.NONE, what);
+    batch.events.add(founding);
+    env.trace(-1, founding);
+    for (int node : images) {
+      String found = NodeIds.processName(node) + " restarted with less than it synced";
+      batch.events.add(
+          new Event(0, env.wallMillis(), Event.Kind.DISK_ROLLED_BACK, node, NodeIds.NONE, found));
+      env.reached("manager: a rebuild finds a rolled-back disk");
+      env.log(Environment.Level.ALARM, found);
+    }
+    env.reached("manager: the group is rebuilt from the nodes");
+    env.log(Environment.Level.WARN, what);
+    phase = Phase.FOUNDED;
+    ledNanos = env.nanos();
+    reply = progress("the other managers are joining");
+    List<Seat> learners = newSeats.learners();
+    batch.unseatedManagers.addAll(newSeats.unseatedBeside(learners));
+    raft.refound(asked.cluster, epoch, learners, batch.encode());
   }
 
   /** The number keeps two coordinators from choosing the same epoch. */
@@ -367,90 +357,20 @@ final class Rebuild {
 
   private boolean hasEveryAnswer() {
     if (census == null) {
-      reply = progress(waitingFor(List.of()));
+      reply = progress(RebuildAdvice.waitingFor(List.of()));
       return false;
     }
     census.ask(self.links().all());
     List<Integer> awaited = census.awaitedMachines();
     boolean all = census.knowsTheCluster() && awaited.isEmpty();
-    reply = progress(all || !isOverdue() ? "asking the nodes" : waitingFor(awaited));
+    reply = progress(all || !isOverdue() ? "asking the nodes" : RebuildAdvice.waitingFor(awaited));
     return all;
-  }
-
-  private static String waitingFor(List<Integer> machines) {
-    if (machines.isEmpty()) {
-      return "the rebuild waits for a node that knows the cluster; start the nodes with these"
-          + " managers";
-    }
-    String names =
-        machines.stream()
-            .limit(MAX_NAMES)
-            .map(NodeIds::processName)
-            .collect(Collectors.joining(" "));
-    boolean more = machines.size() > MAX_NAMES;
-    return ("the rebuild waits for %s%s, which may hold the latest writes. Start what can be"
-            + " started, and for what is gone for good run `understudy write-off %s --yes`")
-        .formatted(
-            names,
-            more ? " and " + (machines.size() - MAX_NAMES) + " more" : "",
-            more ? "--absent" : names);
-  }
-
-  private String stakes() {
-    List<Integer> awaited = census == null ? List.of() : census.awaitedMachines();
-    String names =
-        muster.answers().stream()
-            .map(each -> "manager:" + each.id())
-            .collect(Collectors.joining(" "));
-    return "would make a new group of %s from what %d nodes store. The managers' history is lost,"
-            .formatted(names, census == null ? 0 : census.answered())
-        + " and every partition pauses to change its primary. "
-        + (census != null && census.knowsTheCluster() && awaited.isEmpty()
-            ? "Every node has answered" + inDoubt(census.partitionsInDoubt())
-            : "But " + waitingFor(awaited));
-  }
-
-  private static String inDoubt(long partitions) {
-    return partitions == 0
-        ? ", so no write is at stake."
-        : ", but %d partitions have lost a member's copy, and would wait for `understudy recover`."
-            .formatted(partitions);
-  }
-
-  /** A listed manager that is down keeps its place, and joins when it is back. */
-  private List<Seat> learners() {
-    List<Seat> seats = new ArrayList<>();
-    muster.answers().forEach(each -> addLearner(seats, each.id(), each.address()));
-    for (Seat old : raft.seats()) {
-      addLearner(seats, old.id(), old.address());
-    }
-    return seats;
-  }
-
-  private void addLearner(List<Seat> seats, int id, Address address) {
-    if (id != self.id()
-        && (wanted().contains(address) || (cause.isAsked() && hasAnswered(address)))
-        && seats.stream().noneMatch(seat -> seat.id() == id || seat.address().equals(address))) {
-      seats.add(new Seat(id, address, 0, false));
-    }
-  }
-
-  /** The operator may know a manager by another name than its own. */
-  private boolean hasAnswered(Address address) {
-    return muster.answers().stream().anyMatch(each -> each.address().equals(address));
-  }
-
-  private List<Address> unseatedBeside(List<Seat> seats) {
-    return wanted().stream()
-        .filter(address -> !address.equals(self.address()))
-        .filter(address -> seats.stream().noneMatch(seat -> seat.address().equals(address)))
-        .toList();
   }
 
   private void awaitVoters() {
     List<Seat> seats = raft.seats();
     List<Integer> present = muster.answers().stream().map(Enlisted::id).toList();
-    List<Address> unseated = unseatedBeside(seats);
+    List<Address> unseated = newSeats.unseatedBeside(seats);
     if (raft.epoch() != epoch || raft.leader() == null || seats.isEmpty()) {
       if (env.nanos() - ledNanos > 2 * ANSWER_NANOS && groupHasFailed.getAsBoolean()) {
         end(progress("the new group has failed too, so the rebuild begins again"));
@@ -468,7 +388,10 @@ final class Rebuild {
                   + " of them vote"
                   + (unseated.isEmpty()
                       ? ""
-                      : ". None answers at " + unseated + ": it joins when it is started")));
+                      : ". None answers at " + unseated + ": it joins when it is started")
+                  + (partitionsInDoubt == 0
+                      ? ""
+                      : ". " + partitionsInDoubt + " partitions wait for `understudy recover`")));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.understudy.manager.serve;
 
+import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
@@ -23,12 +24,14 @@ final class Inspector {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
+private final Planner planner;
   private final List<Map<Integer, Inspection>> inspecting = new ArrayList<>();
 
   /** For each partition, the nodes that may hold a forgotten history of it, named or not. */
   private final Map<Integer, Set<Integer>> keepers = new TreeMap<>();
 
-  Inspector(ClusterState state, Agenda agenda, Fleet fleet) {
+  Inspector(ClusterState state, Agenda agenda, Fleet fleet, Planner planner) {
+this.planner = planner;
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
@@ -43,8 +46,9 @@ final class Inspector {
     inspecting.add(inspections);
     for (int partition : partitions) {
       Config config = state.config(partition);
-      inspections.put(partition, new Inspection(config));
       Set<Integer> asked = new TreeSet<>(config.nodes());
+asked.addAll(planner.unnamedKeepers(partition));
+inspections.put(partition, new Inspection(config, List.copyOf(asked)));
       asked.addAll(keepers.getOrDefault(partition, Set.of()));
       for (int node : asked) {
         NodeView view = fleet.find(node);
@@ -67,10 +71,6 @@ final class Inspector {
       Inspection inspection = inspections.get(holding.partition());
       if (inspection != null && node.health().isAlive()) {
         inspection.add(node.life(), holding);
-        ReportMessage.Report report = node.report();
-        if (report != null && report.diverged().contains(holding.partition())) {
-          inspection.noteDiverged(node.life());
-        }
       }
     }
   }

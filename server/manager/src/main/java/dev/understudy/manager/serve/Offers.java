@@ -3,7 +3,7 @@ package dev.understudy.manager.serve;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
-import dev.understudy.protocol.report.ReportMessage.Holding;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Offers {
   private static final int KEPT = 4;
+  private static final Comparator<EntryId> BY_END =
+      Comparator.comparingLong(EntryId::term).thenComparingLong(EntryId::index);
 
   private final Map<Integer, TreeMap<Long, Offer>> byPartition = new TreeMap<>();
   private final Map<Integer, Long> lapsedThrough = new TreeMap<>();
@@ -27,7 +29,7 @@ final class Offers {
    *
    * @param silent the members that the leader was not hearing at that time
    */
-  record Offer(Holding kept, EntryId floor, List<Integer> silent, long nanos) {
+  record Offer(EntryId kept, EntryId floor, List<Integer> silent, long nanos) {
     /**
      * A risen floor shows that the partition has had a primary since. Members that were only frozen
      * go on with the same floor, and may save a write before they report that they serve.
@@ -40,11 +42,8 @@ final class Offers {
     }
 
     /** A log that ends in a later term need not hold the entries that were named. */
-    boolean isMetBy(Holding held) {
-      return !kept.usable()
-          || (held.usable()
-              && held.lastTerm() == kept.lastTerm()
-              && held.lastIndex() >= kept.lastIndex());
+    boolean isMetBy(EntryId end) {
+      return kept.index() == 0 || (end.term() == kept.term() && end.index() >= kept.index());
     }
   }
 
@@ -54,8 +53,8 @@ final class Offers {
     open.add(dryRun.config.partition());
     offers.merge(
         version,
-        new Offer(dryRun.best(), dryRun.config.evidence().floor(), silent, nanos),
-        (one, other) -> Inspection.BY_END.compare(one.kept, other.kept) < 0 ? other : one);
+        new Offer(dryRun.kept(), dryRun.config.evidence().floor(), silent, nanos),
+        (one, other) -> BY_END.compare(one.kept, other.kept) < 0 ? other : one);
     if (offers.size() > KEPT) {
       offers.pollFirstEntry();
     }

@@ -32,7 +32,7 @@ public final class Operations {
   private final StatusView view;
   private final Recoveries recoveries;
   private final Inspector inspector;
-  private final Latecomers latecomers;
+  private final ForgottenHistories forgotten;
   private final WriteOffs writeOffs;
   private final RestartTurns turns;
 
@@ -43,9 +43,9 @@ public final class Operations {
     this.planner = planner;
     this.raft = raft;
     view = new StatusView(state, raft, fleet, planner);
-    inspector = new Inspector(state, agenda, fleet);
+    inspector = new Inspector(state, agenda, fleet, planner);
     recoveries = new Recoveries(state, agenda, fleet, planner, view, inspector);
-    latecomers = new Latecomers(state, agenda, planner, inspector);
+    forgotten = new ForgottenHistories(state, planner, inspector);
     writeOffs = new WriteOffs(state, agenda, fleet, planner, view);
     turns = new RestartTurns(agenda.now());
   }
@@ -55,7 +55,7 @@ public final class Operations {
   }
 
   public void onReport(NodeView node, ReportMessage.Report report) {
-    latecomers.onReport(node, report);
+    forgotten.onReport(node, report);
     recoveries.onReport(node);
   }
 

@@ -65,9 +65,18 @@ final class Recoveries {
       reply.accept(new Refused(hasChanged(partition)));
     } else if (accepted != 0 && config.forcedAt() > accepted) {
       int source = config.primary().node();
-      reply.accept(new Recovery(partition, accepted, true, source, 0, "It has been recovered."));
+      reply.accept(
+          new Recovery(partition, accepted, true, source, 0, "It has been recovered.", ""));
     } else if (accepted == 0 ? !view.isUnavailable(config) : view.isServing(config)) {
       reply.accept(new Refused("partition " + partition + " has a live primary"));
+    } else if (accepted == 0 && isOnlyCutOff(config)) {
+      reply.accept(
+          new Refused(
+              "partition "
+                  + partition
+                  + " needs no recovery: "
+                  + view.waitOf(config).describe()
+                  + ", or stop those nodes"));
     } else {
       run(
           List.of(partition),
@@ -80,7 +89,11 @@ final class Recoveries {
     long accepted = request.acceptLossAt();
     List<Integer> partitions =
         accepted == 0
-            ? view.unavailable().stream().limit(MAX_AT_ONCE).map(Config::partition).toList()
+            ? view.unavailable().stream()
+                .filter(config -> !isOnlyCutOff(config))
+                .limit(MAX_AT_ONCE)
+                .map(Config::partition)
+                .toList()
             : offers.partitionsAt(accepted);
     if (accepted != 0 && partitions.isEmpty()) {
       reply.accept(new Refused(NO_SUCH_DRY_RUN));
@@ -90,6 +103,11 @@ final class Recoveries {
           accepted,
           (found, version) -> reply.accept(summary(found, version, accepted)));
     }
+  }
+
+  /** Members that run out of the managers' sight may be saving writes. */
+  private boolean isOnlyCutOff(Config config) {
+    return view.waitOf(config).cause() == Wait.Cause.MEMBERS_CUT_OFF;
   }
 
   /** What a partition saves from now on, no dry run so far has offered to give up. */
@@ -130,12 +148,13 @@ final class Recoveries {
         stuck.size(),
         (int) stuck.stream().filter(each -> each.source().isEmpty()).count(),
         accepted == 0 ? Math.max(0, view.unavailable().size() - found.size()) : 0,
-        Wait.names(stuck.stream().flatMap(each -> each.absent().stream()).toList(), ", "),
+        MachineNames.of(stuck.stream().flatMap(each -> each.absent().stream()).toList(), ", "),
         stuck.stream()
             .sorted(Comparator.comparing(each -> each.source().isPresent()))
             .limit(OperatorMessage.MAX_PAGE)
             .map(each -> describe(each, version))
-            .toList());
+            .toList(),
+        Stakes.toErase(found, state));
   }
 
   private Recovery describe(Inspection found, long version) {
@@ -144,16 +163,9 @@ final class Recoveries {
         version,
         isRecovered(found, version),
         found.source().map(Member::node).orElse(NodeIds.NONE),
-        found.best().lastIndex(),
-        found.loss() + displacement(found.config.partition()));
-  }
-
-  private String displacement(int partition) {
-    List<Integer> nodes = Wait.withoutTheirDisks(partition, state);
-    return nodes.isEmpty()
-        ? ""
-        : " Later writes may be on the disk that %s had before; if it was only not mounted, restart with it instead."
-            .formatted(Wait.names(nodes, " or "));
+        found.kept().index(),
+        Stakes.loss(found, state),
+        Stakes.toErase(List.of(found), state));
   }
 
   private boolean isRecovered(Inspection found, long version) {
@@ -205,7 +217,7 @@ final class Recoveries {
     Offers.Offer offer = offers.find(accepted, config.partition());
     return offer != null
         && offer.standsFor(config, fleet)
-        && offer.isMetBy(found.best())
+        && offer.isMetBy(found.kept())
         && !isRecovered(found, accepted)
         && !view.isServing(config)
         && !hasSomeoneReturned(found);

@@ -125,25 +125,24 @@ public final class StatusView {
 
   /** Its writes wait for a dead member, which the managers may not drop. */
   private boolean isStalledByDoubt(Config config) {
-    return state.doubts().awaitedBy(config).stream()
-        .anyMatch(
-            node -> config.member(node) != null && !state.entry(node).record().health().isAlive());
+    return !state.doubts().awaitedBy(config).isEmpty()
+        && config.members().stream()
+            .anyMatch(each -> !state.entry(each.node()).record().health().isAlive());
   }
 
-  private Wait waitOf(Config config) {
-    return planner != null && planner.isSuspended(config.partition())
-        ? new Wait(Wait.Cause.LATECOMERS, List.of())
-        : Wait.of(config, state);
+  Wait waitOf(Config config) {
+    List<Integer> cutOff =
+        config.members().stream().map(Member::node).filter(this::isUpButUnheard).toList();
+    return cutOff.isEmpty() ? Wait.of(config, state) : new Wait(Wait.Cause.MEMBERS_CUT_OFF, cutOff);
   }
 
-  /** The machines that a write-off would stop partitions waiting for. */
-  List<Integer> awaitedForEvidence() {
-    Stream<Wait> waits = unavailable().stream().map(this::waitOf);
-    return machinesOf(waits.filter(Wait::isForEvidence)).toList();
+  private boolean isUpButUnheard(int node) {
+    NodeView view = fleet == null ? null : fleet.find(node);
+    return fleet != null && view != null && view.health().isAlive() && fleet.isMute(view);
   }
 
   private static Stream<Integer> machinesOf(Stream<Wait> waits) {
-    return Wait.machines(waits.flatMap(wait -> wait.absent().stream()).toList());
+    return MachineNames.machines(waits.flatMap(wait -> wait.absent().stream()).toList());
   }
 
   private List<Config> unsettled() {
@@ -356,6 +355,16 @@ public final class StatusView {
         Wait all = new Wait(cause, alike.stream().flatMap(wait -> wait.absent().stream()).toList());
         warnings.add(alike.size() + " partitions are unavailable: " + all.describe());
       }
+    }
+    List<Integer> unheard =
+        state.entries().stream()
+            .map(entry -> entry.record().node())
+            .filter(this::isUpButUnheard)
+            .toList();
+    if (!unheard.isEmpty()) {
+      warnings.add(
+          MachineNames.of(unheard, ", ")
+              + " count as up, as no peer misses them, but do not answer the managers");
     }
     if (lackingMachine > 0) {
       warnings.add(

@@ -6,7 +6,6 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
@@ -35,12 +34,9 @@ final class WriteOffs {
   /** What a write-off means for one partition. */
   private enum Stake {
     NONE("have another copy with every write"),
-    DOUBTED_COPIES(
-        "go on from rebooted nodes; writes are lost only if all of those run on old images of their disks"),
-    STILL_WAITING("still wait for other nodes"),
-    NO_STATE(
-        "keep only members that lack the state, and stay unavailable until a node with it returns, or `understudy recover`"),
-    NO_MEMBER("have no member left, and stay unavailable until `understudy recover`");
+    UNAVAILABLE("are unavailable, and stay so"),
+    UNHEARD(
+        "stop until `understudy recover`, since the managers have rebooted and not heard that node");
 
     final String text;
 
@@ -60,8 +56,9 @@ final class WriteOffs {
 
   void answer(OperatorMessage.WriteOff request, Consumer<Reply> reply) {
     Set<Integer> machines = new TreeSet<>(request.machines());
+    List<Wait> waits = view.unavailable().stream().map(config -> Wait.of(config, state)).toList();
     if (request.absent()) {
-      machines.addAll(view.awaitedForEvidence());
+      waits.forEach(wait -> MachineNames.machines(wait.absent()).forEach(machines::add));
     }
     List<NodeView> named =
         fleet.views().stream()
@@ -76,18 +73,30 @@ final class WriteOffs {
     } else if (gone.isEmpty()) {
       reply.accept(new Progress(true, 0, "No partition waits for an absent node."));
     } else {
-      List<Integer> nodes = gone.stream().map(NodeView::node).toList();
-      String names = Wait.names(nodes, ", ");
-      String stakes = stakes(gone, new TreeSet<>(nodes));
-      if (request.confirmed()) {
-        String text = "Wrote off " + names + "." + stakes;
-        planner.writeOff(gone, () -> reply.accept(new Progress(true, 0, text)));
-      } else {
-        String text =
-            "This would write off %s.%s\nMake sure that they are down, and not only cut off from the managers.\nNothing has changed. To go ahead, repeat the command with --yes"
-                .formatted(names, stakes);
-        reply.accept(new Progress(true, 0, text));
-      }
+      writeOff(gone, waits, request.confirmed(), reply);
+    }
+  }
+
+  private void writeOff(
+      List<NodeView> gone, List<Wait> waits, boolean confirmed, Consumer<Reply> reply) {
+    Set<Integer> nodes = new TreeSet<>(gone.stream().map(NodeView::node).toList());
+    String names = MachineNames.of(nodes, ", ");
+    long waiting =
+        waits.stream().filter(wait -> wait.absent().stream().anyMatch(nodes::contains)).count();
+    if (waiting > 0) {
+      // It would end no wait, and the node's return would no longer end it either.
+      String text =
+          "%d partitions wait for %s, which may hold their latest writes, so it cannot be written off. Start it, or run `understudy recover`, which says what going on without it would lose."
+              .formatted(waiting, names);
+      reply.accept(confirmed ? new Refused(text) : new Progress(true, 0, text));
+    } else if (confirmed) {
+      String text = "Wrote off " + names + "." + stakes(gone, nodes);
+      planner.writeOff(gone, () -> reply.accept(new Progress(true, 0, text)));
+    } else {
+      String text =
+          "This would write off %s.%s\nNothing has changed. To go ahead, repeat the command with --yes"
+              .formatted(names, stakes(gone, nodes));
+      reply.accept(new Progress(true, 0, text));
     }
   }
 
@@ -120,17 +129,11 @@ final class WriteOffs {
   }
 
   private Stake stakeOf(Config config, Set<Integer> gone) {
-    Wait wait = Wait.of(config, state);
-    List<Member> rest = config.members().stream().filter(m -> !gone.contains(m.node())).toList();
-    if (rest.isEmpty()) {
-      return Stake.NO_MEMBER;
-    } else if (rest.stream().noneMatch(member -> config.isComplete(member.node()))) {
-      return Stake.NO_STATE;
-    } else if (!view.isUnavailable(config) || wait.absent().isEmpty()) {
-      return Stake.NONE;
+    if (view.isUnavailable(config)) {
+      return Stake.UNAVAILABLE;
     }
-    return wait.isForEvidence() && gone.containsAll(wait.absent())
-        ? Stake.DOUBTED_COPIES
-        : Stake.STILL_WAITING;
+    return state.doubts().awaitedBy(config).stream().anyMatch(gone::contains)
+        ? Stake.UNHEARD
+        : Stake.NONE;
   }
 }

@@ -24,6 +24,7 @@ public final class RebuiltState {
 
   private final ClusterPlan plan;
   private final long version;
+  private final boolean remembered;
   private final Map<Integer, Disk> disks;
 
   /** What a node has answered: its disk's id, and the partitions that are intact on it. */
@@ -33,8 +34,10 @@ public final class RebuiltState {
    * Begins an epoch.
    *
    * @param disks the disk of each node that has answered. Every other has been written off.
+   * @param remembered whether a manager is left that remembers the cluster
    */
-  public RebuiltState(ClusterPlan plan, long epoch, Map<Integer, Disk> disks) {
+  public RebuiltState(ClusterPlan plan, long epoch, Map<Integer, Disk> disks, boolean remembered) {
+    this.remembered = remembered;
     this.plan = plan;
     this.version = epoch << ClusterState.INDEX_BITS;
     this.disks = disks;
@@ -53,17 +56,27 @@ public final class RebuiltState {
    * Whether no later configuration can have saved a write unseen. A later term needs a member's
    * answer, and a later version of this term needs its primary, which may have proposed any
    * learner. Each stores the later one first, and may go on alone or with strangers from there, so
-   * only all of them together can deny it.
+   * only all of them together can deny it. A recovery needs none of them, so only a manager can
+   * deny that.
    *
    * @param displaced see {@link Notes}. One whose disk is still away is heard when it returns.
    */
   public boolean isLatest(Config last, List<Member> displaced) {
     Member primary = last.primary();
-    return (primary.equals(Member.NOBODY) || answers(last, primary.node(), primary.disk()))
+    return remembered
+        && (primary.equals(Member.NOBODY) || answers(last, primary.node(), primary.disk()))
         && last.members().stream().allMatch(each -> answers(last, each.node(), each.disk()))
         && (last.members().isEmpty()
             || last.learners().stream().allMatch(each -> answers(last, each.node(), each.disk())))
         && displaced.stream().allMatch(each -> each.isLost() || !isBackHarmed(last, each));
+  }
+
+  /** Whether the partition needs no operator: it is the latest, and every witness answers. */
+  public boolean goesOn(Config last, List<Member> displaced) {
+    return isLatest(last, displaced)
+        && !last.members().isEmpty()
+        && last.vouchers().stream()
+            .allMatch(each -> !each.isLost() && answers(last, each.node(), each.disk()));
   }
 
   private boolean isBackHarmed(Config last, Member displaced) {
@@ -102,13 +115,18 @@ public final class RebuiltState {
     for (Member member : last.members()) {
       (latest ? members : formers).add(doubted(last, member.node(), member.disk()));
     }
+    List<Integer> silent =
+        last.vouchers().stream().filter(Member::isLost).map(Member::node).toList();
     for (Member former : last.formers()) {
-      boolean counts = !former.isLost() || former.node() == last.primary().node();
+      boolean counts =
+          !former.isLost()
+              || (former.node() == last.primary().node() && !silent.contains(former.node()));
       formers.add(counts ? doubted(last, former.node(), former.disk()) : former);
     }
     for (Config.Learner learner : last.learners()) {
       Member former = last.former(learner.node());
-      if (former == null || former.isLost() || former.disk() != learner.disk()) {
+      if (!silent.contains(learner.node())
+          && (former == null || former.isLost() || former.disk() != learner.disk())) {
         formers.removeIf(each -> each.node() == learner.node());
         formers.add(doubted(last, learner.node(), learner.disk()));
         filling.add(learner.node());
@@ -116,7 +134,11 @@ public final class RebuiltState {
     }
     filling.addAll(last.filling());
     IntPredicate lost = node -> formers.stream().anyMatch(f -> f.node() == node && f.isLost());
-    List<Integer> vouchers = formers.stream().filter(f -> !f.isLost()).map(Member::node).toList();
+    List<Integer> vouchers =
+        formers.stream()
+            .filter(f -> !f.isLost() || last.evidence().vouchers().contains(f.node()))
+            .map(Member::node)
+            .toList();
     return config(
         last.partition(),
         members,
@@ -137,12 +159,7 @@ public final class RebuiltState {
       }
     }
     gaps = new Config.Gap(last.term(), version, List.of()).after(gaps);
-    return new Config.Evidence(
-        last.evidence().floor(),
-        vouchers,
-        last.evidence().openings(),
-        gaps,
-        last.evidence().writtenOff());
+    return new Config.Evidence(last.evidence().floor(), vouchers, last.evidence().openings(), gaps);
   }
 
   /**
@@ -156,11 +173,7 @@ public final class RebuiltState {
             .toList();
     Config.Evidence none =
         new Config.Evidence(
-            EntryId.START,
-            List.of(),
-            Openings.NONE,
-            List.of(new Config.Gap(0, version, holders)),
-            List.of());
+            EntryId.START, List.of(), Openings.NONE, List.of(new Config.Gap(0, version, holders)));
     return config(partition, List.of(), formers, List.of(), none, null);
   }
 

@@ -87,7 +87,7 @@ class DecisionsTest {
       Member source = table.fleet.view(3).life();
       long version = table.state.config(0).version();
       table.planner.force(
-          new Planner.Restart(0, version, source, FLOOR, List.of(source), "a test"));
+          new Planner.Restart(0, version, source, source, FLOOR, List.of(source), "a test"));
       assertEquals(before, table.decide());
     }
   }
@@ -97,9 +97,9 @@ class DecisionsTest {
       delimiter = '|',
       textBlock =
           """
-      rebooted rebooted down     | 2 | 0 leads [0, 1]
-      down     rebooted down     | 2 | nobody leads [0, 1], awaits [0]
-      up       down     down  up | 2 | 0 leads [0, 1], dismissed [1], learners [3]
+      rebooted rebooted down     | 2 | nobody leads [0, 1], vouchers [2]
+      down     rebooted down     | 2 | nobody leads [0, 1], vouchers [2], awaits [0]
+      up       down     down  up | 2 | 0 leads [0, 1], vouchers [2], dismissed [1], learners [3]
       """)
   void afterAWriteOff(String nodes, int node, String decision) {
     try (Table table = new Table(nodes)) {
@@ -318,7 +318,7 @@ class DecisionsTest {
           + part("vouchers", config.evidence().vouchers())
           + part("dismissed", config.dismissed())
           + part("learners", config.learners().stream().map(Config.Learner::node).toList())
-          + part("awaits", Awaited.by(config, state).all())
+          + part("awaits", Awaited.by(config, state).absent())
           + (config.solo() == Config.Solo.FORBIDDEN ? "" : ", " + config.solo())
           + (config.evidence().floor().equals(FLOOR) ? ", floor " + FLOOR.index() : "");
     }

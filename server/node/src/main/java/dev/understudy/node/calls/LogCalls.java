@@ -121,9 +121,7 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     Config config = replicas.configOf(ask.partition());
     if (committed > log.lastIndex()) {
       from.send(new LogMessage.NotNow(tag));
-    } else if (ask.ofPrimary()
-        && config != null
-        && config.mayHaveGivenUpSince(ask.after().term(), ask.harmless())) {
+    } else if (ask.ofPrimary() && config != null && config.forcedAt() > ask.after().term()) {
       from.send(new LogMessage.Forked(tag));
     } else if (after < log.baseIndex()) {
       from.send(
@@ -134,17 +132,13 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
       // A log that was reset for a copy begins after its commit point.
       long endIndex = Math.max(after, committed);
       Position end = new Position(endIndex, log.termAt(endIndex));
-      // A write-off that comes while the log is read may have taken later writes.
-      List<Config.WrittenOff> writtenOff =
-          config != null && end.term() == config.term()
-              ? config.evidence().writtenOff()
-              : List.of();
+
       Consumer<List<Entry>> answer =
           entries ->
               from.send(
                   entries.isEmpty() && (after < committed || !ask.ofPrimary())
                       ? new LogMessage.NotNow(tag)
-                      : found(ask, committed, entries, writtenOff));
+                      : found(ask, committed, entries));
       new Gathering(log, ask.after(), end, answer).goOn();
     }
   }
@@ -205,14 +199,12 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
   }
 
   /** A term ends with its primary's process, so it never runs more than that one's code has. */
-  private LogMessage found(
-      LogMessage.Ask ask, long committed, List<Entry> entries, List<Config.WrittenOff> writtenOff) {
+  private LogMessage found(LogMessage.Ask ask, long committed, List<Entry> entries) {
     byte[] schema = writtenSchema();
     Config config = replicas.configOf(ask.partition());
     long coveredTerm =
         isAllEnabled && config != null && config.primary().equals(logs.self()) ? config.term() : 0;
-    return new LogMessage.Found(
-        ask.tag(), committed, Entries.of(entries), schema, coveredTerm, writtenOff);
+    return new LogMessage.Found(ask.tag(), committed, Entries.of(entries), schema, coveredTerm);
   }
 
   @Override

@@ -102,7 +102,7 @@ final class Assignments {
   private void depart(Config config, @Nullable Replica replica) {
     int partition = config.partition();
     Position end = parts.state().partition(partition).recoverableEnd();
-    if ((end == null || end.index() == 0) && !node.divergences.mayHoldLostTail(config)) {
+    if (end == null || end.index() == 0) {
       delete(config);
       return;
     }
@@ -115,19 +115,8 @@ final class Assignments {
     if (node.divergences.contains(partition) || isNewerThan(config)) {
       delete(config);
     } else {
-      askToDelete(config);
+      parts.managers().askToDelete(partition, () -> delete(config));
     }
-  }
-
-  private void askToDelete(Config config) {
-    int partition = config.partition();
-    long committedIndex = parts.log().partition(partition).committedIndex();
-    boolean ready =
-        !node.divergences.mayHoldLostTail(config)
-            || node.keptTails.mayDrop(partition, committedIndex);
-    parts
-        .managers()
-        .askToDelete(partition, ready ? () -> delete(config) : () -> askToDelete(config));
   }
 
   private void retire(Config last) {

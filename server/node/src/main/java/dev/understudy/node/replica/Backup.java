@@ -83,10 +83,7 @@ final class Backup implements Role {
       return;
     }
     replica.node.divergences.onDiverged(replica.partition, false);
-    if (!replica.mayDropTailFor(align)) {
-      replica.stopFollowing();
-      return;
-    } else if (align.how() == PeerMessage.Alignment.RESET) {
+    if (align.how() == PeerMessage.Alignment.RESET) {
       if (!replica.resetTo(align.index(), align.term())) {
         replica.stopFollowing();
         return;

@@ -23,12 +23,6 @@ final class Divergences {
     return List.copyOf(diverged);
   }
 
-  boolean mayHoldLostTail(Config config) {
-    return config.evidence().isWrittenOff(node.self.node())
-        && config.mayHaveLostTailOf(
-            node.self.node(), node.parts.log().partition(config.partition()).summary());
-  }
-
   boolean holdsForgottenHistory(Config config) {
     return !config.evidence().gaps().isEmpty()
         && config.hasForgotten(

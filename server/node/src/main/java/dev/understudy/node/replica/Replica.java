@@ -369,17 +369,6 @@ final class Replica {
     truncateAfter(index);
   }
 
-  /** Whether an alignment takes nothing that may have been acknowledged and is not saved aside. */
-  boolean mayDropTailFor(PeerMessage.Align align) {
-    if (align.how() == PeerMessage.Alignment.RESET) {
-      return !node.divergences.mayHoldLostTail(config)
-          || node.keptTails.mayDrop(partition, keptIndex());
-    }
-    // The primary may need this node in order to report that its term began on doubted logs.
-    return config.evidence().writtenOff().stream().noneMatch(each -> each.isOf(node.self))
-        || node.keptTails.mayDrop(partition, align.index());
-  }
-
   void truncateAfter(long index) {
     if (index < log.lastIndex()) {
       Invariant.COMMITTED_IS_NEVER_TRUNCATED.require(index >= keptIndex(), config);

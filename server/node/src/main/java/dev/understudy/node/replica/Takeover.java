@@ -20,9 +20,6 @@ final class Takeover {
   /** For how many suspicion times a node that is needed may be out of reach. */
   private static final int PATIENCE_SUSPICIONS = 2;
 
-  /** After a blackout, nodes that start together are this far apart at most, as a rule. */
-  private static final long STRAGGLER_NANOS = 3_000_000_000L;
-
   private final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
@@ -92,12 +89,7 @@ final class Takeover {
       replica.node.parts.env().reached("no log that was heard contains the floor");
       return new Outcome.Stuck(List.of());
     }
-    if (verdict.evidence == Standing.DOUBTED) {
-      if (awaitsBystanders()) {
-        return new Outcome.Waiting();
-      }
-      verdict = withBystanders(verdict);
-    }
+
     Outcome outcome = fill(verdict);
     if (outcome instanceof Outcome.Complete
         && verdict.evidence == Standing.DOUBTED
@@ -110,18 +102,19 @@ final class Takeover {
     return outcome;
   }
 
-  /** Null until a sure member has answered, or every member and voucher that is not lost has. */
+  /** Null until a sure member has answered, or every member and voucher has, from an intact log. */
   private @Nullable Verdict weighAnswers() {
     if (replica.standing() == Standing.SURE) {
       return new Verdict(log.summary(), Standing.SURE, 1);
     }
     List<Integer> vouchers = replica.config().evidence().vouchers();
-    boolean votes = replica.isMember() || vouchers.contains(replica.node.self.node());
+    int self = replica.node.self.node();
+    boolean votes = replica.isMember() || (vouchers.contains(self) && !isLost(self));
     LogSummary best = votes ? log.summary() : null;
     int members = replica.isMember() ? 1 : 0;
     int answers = votes ? 1 : 0;
     boolean sure = false;
-    boolean missing = false;
+    boolean missing = (votes && log.isDamaged()) || vouchers.stream().anyMatch(this::isLost);
     for (Follower follower : primary.followers) {
       boolean member = follower.role == Follower.Role.MEMBER;
       if (!isVoter(follower)) {
@@ -133,53 +126,14 @@ final class Takeover {
       Opened answer = follower.opened();
       best = best == null || answer.log().isBetterThan(best) ? answer.log() : best;
       sure |= member && answer.standing() == Standing.SURE;
-      if (answer.standing() != Standing.LOST) {
-        answers++;
-        members += member ? 1 : 0;
-      }
+      missing |= answer.standing() == Standing.LOST;
+      answers++;
+      members += member ? 1 : 0;
     }
     boolean enough = sure || (!missing && members > 0);
     return enough && best != null
         ? new Verdict(best, sure ? Standing.SURE : Standing.DOUBTED, answers)
         : null;
-  }
-
-  /**
-   * Whether a learner or former that has no vote may yet answer. Every doubted voter may be an old
-   * image, and then only such a one has the later writes. It owes nothing, so the wait is short.
-   */
-  private boolean awaitsBystanders() {
-    if (replica.node.parts.clock().awakeNanos() - begunNanos >= STRAGGLER_NANOS) {
-      return false;
-    }
-    for (Follower follower : primary.followers) {
-      boolean isLost = follower.role == Follower.Role.FORMER && follower.member.isLost();
-      if (!follower.isFenced() && !isLost) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** Takes any log in reach that goes on from the voters' best, which can only add to it. */
-  private Verdict withBystanders(Verdict verdict) {
-    LogSummary best = furtherOf(verdict.best, log.summary());
-    for (Follower follower : primary.followers) {
-      if (isAtHand(follower)) {
-        best = furtherOf(best, follower.opened().log());
-      }
-    }
-    return new Verdict(best, verdict.evidence, verdict.votes);
-  }
-
-  /** A log from before a recovery may go on into the history that was given up. */
-  private LogSummary furtherOf(LogSummary best, LogSummary other) {
-    boolean goesOn =
-        other.isBetterThan(best)
-            && other.commonIndex(best) == best.lastIndex()
-            && other.lastTerm() >= replica.config().forcedAt()
-            && other.lastTerm() < replica.config().term();
-    return goesOn ? other : best;
   }
 
   /** Brings this log a step nearer to the best one. */
@@ -242,8 +196,15 @@ final class Takeover {
   }
 
   private boolean isVoter(Follower follower) {
+    int node = follower.member.node();
     return follower.role == Follower.Role.MEMBER
-        || replica.config().evidence().vouchers().contains(follower.member.node());
+        || (replica.config().evidence().vouchers().contains(node) && !isLost(node));
+  }
+
+  /** Whatever such a node says now is not from the log with which it acknowledged. */
+  private boolean isLost(int voucher) {
+    Member former = replica.config().former(voucher);
+    return former == null || former.isLost();
   }
 
   /** The time limit only lets the managers try another node. */

@@ -47,7 +47,7 @@ public final class ManagerSession implements Managers {
   private final FirstJoin firstJoin;
   private final Recollection recollection;
   private final HeardVersion heard;
-  private final WrittenTerms writtenTerms;
+
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
   private List<Integer> failedPeers = List.of();
@@ -80,7 +80,7 @@ public final class ManagerSession implements Managers {
     recollection =
         new Recollection(env, log, identity, node, group, this::ping, this::askToBeInvited);
     heard = new HeardVersion(env);
-    writtenTerms = new WrittenTerms(log);
+
     firstJoin = new FirstJoin(env, managers, group, this::askToBeInvited);
     confirmations = new Confirmations(env, group);
     surveyor = new Surveyor(env, switchboard);
@@ -405,7 +405,7 @@ public final class ManagerSession implements Managers {
   private ReportMessage.Holding holding(int partition) {
     boolean held = Collections.binarySearch(log.partitions(), partition) >= 0;
     if (!held) {
-      return new ReportMessage.Holding(partition, false, 0, 0, 0, null);
+      return new ReportMessage.Holding(partition, false, 0, 0, null, null);
     }
     Position end = state.partition(partition).recoverableEnd();
     byte[] note = log.partition(partition).note();
@@ -414,7 +414,7 @@ public final class ManagerSession implements Managers {
         end != null,
         end == null ? 0 : end.term(),
         end == null ? 0 : end.index(),
-        writtenTerms.of(partition),
+        log.partition(partition).isDamaged() ? null : log.partition(partition).summary(),
         note.length == 0 ? null : StoredConfig.fromBytes(note).config());
   }
 

@@ -1,6 +1,5 @@
 package dev.understudy.state.archive;
 
-import dev.understudy.protocol.Config.WrittenOff;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.AboutPartition;
@@ -20,9 +19,8 @@ public sealed interface LogMessage {
    *
    * @param ofPrimary whether only a primary that may read is to answer, so that its commit point
    *     covers every write acknowledged before the question. Only for a service on a store.
-   * @param harmless those of an earlier answer, whose commit point the asker has reached
    */
-  record Ask(long tag, int partition, Position after, boolean ofPrimary, List<WrittenOff> harmless)
+  record Ask(long tag, int partition, Position after, boolean ofPrimary)
       implements LogMessage, AboutPartition {}
 
   /**
@@ -30,15 +28,8 @@ public sealed interface LogMessage {
    *
    * @param schema the enabled one with the answering node's codecs, which covers them
    * @param coveredTerm the schema also covers all that will ever be logged through this term
-   * @param writtenOff voters whose acknowledged writes are all covered by a primary's commit point
    */
-  record Found(
-      long tag,
-      long committedIndex,
-      List<Entries> runs,
-      byte[] schema,
-      long coveredTerm,
-      List<WrittenOff> writtenOff)
+  record Found(long tag, long committedIndex, List<Entries> runs, byte[] schema, long coveredTerm)
       implements LogMessage {
     @Override
     public String toString() {

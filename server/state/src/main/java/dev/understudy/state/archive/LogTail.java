@@ -2,7 +2,6 @@ package dev.understudy.state.archive;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
-import dev.understudy.protocol.Config.WrittenOff;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.machine.Position;
@@ -92,11 +91,6 @@ public final class LogTail {
     private long goalIndex = Long.MAX_VALUE;
 
     private long goalMillis;
-
-    /** The write-offs that can have lost nothing once the goal is reached. */
-    private List<WrittenOff> harmlessAtGoal = List.of();
-
-    private List<WrittenOff> harmless = List.of();
 
     /** Takes the route that is being looked up, if one is. */
     private @Nullable Consumer<List<Address>> onRoute;
@@ -205,7 +199,7 @@ public final class LogTail {
       watchRoute(question, member);
       links.ask(
           members.get(member),
-          tag -> new LogMessage.Ask(tag, partition, at, member == 0, harmless),
+          tag -> new LogMessage.Ask(tag, partition, at, member == 0),
           PATIENCE_NANOS,
           answer -> {
             if (settled != question) {
@@ -244,11 +238,10 @@ public final class LogTail {
       if (fromPrimary && (goalIndex == Long.MAX_VALUE || at.index() >= found.committedIndex())) {
         goalIndex = found.committedIndex();
         goalMillis = askedMillis;
-        harmlessAtGoal = found.writtenOff();
       }
       if (at.index() >= goalIndex) {
         goalIndex = Long.MAX_VALUE;
-        harmless = harmlessAtGoal;
+
         listener.onCaughtUp(partition, goalMillis);
       }
       if (!fromPrimary || at.index() < found.committedIndex()) {

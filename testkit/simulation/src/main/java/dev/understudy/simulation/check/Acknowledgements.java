@@ -1,5 +1,6 @@
 package dev.understudy.simulation.check;
 
+import java.util.stream.Stream;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import java.util.Arrays;
@@ -34,7 +35,8 @@ public final class Acknowledgements {
   private static final class Span {
     final long firstIndex;
     final Set<Ack> acks;
-    @Nullable Span earlier;
+final Set<Ack> struckOff = new HashSet<>();
+@Nullable Span earlier;
     long lastIndex;
 
     /** The version and the number of all harms for which the acks need no new look. */
@@ -104,8 +106,8 @@ public final class Acknowledgements {
     boolean recovered = before != null && before.forcedAt() != config.forcedAt();
     latest[partition] = recovered ? null : aboveFloor(latest[partition], partition);
     for (Span span = latest[partition]; span != null; span = span.earlier) {
-      span.acks.removeIf(
-          ack -> !disks.isIntact(ack.life) && config.formers().contains(ack.life.asLost()));
+      span.acks.stream().filter(ack -> !disks.isIntact(ack.life) && config.formers().contains(ack.life.asLost())).forEach(span.struckOff::add);
+span.acks.removeAll(span.struckOff);
       for (Member life : config.members()) {
         if (disks.isIntact(life)) {
           span.acks.add(new Ack(life, disks.harms(life.node())));
@@ -117,12 +119,12 @@ public final class Acknowledgements {
 
   /**
    * The first entry from which on every one is above the floor, and was acknowledged only by disks
-   * that have since been harmed or written off. The end of time if the last one is not.
+   * that have since been restored or damaged. The end of time if the last one is not.
    */
   long firstForsaken(int partition) {
     long first = Long.MAX_VALUE;
     for (Span span = latest[partition];
-        span != null && span.acks.stream().noneMatch(this::stands);
+        span != null && Stream.concat(span.acks.stream(), span.struckOff.stream()).allMatch(ack -> disks.mayHaveMisledSince(ack.life.node(), ack.harms));
         span = span.earlier) {
       first = Math.max(span.firstIndex, floorIndex[partition] + 1);
     }

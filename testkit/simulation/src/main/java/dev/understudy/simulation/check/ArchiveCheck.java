@@ -110,18 +110,9 @@ public final class ArchiveCheck {
 
   public void onBroken(int partition, LogTail.Break cause) {
     partitions.get(partition).isBroken = true;
-    if (cause == LogTail.Break.FORKED && !mayHaveMissedAWrittenOffWrite(partition)) {
+    if (cause == LogTail.Break.FORKED) {
       report(partition, "the archive was told of another history");
     }
-  }
-
-  /**
-   * Nobody can tell whether a term that began after a write-off lacks a write that the archive had
-   * yet to fetch. Once it has caught up in such a term, there is none.
-   */
-  private boolean mayHaveMissedAWrittenOffWrite(int partition) {
-    long writtenOffAt = checkers.configurations().writtenOffAt(partition);
-    return writtenOffAt > partitions.get(partition).caughtUpInTerm;
   }
 
   public void onSaved(int partition, Saved saved) {

@@ -2,7 +2,6 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Config;
 import java.util.BitSet;
-import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,14 +12,14 @@ public final class Configurations {
   private final LongSupplier clock;
   private final Verdicts verdicts;
   private final BitSet changed = new BitSet();
-  private final long[] writtenOffAt;
+
   private long changes;
   private int underReplicated;
   private long wholeSince;
 
   Configurations(int partitions, int replicas, LongSupplier clock, Verdicts verdicts) {
     newest = new Config[partitions];
-    writtenOffAt = new long[partitions];
+
     this.replicas = replicas;
     this.clock = clock;
     this.verdicts = verdicts;
@@ -39,10 +38,7 @@ public final class Configurations {
       return false;
     }
     newest[config.partition()] = config;
-    List<Config.WrittenOff> earlier = known == null ? List.of() : known.evidence().writtenOff();
-    if (!earlier.containsAll(config.evidence().writtenOff())) {
-      writtenOffAt[config.partition()] = config.version();
-    }
+
     if (known != null) {
       changes++;
       changed.set(config.partition());
@@ -68,11 +64,6 @@ public final class Configurations {
 
   public boolean hasChanged(int partition) {
     return changed.get(partition);
-  }
-
-  /** The version at which a member or voucher was last written off, or 0. */
-  long writtenOffAt(int partition) {
-    return writtenOffAt[partition];
   }
 
   public int partitions() {

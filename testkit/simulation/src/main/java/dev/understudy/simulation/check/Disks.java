@@ -19,6 +19,9 @@ public final class Disks {
     boolean stoppedCleanly;
     boolean restored;
 
+/** The count of harms after the last that might go unseen. */
+int harmsAtDeception;
+
     /** Write-offs that may take effect at any moment, even on a later boot. */
     int pendingWriteOffs;
 
@@ -58,6 +61,7 @@ public final class Disks {
     disk.restored =
         harm == Monitor.Harm.RESTORED || (disk.restored && harm != Monitor.Harm.EMPTIED);
     disk.damaged |= harm == Monitor.Harm.DAMAGED;
+disk.harmsAtDeception = harm == Monitor.Harm.EMPTIED ? disk.harmsAtDeception : disk.now.harms;
   }
 
   /** The node gives up what it has stored since, too, as it cannot tell what else is bad. */
@@ -101,11 +105,16 @@ public final class Disks {
     return of(node).now.harms;
   }
 
-  int allHarms() {
+  /** Whether it has been restored or damaged since it had had that many harms. */
+boolean mayHaveMisledSince(int node, int harms) {
+return of(node).harmsAtDeception > Math.max(0, harms);
+}
+
+int allHarms() {
     return allHarms;
   }
 
-  boolean isLatest(Member life) {
+  public boolean isLatest(Member life) {
     return of(life.node()).life.equals(life);
   }
 

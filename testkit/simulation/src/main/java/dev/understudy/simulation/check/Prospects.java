@@ -35,11 +35,7 @@ public final class Prospects {
 
   /** The members, and the formers that a takeover must hear if no member is sure. */
   public static List<Member> voters(Config config) {
-    List<Member> voters = new ArrayList<>(config.members());
-    config.formers().stream()
-        .filter(former -> config.evidence().vouchers().contains(former.node()))
-        .forEach(voters::add);
-    return voters;
+    return Stream.concat(config.members().stream(), config.vouchers().stream()).toList();
   }
 
   Prospect of(Config config, Conditions conditions) {
@@ -95,7 +91,7 @@ public final class Prospects {
       }
     }
     return hasLog
-        && (hearsSure || voters(config).stream().allMatch(voter -> reached.test(voter.node())));
+        && (hearsSure || voters(config).stream().allMatch(voter -> !voter.isLost() && reached.test(voter.node())));
   }
 
   private Prospect withSecondMachine(

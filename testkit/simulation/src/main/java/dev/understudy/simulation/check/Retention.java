@@ -50,12 +50,12 @@ final class Retention {
     }
     int partition = config.partition();
     Map<Integer, Member> keeping = keepers.computeIfAbsent(partition, key -> new HashMap<>());
-    if (isRecovering(before)) {
+    if (before.isRecovering()) {
       // Nothing has been saved in its history, and a rebuild of the managers may undo it.
       before.members().forEach(source -> keeping.remove(source.node()));
     } else {
       before.members().forEach(member -> keeping.put(member.node(), member));
-      if (!isRecovering(config)) {
+      if (!config.isRecovering()) {
         requireCause(before, config);
       }
     }
@@ -68,7 +68,7 @@ final class Retention {
           .removeIf(node -> config.member(node) == null && config.former(node) == null)) {
         config.members().forEach(member -> copies.of(partition, member.node()).onCountedOn());
       }
-    } else if (!isRecovering(before)
+    } else if (!before.isRecovering()
         && keeping
             .keySet()
             .removeIf(node -> !config.nodes().contains(node) && !unknown.contains(node))) {
@@ -124,7 +124,7 @@ final class Retention {
     // The source of a recovery drops a copy that it cannot use.
     if (newest != null
         && (newest.member(node) != null
-            ? !isRecovering(newest)
+            ? !newest.isRecovering()
             : keepers.getOrDefault(partition, Map.of()).containsKey(node))) {
       verdicts.broken(
           "retention", partition, NodeIds.processName(node) + " deleted its copy under " + newest);
@@ -143,7 +143,4 @@ final class Retention {
     }
   }
 
-  private static boolean isRecovering(Config config) {
-    return config.forcedAt() > config.evidence().floor().term();
-  }
 }

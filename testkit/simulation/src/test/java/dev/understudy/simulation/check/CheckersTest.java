@@ -48,7 +48,7 @@ class CheckersTest {
   private EntryId floor = EntryId.START;
   private Solo solo = Solo.FORBIDDEN;
   private List<Integer> formers = List.of();
-  private List<Config.WrittenOff> writtenOff = List.of();
+  
 
   CheckersTest() {
     for (int node = 0; node < 4; node++) {
@@ -80,7 +80,7 @@ class CheckersTest {
             formers.stream().map(CheckersTest::life).toList(),
             List.of(),
             List.of(),
-            new Config.Evidence(floor, formers, Openings.NONE, List.of(), writtenOff),
+            new Config.Evidence(floor, formers, Openings.NONE, List.of()),
             false,
             NodeIds.NONE,
             solo,
@@ -184,8 +184,21 @@ class CheckersTest {
     assertTrue(checkers.hasExcusedLoss());
   }
 
-  @Test
-  void aDroppedMembersIntactDiskLeavesNoExcuse() {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void aDiskThatWasEmptiedOrWrittenOffLeavesNoExcuse(boolean emptied) {
+writeFiveAndDropNodeTwo();
+harm(0, 1);
+if (emptied) {
+checkers.disks().onHarm(2, Monitor.Harm.EMPTIED);
+} else {
+checkers.disks().onWriteOffSent(2).run();
+}
+goOnFromEntry(4);
+assertBroken("P1", "P2");
+}
+
+@Test void aDroppedMembersIntactDiskLeavesNoExcuse() {
     writeFiveAndDropNodeTwo();
     harm(0, 1);
     goOnFromEntry(4);
@@ -446,19 +459,11 @@ class CheckersTest {
   }
 
   @Test
-  void aWriteOffExcusesTheEndOfAnArchiveOnlyUntilItHasCaughtUpInALaterTerm() {
+  void aWriteOffDoesNotExcuseTheEndOfAnArchive() {
     ArchiveCheck archive = new ArchiveCheck(1, checkers, verdicts);
     configure(1, 0, 1, 2);
-    writtenOff = List.of(new Config.WrittenOff(3, 1, 1));
-    configure(2, 1, 2, 0);
-    world.runFor(Duration.ofMillis(1));
-    archive.onBroken(0, LogTail.Break.FORKED);
-    assertBroken();
-
-    archive.onArchived(0, Entries.of(List.of(new Entry(2, 1, 0, 0, null))).get(0));
-    archive.onCaughtUp(0, world.nanos());
-    archive.onCaughtUp(0, world.nanos());
-    configure(3, 2, 1, 0);
+    checkers.disks().onWriteOffSent(0).run();
+    configure(2, 1, 2);
     world.runFor(Duration.ofMillis(1));
     archive.onBroken(0, LogTail.Break.FORKED);
     assertBroken("backup");

@@ -1,0 +1,68 @@
+package dev.understudy.manager.serve;
+
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.RebuiltState;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What an operator is told before consenting to a recovery. */
+final class Stakes {
+  private Stakes() {}
+
+  /** What it would give up. */
+  static String loss(Inspection found, ClusterState state) {
+    Config config = found.config;
+    List<String> sentences = new ArrayList<>();
+    sentences.add(
+        found
+            .source()
+            .map(source -> goingOnFrom(source, found))
+            .orElse("No live node has a usable copy: it would start EMPTY, losing every write."));
+    if (!found.absent().isEmpty()) {
+      sentences.add(
+          "No answer came from %s, which may hold more; whatever is there would be discarded. Make sure that it is down, and not only cut off from the managers."
+              .formatted(MachineNames.of(found.absent(), ", ")));
+    }
+    List<Integer> displaced = Wait.withoutTheirDisks(config.partition(), state);
+    if (!displaced.isEmpty()) {
+      sentences.add(
+          "Later writes may be on the disk that %s had before; if it was only not mounted, restart with it instead."
+              .formatted(MachineNames.of(displaced, " or ")));
+    }
+    if (RebuiltState.isUnledSinceRebuild(config) || state.doubts().awaitsAnyone()) {
+      sentences.add(
+          "The managers may have forgotten where it went last, so any node that is down may hold more.");
+    }
+    return String.join(" ", sentences);
+  }
+
+  private static String goingOnFrom(Member source, Inspection found) {
+    Config config = found.config;
+    boolean wasMember =
+        config.isComplete(source.node())
+            && found.kept().index() >= config.evidence().floor().index();
+    return "It would go on from the copy on %s, with the log that ends at entry %d. Every write acknowledged after that entry would be lost."
+            .formatted(NodeIds.processName(source.node()), found.kept().index())
+        + (wasMember
+            ? " There is none, unless that node's disk or a manager's was damaged or restored from an image."
+            : "");
+  }
+
+  /** What could bring the given-up history back with nothing to show it. */
+  static String toErase(List<Inspection> found, ClusterState state) {
+    List<Integer> nodes = new ArrayList<>();
+    for (Inspection each : found) {
+      nodes.addAll(each.absent());
+      nodes.addAll(Wait.withoutTheirDisks(each.config.partition(), state));
+    }
+    return "After the recovery, erase every earlier image of a manager's or a node's disk, and the disk of any manager that is away."
+        + (nodes.isEmpty()
+            ? ""
+            : " Erase the missing disks of %s too, unless they rejoin first."
+                .formatted(MachineNames.of(nodes, ", ")))
+        + " Started together, they would serve the old history, and nothing could tell.";
+  }
+}
