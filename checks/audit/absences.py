@@ -2,7 +2,6 @@
 
 import signal
 import time
-from concurrent.futures import ThreadPoolExecutor
 
 from changes import Changes
 from promises import LASTING_SECONDS, LONGEST_WAIT, Violation
@@ -81,12 +80,14 @@ class Absences(Changes):
 
     # In these, those that answer have all been rebooted. They may wait, but must say for whom.
 
-    def _write_off_if_awaited(self, absent):
+    def _give_up_if_awaited(self, absent):
         time.sleep(LONGEST_WAIT / SECOND)
         status = self.cluster.status()
         if status["awaited"] == [absent]:
-            self._note("write-off", absent)
-            self.cluster.ask("write-off", absent, "--yes")
+            if absent in self.cluster.managers:
+                self._note("write-off", absent)
+                self.cluster.ask("write-off", absent, "--yes")
+            self._recover_what_waits()
         elif status["awaited"] or not status["manager_leader"] or status["serving"] < status["partitions"]:
             self.violations.append(Violation("P4", "a wait that does not name the absent", (absent, status)))
         return status
@@ -97,7 +98,7 @@ class Absences(Changes):
         with self._window("outage"):
             self._cut_power(self.cluster.everyone)
             self._return_without(absent, self.cluster.everyone)
-            status = self._write_off_if_awaited(absent[0])
+            status = self._give_up_if_awaited(absent[0])
         if status.get("serving", 0) < status.get("partitions", 0) - held:
             self.violations.append(Violation("P4", "more partitions wait than the absent node held", (held, status)))
         self._outlast_limit(absent)
@@ -106,13 +107,13 @@ class Absences(Changes):
         with self._window("outage"):
             order = self._crash_in_turn(self._reboot, late_last=True)
             self._return_without(order[-1:], order)
-            self._write_off_if_awaited(order[-1])
+            self._give_up_if_awaited(order[-1])
         self._outlast_limit(order[-1:])
 
     def manager_rebooted_while_another_is_away(self):
         with self._window("outage"):
             absent = self._lose_a_node_and_two_managers(self._cut_power)
-            self._write_off_if_awaited(absent)
+            self._give_up_if_awaited(absent)
         self._outlast_limit([absent, self.busiest])
 
     # In these, only the absent have all the writes or decisions. Nobody may go on without them.
@@ -133,6 +134,8 @@ class Absences(Changes):
             self.cluster.impose(intact, loss=1)
             self._bring_back(self.cluster.nodes, old=old)
             self._outlast_limit(intact)
+            if reboot:
+                self._recover_what_waits()
 
     def _return_old_holders(self, reboot):
         holders = self._holders()
@@ -186,6 +189,8 @@ class Absences(Changes):
             self.cluster.impose([self.busiest], loss=None)
             self._note("rebuild of the managers", lost)
             self.cluster.ask("rebuild-managers", "--yes")
+            if len(lost) == len(self.cluster.managers):
+                self._recover_what_waits()
         self.cluster.await_whole()
         self.lose_two_disks()
 
@@ -219,24 +224,14 @@ class Absences(Changes):
         self._recover_what_waits()
 
     def blackout_with_a_late_manager_and_an_empty_node(self):
-        """Every manager returns with its disk, and each partition keeps two. Nobody should need an operator."""
+        """Every manager returns with its disk, and each partition keeps two."""
         late = [self.random.choice(self.cluster.managers)]
         with self._window("outage"):
             self._cut_power(self.cluster.everyone)
             self._return_without(late, self.cluster.everyone, empty=self._nodes())
             time.sleep(12)
             self.cluster.impose(late, loss=None)
-        time.sleep(LASTING_SECONDS)
-
-    def _recover_what_waits(self):
-        """A rebuild cannot tell whether a lost member went on alone. None did, so `recover` must lose nothing."""
-        with self._window("outage"), ThreadPoolExecutor(3) as pool:
-            time.sleep(5)
-            offers = self._offers()
-            for offer in offers:
-                self._note("recover", f"{offer['partition']}: {offer['loss']}")
-            accept = lambda offer: self.cluster.ask("recover", "--accept-loss", offer["version"], offer["partition"])
-            list(pool.map(accept, offers))
+            self._recover_what_waits()
 
     def returns_after_minutes(self):
         """One slept as a primary, and one crashed. Both have been replaced meanwhile."""

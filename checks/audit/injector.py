@@ -10,6 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from cluster import Broken
 from promises import Window
 
+OPERATOR_ARRIVES_SECONDS = 8
+
 
 class Injector:
     def __init__(self, cluster, gateways, random, diary, tell_recorder):
@@ -77,6 +79,16 @@ class Injector:
             if "has a live primary" in str(refusal):
                 return None
             raise
+
+    def _recover_what_waits(self):
+        """A witness is gone, so a partition may wait. Another has every write, so `recover` must lose nothing."""
+        with self._window("outage"):
+            time.sleep(OPERATOR_ARRIVES_SECONDS)
+            offer = json.loads(self.cluster.ask("recover", "--json").splitlines()[-1])
+            for each in offer["sample"]:
+                self._note("recover", f"{each['partition']}: {each['loss']}")
+            if offer["remaining"]:
+                self.cluster.ask("recover", "--accept-loss", offer["version"])
 
     def _all_but(self, names):
         return [name for name in self.cluster.everyone if name not in names]

@@ -29,8 +29,6 @@ final class PartitionRules implements Model<Partition> {
     DROPPED_VOUCH,
     /** A member that a proposal leaves out becomes a voucher. */
     LEFT_OUT_VOUCH,
-    /** A node that has erased its copy is not sure, though it is still in the same boot. */
-    ERASED_IS_NOT_SURE,
     /** A voucher keeps its log. */
     VOUCHER_KEEPS_LOG,
     /** Whoever a proposal names has synced through its floor. */
@@ -380,13 +378,15 @@ final class PartitionRules implements Model<Partition> {
       next.disks[node].end = 0;
       steps.take(next, "voucher N erases its log to take a copy", node);
     }
+    if (!bounds.bytes()) {
+      return;
+    }
     int anywhere = 0;
     int complete = 0;
     for (int other = 0; other < Partition.NODES; other++) {
       Partition.Disk disk = state.disks[other];
       anywhere |= disk.bytes;
-      boolean hasAll = !bounds.bytes() || Sets.hasAll(disk.bytes, state.log(disk.end));
-      complete |= hasAll ? Sets.only(other) : 0;
+      complete |= Sets.hasAll(disk.bytes, state.log(disk.end)) ? Sets.only(other) : 0;
     }
     Partition filled = state.copy();
     filled.disks[node].bytes |= state.log(state.disks[node].end) & anywhere;
@@ -399,7 +399,6 @@ final class PartitionRules implements Model<Partition> {
       Partition next = state.copy();
       next.disks[node].end = next.disks[node].bytes = 0;
       next.disks[node].fence = state.latest();
-      next.sure &= rules.contains(Rule.ERASED_IS_NOT_SURE) ? ~Sets.only(node) : next.sure;
       steps.take(next, "former N deletes its copy", node);
     }
   }
