@@ -53,7 +53,10 @@ final class RecoverCommand implements Callable<Integer> {
     Recovery recovery = operations.ask(new Recover(number, version), Recovery.class);
     String next =
         recovery.done() ? "Partition " + number + " is recovered." : GO_AHEAD + recovery.version();
-    System.out.println(output.json() ? Json.line(recovery) : String.join("\n", recovery.loss(), recovery.toErase(), next));
+    System.out.println(
+        output.json()
+            ? Json.line(recovery)
+            : String.join("\n", recovery.loss(), recovery.toErase(), next));
     return 0;
   }
 
@@ -81,7 +84,7 @@ final class RecoverCommand implements Callable<Integer> {
       lines.add("Another " + all.leftOut() + " are left for the next run.");
     }
     lines.add(all.toErase());
-lines.add(GO_AHEAD + all.version());
+    lines.add(GO_AHEAD + all.version());
     return String.join("\n", lines);
   }
 
@@ -90,6 +93,7 @@ lines.add(GO_AHEAD + all.version());
         + " partitions are recovered."
         + (all.remaining() == 0
             ? ""
-            : " " + all.remaining() + " have changed since the dry run, and are not; repeat it.") + (all.recovered() == 0 ? "" : "\n" + all.toErase());
+            : " " + all.remaining() + " have changed since the dry run, and are not; repeat it.")
+        + (all.recovered() == 0 ? "" : "\n" + all.toErase());
   }
 }

@@ -43,13 +43,13 @@ class ResumeTest {
 
     await(Operations::isWhole);
     reboot("KILL");
-startAllBut();
-write();
-await(Operations::isWhole);
+    startAllBut();
+    write();
+    await(Operations::isWhole);
 
-cluster.stopAll();
-named("node:0", "node:1").forEach(node -> Linux.deleteTree(node.directory()));
-startAllBut();
+    cluster.stopAll();
+    named("node:0", "node:1").forEach(node -> Linux.deleteTree(node.directory()));
+    startAllBut();
     write();
 
     await(Operations::isWhole);
@@ -81,9 +81,9 @@ startAllBut();
     assertEquals("[\"node:2\"]", run("status", "--json").json().get("awaited").toString());
     run("write-off", "--absent", "--yes").exits(1);
 
-String dryRun = run("recover").exits(0);
-assertTrue(dryRun.contains("Erase the missing disks of node:2"), dryRun);
-run("recover", "--accept-loss", dryRun.substring(dryRun.lastIndexOf(' ') + 1)).exits(0);
+    String dryRun = run("recover").exits(0);
+    assertTrue(dryRun.contains("Erase the missing disks of node:2"), dryRun);
+    run("recover", "--accept-loss", dryRun.substring(dryRun.lastIndexOf(' ') + 1)).exits(0);
     write();
   }
 

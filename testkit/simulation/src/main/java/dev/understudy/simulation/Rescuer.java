@@ -1,19 +1,19 @@
 package dev.understudy.simulation;
 
-import dev.understudy.simulation.check.Disks;
-import dev.understudy.protocol.Member;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.Operator;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
+import dev.understudy.simulation.check.Disks;
 import dev.understudy.simulation.check.Prospects;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
@@ -21,17 +21,18 @@ import dev.understudy.workload.scenario.Target;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
- * An operator who runs {@code recover} where a partition waits, and writes absent nodes off.
- * Nobody knows in advance when that will be, so the crashes that follow it are drawn here too.
+ * An operator who runs {@code recover} where a partition waits, and writes absent nodes off. Nobody
+ * knows in advance when that will be, so the crashes that follow it are drawn here too.
  */
 final class Rescuer {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final long PATIENCE_NANOS = 5_000_000_000L;
-  private static final int LOOKS_PER_DEED = 4;
+  private static final int LOOKS_PER_RECOVERY = 4;
+  private static final Duration WRITE_OFF_PERIOD = Duration.ofSeconds(7);
   private static final long MILLIS = 1_000_000;
 
   private final World world;
@@ -66,6 +67,7 @@ final class Rescuer {
 
   void start() {
     new Rebuilds(world, cluster, watch, harms, this::writeOff).lookLater();
+    writeOffLater();
     for (int partition = 0; partition < watch.checkers.configurations().partitions(); partition++) {
       lookLater(partition);
     }
@@ -76,16 +78,15 @@ final class Rescuer {
   }
 
   private void look(int partition) {
+    Config config = config(partition);
     // Most waits end by themselves, and an operator is not always at hand.
-boolean atHand = random.nextInt(LOOKS_PER_DEED) == 0;
-if (!isBeyondHelp(partition) || (!atHand && hasRunningMember(config(partition)))) {
-if (atHand && random.nextInt(LOOKS_PER_DEED) == 0) {
-writeOff(partition);
-} else {
-lookLater(partition);
-}
-return;
-}
+    boolean inNoHurry = !isBeyondHelp(partition) || hasRunningMember(config);
+    if (!waits(config)
+        || (inNoHurry && random.nextInt(LOOKS_PER_RECOVERY) != 0)
+        || !isBeyondHelp(partition)) {
+      lookLater(partition);
+      return;
+    }
     ask(
         new Recover(partition, 0),
         reply -> {
@@ -119,17 +120,20 @@ return;
         });
   }
 
-  private void writeOff(int partition) {
-    Optional<Host> absent =
-        Prospects.voters(config(partition)).stream()
-            .map(voter -> cluster.node(voter.node()))
-            .filter(host -> host.isOut() && harms.allows(host, true))
-            .findFirst();
-    if (absent.isEmpty()) {
-      lookLater(partition);
-      return;
-    }
-    writeOff(absent.get(), () -> lookLater(partition));
+  /** Not while a partition waits, since the managers would refuse. */
+  private void writeOffLater() {
+    world.after(
+        WRITE_OFF_PERIOD,
+        () ->
+            cluster.nodes.stream()
+                .filter(
+                    host ->
+                        !doesAnyWait()
+                            && !host.isRunning()
+                            && !host.mayHalt
+                            && harms.allows(host, true))
+                .findFirst()
+                .ifPresentOrElse(host -> writeOff(host, this::writeOffLater), this::writeOffLater));
   }
 
   private void writeOff(Host host, Runnable then) {
@@ -147,6 +151,12 @@ return;
         });
   }
 
+  private boolean doesAnyWait() {
+    return IntStream.range(0, watch.checkers.configurations().partitions())
+        .mapToObj(this::config)
+        .anyMatch(this::waits);
+  }
+
   private boolean waits(Config config) {
     world.deliverKeyed();
     return !watch.checkers.prospects().needsNoOperator(config, node -> !cluster.node(node).isOut());
@@ -158,7 +168,9 @@ return;
    */
   private boolean isBeyondHelp(int partition) {
     Config config = config(partition);
-    boolean waitsForNobody = Prospects.voters(config).stream().allMatch(each -> each.isLost() || !cluster.node(each.node()).isOut());
+    boolean waitsForNobody =
+        Prospects.voters(config).stream()
+            .allMatch(each -> each.isLost() || !cluster.node(each.node()).isOut());
     return !watch.checkers.hasForked(partition)
         && (harms.allowsDisasters() || config.members().isEmpty() || waitsForNobody)
         && config.members().stream().noneMatch(each -> mayServe(each, config))
@@ -168,7 +180,8 @@ return;
   private boolean mayServe(Member member, Config config) {
     Disks disks = watch.checkers.disks();
     return cluster.node(member.node()).isRunning()
-        && (disks.isLatest(member) || (member.node() == config.primary().node() && disks.isLatest(config.primary())));
+        && (disks.isLatest(member)
+            || (member.node() == config.primary().node() && disks.isLatest(config.primary())));
   }
 
   private boolean hasRunningMember(Config config) {

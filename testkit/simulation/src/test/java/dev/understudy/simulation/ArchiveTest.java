@@ -138,12 +138,12 @@ class ArchiveTest implements LogTail.Listener {
   void aRecoveryFromBeforeItBeganDoesNotEndItAtALaterReboot() {
     try (Story story = new Story(1)) {
       story.client.append("before");
-      int gone = story.backups().get(0);
       List<Integer> left = List.of(story.primary(), story.backups().get(1));
       List.of(0, 1, 2).forEach(node -> story.stop(node, Machine::powerLoss));
       left.forEach(story::start);
       story.run(ofSeconds(10));
-      new StoryOperator(story).recover(); story.client.append("after the recovery");
+      new StoryOperator(story).recover();
+      story.client.append("after the recovery");
       members = List.of(story.node(story.primary()).address());
       startArchiver(story, lastCommitted(story));
       story.run(ofSeconds(2));

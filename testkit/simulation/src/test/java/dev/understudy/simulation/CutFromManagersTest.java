@@ -113,14 +113,14 @@ class CutFromManagersTest {
       List<Drive.Snapshot> images = images(story);
       List<Drive.Snapshot> ofNodes = stale.stream().map(story::image).toList();
       story.cluster.managers.forEach(Host::release);
-story.cluster.nodes.forEach(Host::release);
-story.run(ofSeconds(5));
-if (newDisk) {
-story.stop(witness, Machine::wipe);
-story.start(witness);
-story.run(ofSeconds(5));
-}
-story.awaitWhole(3);
+      story.cluster.nodes.forEach(Host::release);
+      story.run(ofSeconds(5));
+      if (newDisk) {
+        story.stop(witness, Machine::wipe);
+        story.start(witness);
+        story.run(ofSeconds(5));
+      }
+      story.awaitWhole(3);
       stale.forEach(node -> story.stop(node, Machine::kill));
       story.client.append("after the image");
 
@@ -136,7 +136,7 @@ story.awaitWhole(3);
       }
       story.run(ofSeconds(15));
       assertNull(story.node(witness).haltReason());
-      assertTrue( story.count(logged(Level.ALARM, "restored from old images")) > 0);
+      assertTrue(story.count(logged(Level.ALARM, "restored from old images")) > 0);
       mend.run();
       story.run(ofSeconds(10));
       assertEquals(List.of("before", "after the image"), story.client.bodies());

@@ -87,6 +87,7 @@ class DropTest {
       story.start(backup);
       story.assertWaits(ofSeconds(20));
       story.start(last);
+      new StoryOperator(story).recover();
       assertEquals(List.of("in the image", "after it"), story.client.bodies());
     }
   }

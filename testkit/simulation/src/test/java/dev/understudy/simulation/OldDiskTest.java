@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.protocol.Member;
 import static dev.understudy.simulation.Seen.decidedOn;
 import static dev.understudy.simulation.Seen.event;
 import static dev.understudy.simulation.Seen.logged;
@@ -9,22 +8,15 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.node.link.PeerMessage.Ack;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
-import dev.understudy.protocol.operations.OperatorMessage.Progress;
-import dev.understudy.protocol.operations.OperatorMessage.Recover;
-import dev.understudy.protocol.operations.OperatorMessage.Recovery;
-import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
-import dev.understudy.service.BoundService;
-import dev.understudy.service.Services;
 import dev.understudy.simulation.trace.Step;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks that come back with less than they acknowledged, unseen by the managers. */
 class OldDiskTest {
@@ -68,7 +59,7 @@ class OldDiskTest {
       story.start(old);
       story.assertWaits(LONG);
       peers.forEach(story::start);
-recoverIfAnImageWasFoundOut(story);
+      recoverIfAnImageWasFoundOut(story);
       assertEquals(SAVED, story.client.bodies());
       story.awaitWhole(3);
     }
@@ -89,7 +80,7 @@ recoverIfAnImageWasFoundOut(story);
       rollBackAndStart(story, members, images);
       story.assertWaits(LONG);
       story.start(dropped);
-recoverIfAnImageWasFoundOut(story);
+      recoverIfAnImageWasFoundOut(story);
       assertEquals(SAVED, story.client.bodies());
     }
   }
@@ -184,7 +175,6 @@ recoverIfAnImageWasFoundOut(story);
     }
   }
 
-
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void aLearnerMendsMembersThatWereAllRolledBack(long seed) {
@@ -253,7 +243,8 @@ recoverIfAnImageWasFoundOut(story);
       story.world.heal();
       story.start(learner);
       story.await(() -> story.config().learners().isEmpty());
-      rollBackMembers.run(); story.config().members().forEach(member -> story.start(member.node()));
+      rollBackMembers.run();
+      story.config().members().forEach(member -> story.start(member.node()));
       story.client.append("since");
 
       story.rollBack(learner, volume);
@@ -282,13 +273,13 @@ recoverIfAnImageWasFoundOut(story);
   }
 
   /** That witness is then lost, and no other is a sure member. */
-private static void recoverIfAnImageWasFoundOut(Story story) {
-if (story.count(Seen.decided(Event.Kind.DISK_ROLLED_BACK)) > 0) {
-new StoryOperator(story).recover();
-}
-}
+  private static void recoverIfAnImageWasFoundOut(Story story) {
+    if (story.count(Seen.decided(Event.Kind.DISK_ROLLED_BACK)) > 0) {
+      new StoryOperator(story).recover();
+    }
+  }
 
-private static void assertKeepsLostWrites(Story story, int node) {
+  private static void assertKeepsLostWrites(Story story, int node) {
     story.run(LONG);
     assertEquals(1, story.count(logged(Level.ALARM, "has committed writes").on(story.node(node))));
     assertEquals(
@@ -349,13 +340,6 @@ private static void assertKeepsLostWrites(Story story, int node) {
     }
   }
 
-
-
-
-
-
-
-
   @Test
   void nodesThatAreGivenUpAfterABlackoutRejoinWithTailsThatNobodyWasPromised() {
     try (Story story = new Story(1)) {
@@ -375,9 +359,6 @@ private static void assertKeepsLostWrites(Story story, int node) {
     }
   }
 
-
-
-
   @Test
   void aTailThatASureMemberRuledOutIsDroppedThoughItsNodeWasWrittenOff() {
     try (Story story = new Story(1)) {
@@ -394,10 +375,6 @@ private static void assertKeepsLostWrites(Story story, int node) {
       story.start(primary);
       story.awaitWhole(3);
       assertEquals(0, story.count(logged(Level.ALARM, "has committed writes")));
-      
     }
   }
-
-
-
 }

@@ -50,9 +50,6 @@ class OpenScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node keeps its copy of another history, and so cannot stand in",
-      withExceptions = AssertionError.class)
   void aNodeWithAConflictingCopyStandsIn() throws IOException {
     for (long seed = 1; seed <= 60; seed++) {
       assertHolds("conflicting-copy-beside-a-cut", seed);

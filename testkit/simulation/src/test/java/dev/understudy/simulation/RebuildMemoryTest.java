@@ -32,7 +32,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rebuild of the managers forgets nothing that a node or a manager still knows. */
 class RebuildMemoryTest {
@@ -53,10 +52,10 @@ class RebuildMemoryTest {
       assertEquals(
           IntStream.range(wrongNodes, 3).boxed().toList(), admitted.stream().sorted().toList());
       story.cluster.ownServices.clear();
-if (wipedManagers == 3) {
-new StoryOperator(story).recover();
-}
-story.client.append("after");
+      if (wipedManagers == 3) {
+        new StoryOperator(story).recover();
+      }
+      story.client.append("after");
       assertEquals(List.of("before", "after"), story.client.bodies());
     }
   }
@@ -144,8 +143,12 @@ story.client.append("after");
   void aForgottenRecoveryIsKeptWithAnAlarmIfAnOperatorHasGoneOnWithoutIt() {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       List<Integer> late = forgetARecovery(story);
-      assertTrue(new StoryOperator(story).recover().loss().contains("any node that is down may hold more"));
-story.client.append("since");
+      assertTrue(
+          new StoryOperator(story)
+              .recover()
+              .loss()
+              .contains("any node that is down may hold more"));
+      story.client.append("since");
 
       late.forEach(story::start);
       story.run(ofSeconds(10));
@@ -164,7 +167,6 @@ story.client.append("since");
   }
 
   @Test
-  
   void aRebuildFromNodesThatMissedARecoveryServesNothingOld() {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       forgetARecovery(story);
@@ -195,8 +197,9 @@ story.client.append("since");
 
       story.cluster.ownServices.clear();
       story.stop(0, Machine::kill);
-      story.start(0); new Command(story).run(true);
-new StoryOperator(story).recover();
+      story.start(0);
+      new Command(story).run(true);
+      new StoryOperator(story).recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }

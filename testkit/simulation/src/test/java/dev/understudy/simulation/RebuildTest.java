@@ -61,11 +61,11 @@ class RebuildTest {
       Command command = new Command(story);
       assertTrue(command.run(false).startsWith("would "));
       String outcome = command.run(true);
-assertTrue(outcome.startsWith("the managers are rebuilt, and 3 of them vote"), outcome);
-assertEquals(wiped == 3, outcome.contains("8 partitions wait for `understudy recover`"));
-if (wiped == 3) {
-operator.recoverAll();
-}
+      assertTrue(outcome.startsWith("the managers are rebuilt, and 3 of them vote"), outcome);
+      assertEquals(wiped == 3, outcome.contains("8 partitions wait for `understudy recover`"));
+      if (wiped == 3) {
+        operator.recoverAll();
+      }
       operator.awaitWhole();
       assertEquals(places, places(operator));
       story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::powerLoss);
@@ -85,8 +85,8 @@ operator.recoverAll();
       story.cluster.managers.get(2).hold(Machine::wipe);
       story.run(ofSeconds(3));
       new Command(story).run(true);
-new StoryOperator(story).recover();
-for (int id = 0; othersRestart && id < 2; id++) {
+      new StoryOperator(story).recover();
+      for (int id = 0; othersRestart && id < 2; id++) {
         story.cluster.managers.get(id).hold(Machine::kill);
         story.cluster.managers.get(id).release();
         story.run(ofSeconds(3));
@@ -112,9 +112,9 @@ for (int id = 0; othersRestart && id < 2; id++) {
           story.run(ofSeconds(6));
         }
         command.run(true);
-story.run(ofSeconds(2));
-}
-new StoryOperator(story).recover();
+        story.run(ofSeconds(2));
+      }
+      new StoryOperator(story).recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
@@ -184,7 +184,7 @@ new StoryOperator(story).recover();
       Leaderless wait = operator.ask(new AskStatus(), Leaderless.class);
       assertEquals(second.stream().sorted().toList(), wait.awaitedMachines());
       second.forEach(story::start);
-operator.recover();
+      operator.recover();
       assertEquals(List.of("on the others"), story.client.bodies());
     }
   }
@@ -393,10 +393,11 @@ operator.recover();
     try (Story story = new Story(1, "fleet.replicas", 2, "fleet.nodes", 4)) {
       story.client.append("kept");
       story.run(ofSeconds(1));
-Host outdated = story.cluster.managers.get(2);
-outdated.hold(Machine::kill);
-story.run(ofSeconds(3));
-List<Integer> first = story.config().nodes(); int primary = story.primary();
+      Host outdated = story.cluster.managers.get(2);
+      outdated.hold(Machine::kill);
+      story.run(ofSeconds(3));
+      List<Integer> first = story.config().nodes();
+      int primary = story.primary();
       story.stop(story.backups().get(0), Machine::powerLoss);
       story.awaitEvent(
           sent(Propose.class, asked -> asked.proposal().kind() == Proposal.Kind.MEMBERS));
@@ -408,8 +409,8 @@ List<Integer> first = story.config().nodes(); int primary = story.primary();
       story.run(ofSeconds(2));
       List<Integer> last = story.config().members().stream().map(Member::node).toList();
       last.forEach(story::wipe);
-wipeManagers(story, 2);
-outdated.release();
+      wipeManagers(story, 2);
+      outdated.release();
       Command command = new Command(story);
       command.startAndInterrupt();
       first.forEach(story::start);

@@ -60,7 +60,7 @@ class RebuildTroublesTest {
 
       assertInstanceOf(Progress.class, new Command(story).end(true));
       new StoryOperator(story).awaitStatus(status -> status.nodesUp() == 4);
-new StoryOperator(story).recover();
+      new StoryOperator(story).recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
@@ -123,8 +123,8 @@ new StoryOperator(story).recover();
 
       story.run(ofSeconds(20));
       assertEquals(1, story.count(decided(Event.Kind.LAID_OUT).on(first)) - foundedBefore);
-new StoryOperator(story).recover();
-story.awaitWhole(3);
+      new StoryOperator(story).recover();
+      story.awaitWhole(3);
       story.stop(story.primary(), Machine::kill);
       assertEquals(List.of("before"), story.client.bodies());
     }
@@ -145,8 +145,9 @@ story.awaitWhole(3);
       story.cluster.managers.get(4).hold(Machine::kill);
       wipeManagers(story, 4);
       story.world.heal();
-      story.cluster.managers.get(4).release(); new Command(story).run(true);
-new StoryOperator(story).recover();
+      story.cluster.managers.get(4).release();
+      new Command(story).run(true);
+      new StoryOperator(story).recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
@@ -355,7 +356,7 @@ new StoryOperator(story).recover();
       story.cluster.managers.get(0).release();
       story.run(ofSeconds(3));
       new Command(story, List.of(story.cluster.managerAddresses.get(0))).run(true);
-new StoryOperator(story).recover();
+      new StoryOperator(story).recover();
       assertEquals(List.of("before"), story.client.bodies());
     }
   }

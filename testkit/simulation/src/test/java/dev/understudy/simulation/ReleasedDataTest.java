@@ -74,7 +74,6 @@ class ReleasedDataTest {
         "stopped-together",
         "alone",
         "stand-in",
-        "stand-in-with-last-member-wiped",
         "heir",
         "shelved",
         "copying",
@@ -82,6 +81,18 @@ class ReleasedDataTest {
       })
   void inboxesOpenWhole(String image) throws IOException {
     open(image, INBOX, this::checkInboxAndAppend);
+  }
+
+  /** A witness is empty, and no member has a proof. */
+  @Test
+  void inboxesBesideAWipedMemberAreRecoveredWhole() throws IOException {
+    unpack("stand-in-with-last-member-wiped");
+    startAllBut(List.of(), INBOX);
+    Caller caller = new Caller(INBOX);
+    world.runFor(Story.LIMIT);
+    var offer = (OperatorMessage.RecoveryOfAll) caller.ask(new OperatorMessage.RecoverAll(0));
+    caller.ask(new OperatorMessage.RecoverAll(offer.version()));
+    checkEachUser(caller, this::checkInboxAndAppend);
   }
 
   private void checkInboxAndAppend(Caller caller, String user) {
@@ -317,12 +328,16 @@ class ReleasedDataTest {
       return results.get(0);
     }
 
-    void awaitWhole() {
+    OperatorMessage.Reply ask(OperatorMessage.Request request) {
       List<OperatorMessage.Reply> replies = new ArrayList<>();
-      world.runFor(Story.LIMIT);
-      operator.ask(new OperatorMessage.AskStatus(), Story.LIMIT.toNanos(), replies::add);
+      operator.ask(request, Story.LIMIT.toNanos(), replies::add);
       world.await(() -> !replies.isEmpty(), Story.LIMIT);
-      var status = (OperatorMessage.Status) replies.get(0);
+      return replies.get(0);
+    }
+
+    void awaitWhole() {
+      world.runFor(Story.LIMIT);
+      var status = (OperatorMessage.Status) ask(new OperatorMessage.AskStatus());
       assertEquals(status.partitions(), status.serving(), status.toString());
       assertEquals(0, status.underReplicated(), status.toString());
       assertEquals(List.of(), status.warnings());

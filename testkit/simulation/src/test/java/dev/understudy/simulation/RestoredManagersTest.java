@@ -96,14 +96,14 @@ class RestoredManagersTest {
       int primary = story.primary();
       int dropped = story.backups().get(0);
       int last = story.backups().get(1);
-Drive.Snapshot ofPrimary = story.image(primary);
+      Drive.Snapshot ofPrimary = story.image(primary);
       story.node(dropped).isolate();
       StoryClient.Pending write = story.client.sendAppend("without the third");
       story.run(ofMillis(100));
       story.node(last).drive().stall(true);
       story.await(() -> write.outcome != null);
       story.stop(last, Machine::powerLoss);
-story.rollBack(primary, ofPrimary);
+      story.rollBack(primary, ofPrimary);
       story.leaveTheModel();
 
       restore(story, images);
@@ -180,13 +180,14 @@ story.rollBack(primary, ofPrimary);
     }
   }
 
-  @Test void forgottenCopiesAreKeptIfARecoveryHasLetTheOthersGoOn() {
+  @Test
+  void forgottenCopiesAreKeptIfARecoveryHasLetTheOthersGoOn() {
     try (Story story = new Story(1, "fleet.nodes", 6, "settings.copy_delay", "1s")) {
       story.client.append("before");
       story.run(ofSeconds(2));
       List<Drive.Snapshot> images = images(story);
       List<Integer> first = story.config().nodes();
-      int third =  story.backups().get(0);
+      int third = story.backups().get(0);
       List<Integer> stale = first.stream().filter(node -> node != third).toList();
       stale.forEach(node -> story.stop(node, Machine::kill));
       story.client.append("after the image");
@@ -200,13 +201,15 @@ story.rollBack(primary, ofPrimary);
       restore(story, images);
       stale.forEach(story::start);
       story.run(ofSeconds(10));
-      assertTrue(new StoryOperator(story).recover().loss().contains("No answer came from node:" + third));
-IntStream.range(0, 30).forEach(more -> story.client.append("since"));
+      assertTrue(
+          new StoryOperator(story).recover().loss().contains("No answer came from node:" + third));
+      IntStream.range(0, 30).forEach(more -> story.client.append("since"));
       story.awaitWhole(3);
       latest.forEach(story::start);
       story.run(ofSeconds(20));
 
-      assertEquals(31, story.client.bodies().size()); for (int node : latest.stream().filter(each -> each != third).toList()) {
+      assertEquals(31, story.client.bodies().size());
+      for (int node : latest.stream().filter(each -> each != third).toList()) {
         assertTrue(
             story.count(logged(Level.ALARM, "they are kept").on(story.node(node))) > 0,
             "node " + node);
@@ -360,7 +363,7 @@ IntStream.range(0, 30).forEach(more -> story.client.append("since"));
   void aNodeThatReturnsWithAnOldCopyChangesNoPartitionThatWaits() {
     try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
       int old = leaveAnOldCopy(story);
-int absent = story.backups().get(0);
+      int absent = story.backups().get(0);
       story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
       story.stop(absent, Machine::powerLoss);
       long version = story.config().version();
@@ -376,28 +379,28 @@ int absent = story.backups().get(0);
   }
 
   @Test
-void aRecoveryUsesSuchACopyIfNoOtherIsLeft() {
-try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
-int old = leaveAnOldCopy(story);
-story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
-story.config().nodes().forEach(node -> story.stop(node, Machine::powerLoss));
-story.cluster.managers.forEach(Host::release);
-story.start(old);
+  void aRecoveryUsesSuchACopyIfNoOtherIsLeft() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+      int old = leaveAnOldCopy(story);
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+      story.config().nodes().forEach(node -> story.stop(node, Machine::powerLoss));
+      story.cluster.managers.forEach(Host::release);
+      story.start(old);
 
-assertEquals(old, new StoryOperator(story).recover().source());
-assertEquals(List.of("before"), story.client.bodies());
-}
-}
+      assertEquals(old, new StoryOperator(story).recover().source());
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
 
-private static int leaveAnOldCopy(Story story) {
-story.client.append("before");
-int  old = story.backups().get(0);
-story.stop(old, Machine::kill);
-story.await(() -> !story.config().nodes().contains(old));
-return old;
-}
+  private static int leaveAnOldCopy(Story story) {
+    story.client.append("before");
+    int old = story.backups().get(0);
+    story.stop(old, Machine::kill);
+    story.await(() -> !story.config().nodes().contains(old));
+    return old;
+  }
 
-/** The first by address begins only when another is already fencing the nodes. */
+  /** The first by address begins only when another is already fencing the nodes. */
   @Test
   void twoOfThemThatRebuildUnaskedDoNotOutbidEachOtherForEver() {
     try (Story story = new Story(1)) {
@@ -442,8 +445,9 @@ return old;
       story.run(ofSeconds(10));
       mendNodes.run();
       story.run(ofSeconds(5));
-      mendManagers.run(); story.run(ofSeconds(15));
-new StoryOperator(story).recover();
+      mendManagers.run();
+      story.run(ofSeconds(15));
+      new StoryOperator(story).recover();
 
       assertEquals(List.of("before", "alone", "and again"), story.client.bodies());
     }

@@ -103,6 +103,7 @@ class ShelvedStateTest {
       story.wipe(first);
       story.start(former);
       story.start(first);
+      new StoryOperator(story).recover();
 
       assertEquals(all, story.client.bodies());
     }
@@ -162,6 +163,7 @@ class ShelvedStateTest {
     story.client.append("after the recovery");
     List<String> all = story.client.bodies();
     IntStream.range(0, nodes).forEach(node -> story.stop(node, Machine::powerLoss));
+    story.world.heal();
     IntStream.range(0, nodes).forEach(story::start);
     assertEquals(all, story.client.bodies());
   }

@@ -1,10 +1,6 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
-import dev.understudy.protocol.operations.OperatorMessage.RecoverAll;
-import dev.understudy.protocol.operations.OperatorMessage.Recovery;
-import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,6 +12,10 @@ import dev.understudy.protocol.operations.OperatorMessage.History;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Nodes;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.RecoverAll;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
@@ -74,24 +74,26 @@ final class StoryOperator {
   }
 
   /** Requires that the user's partition waits, and accepts a dry run. Gives that dry run. */
-Recovery recover() {
-story.assertWaits(Duration.ofSeconds(10));
-int partition = story.config().partition();
-Recovery offer = ask(new Recover(partition, 0), Recovery.class);
-assertTrue(ask(new Recover(partition, offer.version()), Recovery.class).done());
-return offer;
-}
+  Recovery recover() {
+    story.assertWaits(Duration.ofSeconds(10));
+    int partition = story.config().partition();
+    Recovery offer = ask(new Recover(partition, 0), Recovery.class);
+    assertTrue(ask(new Recover(partition, offer.version()), Recovery.class).done());
+    return offer;
+  }
 
-/** The same for every partition. */
-RecoveryOfAll recoverAll() {
-story.assertWaits(Duration.ofSeconds(10));
-RecoveryOfAll offer = ask(new RecoverAll(0), RecoveryOfAll.class);
-offer.sample().forEach(story::allowLoss);
-assertEquals(status().partitions(), ask(new RecoverAll(offer.version()), RecoveryOfAll.class).recovered());
-return offer;
-}
+  /** The same for every partition. */
+  RecoveryOfAll recoverAll() {
+    story.assertWaits(Duration.ofSeconds(10));
+    RecoveryOfAll offer = ask(new RecoverAll(0), RecoveryOfAll.class);
+    offer.sample().forEach(story::allowLoss);
+    assertEquals(
+        status().partitions(),
+        ask(new RecoverAll(offer.version()), RecoveryOfAll.class).recovered());
+    return offer;
+  }
 
-/** Repeats a command until it is done. */
+  /** Repeats a command until it is done. */
   void finish(Request command) {
     awaitStatus(unused -> ask(command, Progress.class).done());
   }

@@ -1,14 +1,13 @@
 package dev.understudy.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertNull;
-import static dev.understudy.simulation.WriteOffTest.assertContains;
-import static dev.understudy.simulation.RestoredManagersTest.others;
 import static dev.understudy.simulation.RestoredManagersTest.images;
+import static dev.understudy.simulation.RestoredManagersTest.others;
 import static dev.understudy.simulation.RestoredManagersTest.restore;
+import static dev.understudy.simulation.WriteOffTest.assertContains;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
@@ -21,7 +20,6 @@ import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -68,7 +66,8 @@ class WitnessTest {
   @Test
   void aMemberThatWasWrittenOffIsAwaitedUntilTheFloorHasRisen() {
     try (Story story =
-        new Story(1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2, "settings.min_copies", 2)) {
+        new Story(
+            1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2, "settings.min_copies", 2)) {
       int last = story.primary();
       int gone = story.backups().get(0);
       story.client.append("saved");
@@ -106,9 +105,17 @@ class WitnessTest {
 
   @ParameterizedTest
   @CsvSource({"1, false, 1", "1, true, 1", "1, true, 2", "2, true, 1", "2, true, 2"})
-  void restoredManagersTakeNoAbsentOrEmptiedMemberForAWitness(long seed, boolean emptied, int minCopies) {
+  void restoredManagersTakeNoAbsentOrEmptiedMemberForAWitness(
+      long seed, boolean emptied, int minCopies) {
     try (Story story =
-        new Story(seed, "fleet.nodes", 5, "settings.copy_delay", "1s", "settings.min_copies", minCopies)) {
+        new Story(
+            seed,
+            "fleet.nodes",
+            5,
+            "settings.copy_delay",
+            "1s",
+            "settings.min_copies",
+            minCopies)) {
       story.client.append("before");
       story.run(ofSeconds(2));
       List<Integer> stale = story.backups();
@@ -164,7 +171,8 @@ class WitnessTest {
       managers.subList(0, 2).forEach(Host::release);
       stale.forEach(story::start);
       story.run(ofSeconds(10));
-      new StoryOperator(story).ask(new WriteOff(List.of(), List.of(2), false, true), Progress.class);
+      new StoryOperator(story)
+          .ask(new WriteOff(List.of(), List.of(2), false, true), Progress.class);
       StoryClient.Pending write = assertServesNothing(story);
 
       story.start(last);
@@ -209,29 +217,32 @@ class WitnessTest {
     }
   }
 
-  @Test void membersThatOnlyTheManagersCannotReachAreNotOfferedForRecovery() {
+  @Test
+  void membersThatOnlyTheManagersCannotReachAreNotOfferedForRecovery() {
     try (Story story = new Story(1)) {
       story.client.append("saved");
-      int emptied = story.primary(); List<Integer> cutOff = others(List.of(emptied), 3);
+      int emptied = story.primary();
+      List<Integer> cutOff = others(List.of(emptied), 3);
       story.world.cut(cutOff.stream().map(story::node).toList(), story.managers());
       story.wipe(emptied);
       story.start(emptied);
-story.run(ofSeconds(2));
+      story.run(ofSeconds(2));
 
       StoryOperator operator = new StoryOperator(story);
       assertEquals(3, operator.status().nodesUp());
       String warnings = operator.status().warnings().toString();
-      assertContains("do not hear node:%d, node:%d".formatted(cutOff.get(0), cutOff.get(1)), warnings);
+      assertContains(
+          "do not hear node:%d, node:%d".formatted(cutOff.get(0), cutOff.get(1)), warnings);
       assertFalse(warnings.contains("recover"), warnings);
       operator.ask(new Recover(0, 0), Refused.class);
       assertEquals(0, operator.ask(new RecoverAll(0), RecoveryOfAll.class).remaining());
 
-// With no peer left to show that they run, nothing tells them from dead ones.
-story.run(ofSeconds(5));
-assertEquals(1, operator.status().nodesUp());
-assertContains("not only cut off", operator.ask(new Recover(0, 0), Recovery.class).loss());
+      // With no peer left to show that they run, nothing tells them from dead ones.
+      story.run(ofSeconds(5));
+      assertEquals(1, operator.status().nodesUp());
+      assertContains("not only cut off", operator.ask(new Recover(0, 0), Recovery.class).loss());
 
-story.world.heal();
+      story.world.heal();
       assertEquals(List.of("saved"), story.client.bodies());
     }
   }
@@ -260,6 +271,4 @@ story.world.heal();
     assertNull(write.outcome);
     return write;
   }
-
-
 }

@@ -41,13 +41,13 @@ class WriteOffTest {
       List<Integer> named = byName ? List.of(2) : List.of();
       String stakes = operator.ask(writeOff(named, false), Progress.class).text();
       assertContains("6 partitions wait for node:2", stakes);
-assertEquals(stakes, operator.ask(writeOff(named, true), Refused.class).reason());
+      assertEquals(stakes, operator.ask(writeOff(named, true), Refused.class).reason());
       story.run(ofSeconds(5));
       assertNull(read.outcome, "a write-off is no answer");
 
       RecoveryOfAll offer = operator.recoverAll();
-assertContains("There is none, unless", offer.sample().get(0).loss());
-assertContains("disks of node:2", offer.toErase());
+      assertContains("There is none, unless", offer.sample().get(0).loss());
+      assertContains("disks of node:2", offer.toErase());
 
       assertEquals(List.of("saved"), story.client.bodies());
       story.start(2);
@@ -99,15 +99,16 @@ assertContains("disks of node:2", offer.toErase());
       StoryOperator operator = leaveOnlyAFormer(story);
       assertContains("run `understudy recover`", operator.status().warnings().toString());
       story.node(1).wipe();
-story.start(1);
-story.run(ofSeconds(5));
-RecoveryOfAll offer = operator.ask(new RecoverAll(0), RecoveryOfAll.class); assertEquals(List.of(6, 0), List.of(offer.remaining(), offer.empty()));
+      story.start(1);
+      story.run(ofSeconds(5));
+      RecoveryOfAll offer = operator.ask(new RecoverAll(0), RecoveryOfAll.class);
+      assertEquals(List.of(6, 0), List.of(offer.remaining(), offer.empty()));
       offer.sample().forEach(story::allowLoss);
 
       // This gives every partition a new version.
-story.wipe(1);
-story.start(1);
-story.run(ofSeconds(5));
+      story.wipe(1);
+      story.start(1);
+      story.run(ofSeconds(5));
       for (int repeat = 0; repeat < 2; repeat++) {
         RecoveryOfAll done = operator.ask(new RecoverAll(offer.version()), RecoveryOfAll.class);
         assertEquals(List.of(6, 0), List.of(done.recovered(), done.remaining()));

@@ -214,7 +214,13 @@ public sealed interface OperatorMessage {
    * @param toErase the disks and images that must never be started again, in sentences
    */
   record Recovery(
-      int partition, long version, boolean done, int source, long lastIndex, String loss, String toErase)
+      int partition,
+      long version,
+      boolean done,
+      int source,
+      long lastIndex,
+      String loss,
+      String toErase)
       implements Reply {}
 
   /**
@@ -233,7 +239,8 @@ public sealed interface OperatorMessage {
       int empty,
       int leftOut,
       String silent,
-      List<Recovery> sample, String toErase)
+      List<Recovery> sample,
+      String toErase)
       implements Reply {}
 
   Codec<OperatorMessage> CODEC =

@@ -1,6 +1,5 @@
 package dev.understudy.manager.decide;
 
-import java.util.function.Consumer;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Keeps a partition as it is while the managers' doubts wait for one of its nodes. */
@@ -70,7 +70,8 @@ final class Holds {
 
   /** For a partition that is not held. */
   void nameCopies(Draft draft) {
-    for (Member life : Objects.requireNonNullElse(parkedCopies.remove(draft.partition), List.<Member>of())) {
+    for (Member life :
+        Objects.requireNonNullElse(parkedCopies.remove(draft.partition), List.<Member>of())) {
       if (fleet.find(life.node()) != null && !draft.names(life.node())) {
         draft.keepCopyOf(life);
       }
@@ -124,7 +125,7 @@ final class Holds {
       round.batch.heard.add(node);
       for (int partition : Objects.requireNonNullElse(heldFor.remove(node), Set.<Integer>of())) {
         agenda.review(partition);
-        
+
         Stream.ofNullable(parked.remove(partition)).forEach(resume);
       }
     }

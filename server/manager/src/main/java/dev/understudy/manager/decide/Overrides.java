@@ -4,7 +4,6 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
-import dev.understudy.manager.state.Doubts;
 import dev.understudy.manager.state.Notes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
@@ -46,9 +45,8 @@ final class Overrides {
     round.raiseVersionFloor(held.version());
   }
 
-  static void force(
-      Draft draft, Planner.Restart restart, Holds holds, Facts facts) {
-Fleet fleet = facts.fleet;
+  static void force(Draft draft, Planner.Restart restart, Holds holds, Facts facts) {
+    Fleet fleet = facts.fleet;
     Member source = restart.source();
     EntryId kept = restart.kept();
     NodeView view = fleet.find(source.node());
@@ -58,7 +56,8 @@ Fleet fleet = facts.fleet;
         || !view.life().equals(source)
         // A learner that was let go since it answered has deleted its copy.
         || (kept.index() > 0
-            && !draft.names(source.node()) && !holds.unnamedKeepers(draft.partition).contains(source.node())
+            && !draft.names(source.node())
+            && !holds.unnamedKeepers(draft.partition).contains(source.node())
             && !draft.base.hasForgotten(source.node(), kept.term()))) {
       return;
     }

@@ -335,15 +335,12 @@ public final class Planner {
   }
 
   public void force(Restart restart) {
-    submit(
-        round ->
-            Overrides.force(
-                round.draft(restart.partition()), restart, holds, facts));
-}
+    submit(round -> Overrides.force(round.draft(restart.partition()), restart, holds, facts));
+  }
 
-/** See {@link Holds#unnamedKeepers}. */
-public List<Integer> unnamedKeepers(int partition) {
-return holds.unnamedKeepers(partition);
+  /** See {@link Holds#unnamedKeepers}. */
+  public List<Integer> unnamedKeepers(int partition) {
+    return holds.unnamedKeepers(partition);
   }
 
   /** Forgets those of the nodes that drain and that nothing names, then calls back. */
@@ -533,7 +530,7 @@ return holds.unnamedKeepers(partition);
       }
     }
     holds.nameCopies(draft);
-handovers.reviewPending(draft);
+    handovers.reviewPending(draft);
     succession.review(draft);
     handovers.review(draft);
     dismissals.review(draft);

@@ -26,10 +26,10 @@ final class Inspection {
   private final Map<Member, Holding> answers = new LinkedHashMap<>();
 
   /** The nodes that the partition names, or will once it may change. */
-private final List<Integer> named;
+  private final List<Integer> named;
 
-Inspection(Config config, List<Integer> named) {
-this.named = named;
+  Inspection(Config config, List<Integer> named) {
+    this.named = named;
     this.config = config;
   }
 

@@ -24,14 +24,14 @@ final class Inspector {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-private final Planner planner;
+  private final Planner planner;
   private final List<Map<Integer, Inspection>> inspecting = new ArrayList<>();
 
   /** For each partition, the nodes that may hold a forgotten history of it, named or not. */
   private final Map<Integer, Set<Integer>> keepers = new TreeMap<>();
 
   Inspector(ClusterState state, Agenda agenda, Fleet fleet, Planner planner) {
-this.planner = planner;
+    this.planner = planner;
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
@@ -47,8 +47,8 @@ this.planner = planner;
     for (int partition : partitions) {
       Config config = state.config(partition);
       Set<Integer> asked = new TreeSet<>(config.nodes());
-asked.addAll(planner.unnamedKeepers(partition));
-inspections.put(partition, new Inspection(config, List.copyOf(asked)));
+      asked.addAll(planner.unnamedKeepers(partition));
+      inspections.put(partition, new Inspection(config, List.copyOf(asked)));
       asked.addAll(keepers.getOrDefault(partition, Set.of()));
       for (int node : asked) {
         NodeView view = fleet.find(node);

@@ -51,7 +51,6 @@ public final class Replicas {
   final CatchUps catchUps;
   final HeldHistories heldHistories;
   final Stops stops = new Stops(this);
-  
 
   /** The version of a heap service's code that the managers have enabled, if it has versions. */
   Note.@Nullable Use use;

@@ -24,7 +24,6 @@ final class Takeover {
   private final Replica replica;
   private final PartitionLog log;
   private final boolean yields;
-  private final long begunNanos;
   private @Nullable Fetch fetch;
 
   /** Since when it has lacked what nobody in reach can give, on the awake clock. */
@@ -52,7 +51,6 @@ final class Takeover {
     this.primary = primary;
     this.replica = primary.replica;
     this.log = replica.log;
-    begunNanos = replica.node.parts.clock().awakeNanos();
     // Only once, or the partition could be kept from having a primary.
     List<Member> members = replica.config().members();
     yields =

@@ -1,6 +1,5 @@
 package dev.understudy.simulation.check;
 
-import java.util.stream.Stream;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import java.util.Arrays;
@@ -11,6 +10,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which members acknowledged each committed entry above the floor. */
@@ -35,8 +35,8 @@ public final class Acknowledgements {
   private static final class Span {
     final long firstIndex;
     final Set<Ack> acks;
-final Set<Ack> struckOff = new HashSet<>();
-@Nullable Span earlier;
+    final Set<Ack> struckOff = new HashSet<>();
+    @Nullable Span earlier;
     long lastIndex;
 
     /** The version and the number of all harms for which the acks need no new look. */
@@ -106,8 +106,10 @@ final Set<Ack> struckOff = new HashSet<>();
     boolean recovered = before != null && before.forcedAt() != config.forcedAt();
     latest[partition] = recovered ? null : aboveFloor(latest[partition], partition);
     for (Span span = latest[partition]; span != null; span = span.earlier) {
-      span.acks.stream().filter(ack -> !disks.isIntact(ack.life) && config.formers().contains(ack.life.asLost())).forEach(span.struckOff::add);
-span.acks.removeAll(span.struckOff);
+      span.acks.stream()
+          .filter(ack -> !disks.isIntact(ack.life) && config.formers().contains(ack.life.asLost()))
+          .forEach(span.struckOff::add);
+      span.acks.removeAll(span.struckOff);
       for (Member life : config.members()) {
         if (disks.isIntact(life)) {
           span.acks.add(new Ack(life, disks.harms(life.node())));
@@ -124,7 +126,9 @@ span.acks.removeAll(span.struckOff);
   long firstForsaken(int partition) {
     long first = Long.MAX_VALUE;
     for (Span span = latest[partition];
-        span != null && Stream.concat(span.acks.stream(), span.struckOff.stream()).allMatch(ack -> disks.mayHaveMisledSince(ack.life.node(), ack.harms));
+        span != null
+            && Stream.concat(span.acks.stream(), span.struckOff.stream())
+                .allMatch(ack -> disks.mayHaveMisledSince(ack.life.node(), ack.harms));
         span = span.earlier) {
       first = Math.max(span.firstIndex, floorIndex[partition] + 1);
     }

@@ -53,12 +53,6 @@ public final class ArchiveCheck {
     final List<Saved> backups = new ArrayList<>();
     long throughNanos;
 
-    /** That of the last archived entry, when the archive last caught up. */
-    long reachedTerm;
-
-    /** It has caught up with a primary of this term or a later one. */
-    long caughtUpInTerm;
-
     boolean isBroken;
   }
 
@@ -93,11 +87,7 @@ public final class ArchiveCheck {
   public void onCaughtUp(int partition, long nanos) {
     Followed followed = partitions.get(partition);
     followed.throughNanos = nanos;
-    followed.caughtUpInTerm = followed.reachedTerm;
-    followed.reachedTerm =
-        followed.archived.isEmpty()
-            ? 0
-            : followed.archived.get(followed.archived.size() - 1).term();
+
     Map.Entry<Long, Long> committed = followed.committedByNanos.lowerEntry(nanos);
     Long firstMissing = followed.writeIndexes.higher((long) followed.archived.size());
     if (committed != null && firstMissing != null && firstMissing <= committed.getValue()) {

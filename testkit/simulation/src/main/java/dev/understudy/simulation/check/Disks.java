@@ -19,8 +19,8 @@ public final class Disks {
     boolean stoppedCleanly;
     boolean restored;
 
-/** The count of harms after the last that might go unseen. */
-int harmsAtDeception;
+    /** The count of harms after the last that might go unseen. */
+    int harmsAtDeception;
 
     /** Write-offs that may take effect at any moment, even on a later boot. */
     int pendingWriteOffs;
@@ -61,7 +61,7 @@ int harmsAtDeception;
     disk.restored =
         harm == Monitor.Harm.RESTORED || (disk.restored && harm != Monitor.Harm.EMPTIED);
     disk.damaged |= harm == Monitor.Harm.DAMAGED;
-disk.harmsAtDeception = harm == Monitor.Harm.EMPTIED ? disk.harmsAtDeception : disk.now.harms;
+    disk.harmsAtDeception = harm == Monitor.Harm.EMPTIED ? disk.harmsAtDeception : disk.now.harms;
   }
 
   /** The node gives up what it has stored since, too, as it cannot tell what else is bad. */
@@ -106,11 +106,11 @@ disk.harmsAtDeception = harm == Monitor.Harm.EMPTIED ? disk.harmsAtDeception : d
   }
 
   /** Whether it has been restored or damaged since it had had that many harms. */
-boolean mayHaveMisledSince(int node, int harms) {
-return of(node).harmsAtDeception > Math.max(0, harms);
-}
+  boolean mayHaveMisledSince(int node, int harms) {
+    return of(node).harmsAtDeception > Math.max(0, harms);
+  }
 
-int allHarms() {
+  int allHarms() {
     return allHarms;
   }
 

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The one exception to P1: a write above the floor may vanish if every disk that acknowledged it
- * was then restored from an image or damaged, which may not show. After that, no promise holds for its
- * partition.
+ * was then restored from an image or damaged, which may not show. After that, no promise holds for
+ * its partition.
  */
 final class ExcusedLosses {
   private final Acknowledgements acknowledgements;

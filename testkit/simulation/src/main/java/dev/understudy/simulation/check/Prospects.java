@@ -3,7 +3,6 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
@@ -91,7 +90,9 @@ public final class Prospects {
       }
     }
     return hasLog
-        && (hearsSure || voters(config).stream().allMatch(voter -> !voter.isLost() && reached.test(voter.node())));
+        && (hearsSure
+            || voters(config).stream()
+                .allMatch(voter -> !voter.isLost() && reached.test(voter.node())));
   }
 
   private Prospect withSecondMachine(

@@ -12,7 +12,6 @@ import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Config.Solo;
-import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
@@ -48,7 +47,6 @@ class CheckersTest {
   private EntryId floor = EntryId.START;
   private Solo solo = Solo.FORBIDDEN;
   private List<Integer> formers = List.of();
-  
 
   CheckersTest() {
     for (int node = 0; node < 4; node++) {
@@ -185,20 +183,21 @@ class CheckersTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void aDiskThatWasEmptiedOrWrittenOffLeavesNoExcuse(boolean emptied) {
-writeFiveAndDropNodeTwo();
-harm(0, 1);
-if (emptied) {
-checkers.disks().onHarm(2, Monitor.Harm.EMPTIED);
-} else {
-checkers.disks().onWriteOffSent(2).run();
-}
-goOnFromEntry(4);
-assertBroken("P1", "P2");
-}
+  @ValueSource(booleans = {false, true})
+  void aDiskThatWasEmptiedOrWrittenOffLeavesNoExcuse(boolean emptied) {
+    writeFiveAndDropNodeTwo();
+    harm(0, 1);
+    if (emptied) {
+      checkers.disks().onHarm(2, Monitor.Harm.EMPTIED);
+    } else {
+      checkers.disks().onWriteOffSent(2).run();
+    }
+    goOnFromEntry(4);
+    assertBroken("P1", "P2");
+  }
 
-@Test void aDroppedMembersIntactDiskLeavesNoExcuse() {
+  @Test
+  void aDroppedMembersIntactDiskLeavesNoExcuse() {
     writeFiveAndDropNodeTwo();
     harm(0, 1);
     goOnFromEntry(4);
