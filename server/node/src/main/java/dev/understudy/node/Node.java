@@ -18,6 +18,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
@@ -155,6 +156,7 @@ public final class Node {
     private final Runnable tick = this::onTick;
     private byte[] schema = service.schema();
     private int partitions;
+    private int restoring;
     private @Nullable Replicas replicas;
     private @Nullable Calls calls;
 
@@ -310,7 +312,7 @@ public final class Node {
     @Override
     public Managers.Vitals vitals() {
       return replicas == null
-          ? new Managers.Vitals(false, List.of(), 0, List.of(), List.of(), List.of())
+          ? new Managers.Vitals(false, Strain.NONE, List.of(), 0, List.of(), List.of(), List.of())
           : replicas.vitals();
     }
 
@@ -319,6 +321,10 @@ public final class Node {
       parts.clock().onTick(options.timing().tickNanos());
       Objects.requireNonNull(replicas).onTick(health());
       Objects.requireNonNull(calls).onTick();
+      if (state.restoring().size() != restoring) {
+        restoring = state.restoring().size();
+        parts.managers().reportSoon();
+      }
     }
 
     private Health health() {

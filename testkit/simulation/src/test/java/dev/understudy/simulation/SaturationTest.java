@@ -33,15 +33,19 @@ class SaturationTest {
   private long calls;
   private long longestNanos;
 
-  /** With its own prices, a stream that is quick to emulate takes half of each node's time. */
   private void start(long seed) {
+    start(seed, NODES);
+  }
+
+  /** With its own prices, a stream that is quick to emulate takes half of each node's time. */
+  private void start(long seed, int nodes) {
     story =
         new Story(
             seed,
             "fleet.nodes",
-            NODES,
+            nodes,
             "fleet.racks",
-            NODES,
+            nodes,
             "fleet.partitions",
             PARTITIONS,
             "settings.cpu_write",
@@ -81,20 +85,16 @@ class SaturationTest {
     story.close();
   }
 
-  @Test
-  void aSlowMachineShedsPrimariesOnceAndGetsThemBackWhenItRecovers() {
-    start(1);
+  @ParameterizedTest
+  @ValueSource(longs = {1})
+  void aSlowMachineShedsPrimariesOnceAndGetsThemBackWhenItRecovers(long seed) {
+    start(seed);
     story.node(0).scaleProcessorTime(250);
-    assertAtMost(1000, longestWaitMillis(1000));
-    assertAtMost(EVEN_SHARE * 2 / 3, led(0));
-    assertAtMost(1000, longestWaitMillis(2000));
-    for (int quarter = 0; quarter < 60; quarter++) {
-      // It may get back what it can carry, but nothing moves twice, nor between the others.
-      List<Config> before = configs();
-      assertAtMost(50, longestWaitMillis(250));
-      assertTrue(configs().stream().allMatch(now -> before.contains(now) || goesToSlowNode(now)));
-    }
+    assertAtMost(1000, longestWaitMillis(45_000));
     assertAtMost(EVEN_SHARE / 4, led(0));
+    List<Config> relieved = configs();
+    assertAtMost(50, longestWaitMillis(15_000));
+    assertEquals(relieved, configs());
     assertEquals(3 * EVEN_SHARE, held(0));
 
     story.node(0).scaleProcessorTime(100);
@@ -102,11 +102,36 @@ class SaturationTest {
     assertAtMost(EVEN_SHARE / 10, EVEN_SHARE - led(0));
   }
 
+  /** As a healthy node is while its code is being compiled. */
   @Test
-  void aMachineThatIsTooSlowEvenForABackupIsSetAside() {
+  void aMachineThatIsFlatOutForAWhileKeepsItsRoles() {
     start(1);
+    List<Config> before = configs();
+    story.node(0).scaleProcessorTime(235);
+    assertTrue(longestWaitMillis(16_000) > 50, "the node was meant to fall behind");
+    story.node(0).scaleProcessorTime(100);
+    story.run(Duration.ofSeconds(3));
+    assertEquals(before, configs());
+  }
+
+  /** As a healthy node does while it takes over thousands of partitions with cold code. */
+  @Test
+  void aMachineThatCrawlsForASecondKeepsItsRoles() {
+    start(1);
+    List<Config> before = configs();
+    story.node(0).scaleProcessorTime(500);
+    story.run(Duration.ofSeconds(1));
+    story.node(0).scaleProcessorTime(100);
+    assertTrue(longestWaitMillis(4000) > 400, "the node was meant to hold writes up");
+    assertEquals(before, configs());
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1})
+  void aMachineThatIsTooSlowEvenForABackupIsSetAside(long seed) {
+    start(seed);
     story.node(0).scaleProcessorTime(600);
-    assertAtMost(1600, longestWaitMillis(2500));
+    assertAtMost(3000, longestWaitMillis(4000));
     assertEquals(0, held(0));
     assertAtMost(50, longestWaitMillis(3000));
   }
@@ -153,11 +178,6 @@ class SaturationTest {
     story.nodes().forEach(node -> node.scaleProcessorTime(800));
     story.run(Duration.ofSeconds(6));
     story.nodes().forEach(node -> node.scaleProcessorTime(100));
-  }
-
-  private static boolean goesToSlowNode(Config config) {
-    return config.successor() == 0
-        || (config.primary().node() == 0 && config.successor() == NodeIds.NONE);
   }
 
   private static void assertAtMost(long limit, long actual) {

@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static dev.understudy.simulation.Seen.decided;
 import static dev.understudy.simulation.Seen.sent;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
@@ -78,6 +79,21 @@ class SlowDisksTest {
       for (int user = 0; user < 100; user++) {
         assertEquals(2, story.config("user" + user).members().size());
       }
+    }
+  }
+
+  @Test
+  void oneThatStaysSlowIsNotTriedAgainAndOthersTakeItsPlace() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "fleet.racks", 4)) {
+      int slow = story.backups().get(0);
+      story.node(slow).drive().slow(Duration.ofMillis(100));
+      for (int write = 0; write < 60; write++) {
+        story.client.append("held up");
+      }
+      story.run(Duration.ofSeconds(65));
+      assertEquals(0, story.count(decided(Event.Kind.NODE_BACK)));
+      assertEquals(3, story.config().completeMembers());
+      assertNull(story.config().member(slow));
     }
   }
 

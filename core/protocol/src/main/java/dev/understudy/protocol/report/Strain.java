@@ -1,25 +1,19 @@
 package dev.understudy.protocol.report;
 
 /**
- * How hard a node has worked in the last moments.
+ * How a node has coped with its work in the last second or two.
  *
  * @param busyPercent the share of the time in which its busiest thread had work
+ * @param fullPercent the share in which it had no room for more of its primaries' entries
+ * @param limping whether its log has long been far slower than its peers'
  */
-public record Strain(int busyPercent, Level level) {
-  /** From best to worst. */
-  public enum Level {
-    CALM,
-    /** It should be given no more work. */
-    BUSY,
-    /** Work queues up, which may pass. */
-    BEHIND,
-    /** Some of its work should go elsewhere. */
-    SATURATED,
-    /** It is so far behind that its peers' writes wait for it. */
-    HOLDS_UP
-  }
+public record Strain(int busyPercent, int fullPercent, boolean limping) {
+  public static final Strain NONE = new Strain(0, 0, false);
 
-  public boolean isAtLeast(Level least) {
-    return level.compareTo(least) >= 0;
+  private static final int LEAST_OPEN_PERCENT = 10;
+
+  /** The share of its time that it would need, if it took all the writes that it now holds up. */
+  public int demandPercent() {
+    return 100 * busyPercent / Math.max(LEAST_OPEN_PERCENT, 100 - fullPercent);
   }
 }

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
- * Relieves saturated nodes at once. It evens out primaries and replicas slowly, among nodes that
+ * Relieves overloaded nodes. It evens out primaries and replicas slowly, among nodes that
  * have been calm for a while.
  */
 final class Balancer {

@@ -35,10 +35,10 @@ final class Loads {
   /** Takes the reports that are new. */
   void weigh(long now) {
     Placement placement = facts.state.placement();
+    double fullPercent = facts.fleet.strains().fullPercent();
     for (NodeView view : facts.fleet.views()) {
       ReportMessage.Report report = view.report();
-      int busyPercent = report == null ? 0 : report.strain().busyPercent();
-      placement.setStrain(view.node(), busyPercent, facts.fleet.strains().isFull(view));
+      placement.setStrain(view.node(), (int) view.usualPercent(), view.usualPercent() > fullPercent);
       Weighed last = weighed.get(view.node());
       if (report != null && (last == null || last.sequence() != report.sequence())) {
         weighed.put(view.node(), new Weighed(report.sequence(), now));

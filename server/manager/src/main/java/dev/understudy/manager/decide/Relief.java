@@ -2,6 +2,7 @@ package dev.understudy.manager.decide;
 
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.health.Strains;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
@@ -13,26 +14,16 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/**
- * Hands a saturated node's primaries to backups that have time to spare, a part of them for each
- * report that it is still saturated. The measurements are in journal/shedding-load.md.
- */
+/** Hands as many of an overloaded node's primaries as it takes to backups with time to spare. */
 final class Relief {
   private static final long SECOND_NANOS = 1_000_000_000L;
 
-  /** One in this many goes at a time. */
-  private static final int STEP = 4;
+  private static final int STRIDE = 4;
 
   /** As many as a batch of reviews, which a leader decides well within an election's time-out. */
   private static final int MOST_IN_A_ROUND = 2_000;
 
-  /**
-   * A receiver is filled up to this. Any busier node is saturated now and then, as while it
-   * collects garbage, and such nodes would pass primaries round for ever.
-   */
-  private static final int EASY_PERCENT = 70;
-
-  /** For a node whose trouble lasts, it is filled up to this. */
+  /** A receiver is filled up to this. */
   private static final int FILLED_PERCENT = 86;
 
   /** A partition with one in so many of the node's requests would take the trouble along. */
@@ -52,18 +43,15 @@ final class Relief {
     this.facts = facts;
     this.fleet = facts.fleet;
     this.handovers = handovers;
-    moved = new Backoff(facts.agenda, 3 * SECOND_NANOS, 300 * SECOND_NANOS);
+    moved = new Backoff(facts.agenda, 60 * SECOND_NANOS, 300 * SECOND_NANOS);
   }
 
   /** Each started draft goes to the callback at once. */
   void act(Round round, Consumer<Draft> started) {
     filled.clear();
     int room = MOST_IN_A_ROUND;
-    for (NodeView view : fleet.strains().takeSaturated()) {
-      if (room > 0
-          && view.record().isAccepting()
-          && view.report() != null
-          && fleet.strains().gainsByRelief(view)) {
+    for (NodeView view : fleet.strains().takeOverloaded()) {
+      if (room > 0 && view.record().isAccepting() && view.report() != null) {
         room -= relieve(view, room, round, started);
       }
     }
@@ -74,20 +62,22 @@ final class Relief {
         Arrays.stream(view.entry().partitions())
             .filter(partition -> facts.state.config(partition).primary().equals(view.life()))
             .toArray();
-    int wanted = Math.min(room, (led.length + STEP - 1) / STEP);
-    double percentEach =
-        100.0 / Math.max(led.length, view.entry().partitionCount() / facts.replicas());
+    // A backup does about half of a primary's work already.
+    double shareEach = 0.5 / Math.max(1, view.entry().partitionCount() / facts.replicas());
+    double surplus = 1 - (double) Strains.EASY_PERCENT / view.strain().demandPercent();
+    int wanted = (int) Math.min(room, Math.ceil(surplus / shareEach));
     int count = 0;
     // Neighbours share their members, so striding over them spreads the work.
-    for (int first = 0; first < STEP; first++) {
-      for (int i = first; i < led.length && count < wanted; i += STEP) {
-        if (isMovable(led[i], view, round) && tryMove(led[i], view, percentEach, round, started)) {
+    for (int first = 0; first < STRIDE; first++) {
+      for (int i = first; i < led.length && count < wanted; i += STRIDE) {
+        if (isMovable(led[i], view, round) && tryMove(led[i], view, shareEach, round, started)) {
           count++;
         }
       }
     }
-    if (count > 0 && fleet.strains().onRelieved(view)) {
-      facts.agenda.reached("manager: a saturated node sheds primaries");
+    if (count > 0) {
+      fleet.strains().onRelieved(view);
+      facts.agenda.reached("manager: an overloaded node sheds primaries");
       String reason = view.name() + " cannot keep up, so peers take over some of what it leads";
       facts.agenda.note(Event.Kind.NODE_SATURATED, view.node(), reason);
     }
@@ -106,10 +96,10 @@ final class Relief {
   }
 
   private boolean tryMove(
-      int partition, NodeView from, double percent, Round round, Consumer<Draft> started) {
+      int partition, NodeView from, double share, Round round, Consumer<Draft> started) {
     Config config = facts.state.config(partition);
     int best = NodeIds.NONE;
-    double least = (fleet.strains().isFlatOut(from) ? FILLED_PERCENT : EASY_PERCENT) - percent;
+    double least = FILLED_PERCENT / (1 + share);
     for (Member member : config.members()) {
       double busy = filled.computeIfAbsent(member.node(), node -> busyPercent(node, from));
       if (busy <= least && !facts.cuts.isDoubted(member.node(), config.members())) {
@@ -120,7 +110,7 @@ final class Relief {
     if (best == NodeIds.NONE || !facts.mayLead(round.draft(partition), best)) {
       return false;
     }
-    filled.put(best, least + percent);
+    filled.put(best, least * (1 + share));
     moved.strike(partition);
     handovers.start(round.draft(partition), best);
     started.accept(round.draft(partition));
@@ -129,8 +119,6 @@ final class Relief {
 
   private double busyPercent(int node, NodeView from) {
     NodeView view = fleet.view(node);
-    return fleet.isSteady(view) && fleet.strains().doesBetter(view, from)
-        ? Objects.requireNonNull(view.report()).strain().busyPercent()
-        : 100;
+    return view != from && fleet.isSteady(view) ? view.strain().demandPercent() : 100;
   }
 }

@@ -152,7 +152,7 @@ final class Repairs {
         continue;
       }
       if (draft.isIntactFormer(former.node())) {
-        missing -= patient || view.health() == Health.SLOW ? 1 : 0;
+        missing -= patient ? 1 : 0;
       } else if (isReady(view, draft)) {
         // Refilling the node that lost the data keeps the copyset, and so the number of peers.
         missing--;

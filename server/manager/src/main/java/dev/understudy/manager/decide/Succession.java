@@ -70,11 +70,7 @@ final class Succession {
 
   /** A handover would wait several times in its queues, which takes longer than the grace. */
   private boolean isOverwhelmed(Draft draft) {
-    NodeView primary = facts.view(draft.primary());
-    ReportMessage.Report report = primary.report();
-    return primary.health() == Health.SLOW
-        && report != null
-        && report.strain().isAtLeast(Strain.Level.HOLDS_UP)
+    return facts.view(draft.primary()).health() == Health.SLOW
         && Facts.those(
                     draft.completeMembers(),
                     each -> facts.isSound(draft, each) && facts.view(each).health() == Health.UP)

@@ -122,7 +122,6 @@ public final class Fleet {
       view.markPosition = 0;
       view.report = null;
       view.registeredHere = true;
-      view.slowSinceNanos = 0;
     }
     boolean takesLeave = record.health() == Health.LEAVING && view.health() == Health.UP;
     view.record = record;

@@ -7,6 +7,7 @@ import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.report.Strain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -51,18 +52,11 @@ public final class NodeView {
   long countedNanos;
   long countedRequests;
   long requestsPerSecond;
-  long slowSinceNanos;
+  long strainedNanos;
+  double usualPercent;
 
-  /** When it last reported being busy, or 0. */
-  long busyNanos;
-
-  /** The same for being behind. */
-  long behindNanos;
-
-  long saturatedNanos;
-
-  /** When its present spell of saturation was first reported. */
-  long saturatedSinceNanos;
+  /** For how long it has had too much work, weighted by how much more than its peers. */
+  double excessSeconds;
 
   NodeView(NodeEntry entry) {
     this.entry = entry;
@@ -116,6 +110,15 @@ public final class NodeView {
   /** Its last report to this leader in its present life. */
   public ReportMessage.@Nullable Report report() {
     return report;
+  }
+
+  public Strain strain() {
+    return report == null ? Strain.NONE : report.strain();
+  }
+
+  /** How busy it has been in the last several seconds. */
+  public double usualPercent() {
+    return usualPercent;
   }
 
   public long requestsPerSecond() {

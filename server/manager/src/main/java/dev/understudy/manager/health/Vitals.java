@@ -10,22 +10,20 @@ import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 
 /**
- * Judges nodes by their own reports: stopped and slow disks, overload, leaving, and coming back.
+ * Judges nodes by their own reports: stopped disks, limping, leaving, and coming back.
  */
 public final class Vitals {
   private static final long SECOND_NANOS = 1_000_000_000L;
 
-  /** A disk is slow when its syncs take this long, and this many times as long as its peers'. */
-  private static final long SLOW_SYNC_NANOS = 50_000_000L;
+  /** By then its peers may have become as slow, which a node without roles cannot see. */
+  private static final long LONGEST_ASIDE_NANOS = 270 * SECOND_NANOS;
 
-  private static final int SLOW_FACTOR = 5;
-  private static final long SLOW_FOR_NANOS = 3 * SECOND_NANOS;
-
-  /** At most one node in this many is set aside as slow, so overload cannot empty the fleet. */
+  /** At most one node in this many is set aside as slow, so a wrong rule cannot empty the fleet. */
   private static final int SLOW_SHARE = 20;
 
   private static final long LEAST_COUNTED_NANOS = SECOND_NANOS / 5;
@@ -39,12 +37,13 @@ public final class Vitals {
     this.fleet = fleet;
     this.suspicions = suspicions;
     this.agenda = fleet.agenda;
-    slowness = new Backoff(agenda, 10 * SECOND_NANOS, 270 * SECOND_NANOS);
+    slowness = new Backoff(agenda, 10 * SECOND_NANOS, LONGEST_ASIDE_NANOS);
   }
 
   public void onReport(NodeView view, ReportMessage.Report report) {
+    boolean first = view.report == null;
     remember(view, report);
-    fleet.strains().onReport(view, report.strain());
+    fleet.strains().onReport(view, first);
     fleet.witness(new Mark(view.life(), report.markPosition()));
     for (CopyProgress copy : report.copies()) {
       if (copy.stuck() && fleet.state.hasPartition(copy.partition())) {
@@ -77,8 +76,7 @@ public final class Vitals {
     if (view.health() == Health.DOWN || view.health() == Health.LEAVING) {
       return SECOND_NANOS / 2;
     }
-    long usualNanos = view.slowSinceNanos != 0 ? SECOND_NANOS : fleet.reportIntervalNanos();
-    return fleet.strains().intervalNanos(view, usualNanos, fleet.views().size());
+    return fleet.reportIntervalNanos();
   }
 
   private void remember(NodeView view, ReportMessage.Report report) {
@@ -132,46 +130,46 @@ public final class Vitals {
   }
 
   private void judgeSpeed(NodeView view, ReportMessage.Report report) {
-    long syncNanos = report.syncNanos();
+    boolean limping = report.strain().limping();
     if (view.health() == Health.SLOW) {
-      // With no roles it may have no syncs to measure, so after a while it is simply tried again.
-      if (!slowness.isActive(view.node())) {
-        view.slowSinceNanos = 0;
+      if (!slowness.isActive(view.node())
+          && (!limping || agenda.now() - view.changedNanos >= LONGEST_ASIDE_NANOS)) {
         fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is tried again after being slow");
       }
-    } else if (report.strain().isAtLeast(Strain.Level.HOLDS_UP)
-        && hasRoomForSlow(view)
-        && fleet.strains().gainsByAbsence(view)) {
-      agenda.reached("manager: a saturated node is set aside");
-      slowness.strike(view.node());
-      String reason = "is so far behind that its peers' writes wait for it";
-      fleet.judge(view, Health.SLOW, Event.Kind.NODE_SATURATED, reason);
-    } else if (syncNanos < SLOW_SYNC_NANOS || syncNanos / SLOW_FACTOR < peersSyncNanos(view)) {
-      view.slowSinceNanos = 0;
-    } else if (view.slowSinceNanos == 0) {
-      view.slowSinceNanos = agenda.now();
-    } else if (agenda.now() - view.slowSinceNanos >= SLOW_FOR_NANOS && hasRoomForSlow(view)) {
-      agenda.reached("manager: a slow disk is set aside");
-      slowness.strike(view.node());
-      String reason =
-          "takes " + syncNanos / 1_000_000 + " ms to sync, several times as long as its peers";
-      fleet.judge(view, Health.SLOW, Event.Kind.DISK_SLOW, reason);
+    } else if (limping && isWaitedFor(view)) {
+      long millis = report.syncNanos() / 1_000_000;
+      setAside(
+          view,
+          Event.Kind.DISK_SLOW,
+          "takes " + millis + " ms to sync, several times as long as its peers");
+    } else if (fleet.strains().failsAsBackup(view) && canBeReplaced(view)) {
+      setAside(view, Event.Kind.NODE_SATURATED, "leads nothing, and still holds up its peers");
     }
   }
 
-  /** The median, or forever if no peer has reported. */
-  private long peersSyncNanos(NodeView view) {
-    long[] times =
-        fleet.peersOf(view).stream()
-            .map(fleet::view)
-            // A dead peer's last figure may date from before every disk became slow.
-            .filter(peer -> peer.health().isAlive() && fleet.isInTouch(peer))
-            .map(peer -> peer.report)
-            .filter(Objects::nonNull)
-            .mapToLong(ReportMessage.Report::syncNanos)
-            .sorted()
-            .toArray();
-    return times.length == 0 ? Long.MAX_VALUE : times[times.length / 2];
+  private void setAside(NodeView view, Event.Kind kind, String reason) {
+    if (hasRoomForSlow(view)) {
+      agenda.reached("manager: a limping node is set aside");
+      slowness.strike(view.node());
+      fleet.judge(view, Health.SLOW, kind, reason);
+    }
+  }
+
+  /** One that is only catching up, or opening a new cluster's partitions, holds nobody up. */
+  private boolean isWaitedFor(NodeView view) {
+    return fleet.views().stream().anyMatch(each -> each.report != null && each.report.requests() > 0)
+        && Arrays.stream(view.entry.partitions())
+            .anyMatch(partition -> fleet.state.config(partition).member(view.node()) != null);
+  }
+
+  private boolean canBeReplaced(NodeView view) {
+    return fleet.views().stream()
+            .filter(each -> each.record.isAccepting())
+            .mapToInt(each -> NodeIds.machine(each.node()))
+            .filter(machine -> machine != NodeIds.machine(view.node()))
+            .distinct()
+            .count()
+        >= fleet.state.plan().replicas();
   }
 
   /** A machine's loops share its disk, so the first that is set aside makes room for the rest. */

@@ -14,7 +14,7 @@ final class Holder {
           .thenComparingInt(holder -> holder.scrambledId());
 
   static final Comparator<Holder> FITTEST_TO_LEAD_FIRST =
-      Comparator.<Holder>comparingInt(holder -> !holder.isUp() ? 2 : holder.full ? 1 : 0)
+      Comparator.<Holder>comparingInt(holder -> holder.isUp() ? 0 : 1)
           .thenComparingInt(holder -> holder.primaries + holder.handicap);
 
   final int id;

@@ -78,7 +78,7 @@ public final class Placement {
    * Notes how much time a node has left. One that is busy though it leads few is a slow machine,
    * and must not inherit all of a failed peer's primaries.
    *
-   * @param full if so, it gets no primary for balance, and after a failure only if it must
+   * @param full if so, it gets no primary for balance
    */
   public void setStrain(int node, int busyPercent, boolean full) {
     Holder holder = holdings.node(node);
@@ -126,7 +126,7 @@ public final class Placement {
   }
 
   /**
-   * The candidate that should lead: one that is up, is not full, and leads least. NONE if there is
+   * The candidate that should lead: one that is up and leads least. NONE if there is
    * none.
    */
   public int choosePrimary(int[] candidates) {

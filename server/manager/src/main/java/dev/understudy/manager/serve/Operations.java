@@ -125,7 +125,7 @@ public final class Operations {
     return node.entry().primaries()
             < node.entry().partitionCount() / state.plan().replicas() * 3 / 4
         && agenda.now() - node.changedNanos() < RestartTurns.LONGEST_UNEVEN_NANOS
-        && !fleet.strains().isFull(node);
+        && node.usualPercent() <= fleet.strains().fullPercent();
   }
 
   private boolean isWhole() {

@@ -77,7 +77,7 @@ final class DiskWatch {
 
   /** What the next heartbeat says. */
   DiskNews news() {
-    return new DiskNews(waitNanos, tookNanos, timings, storeNanos);
+    return new DiskNews(waitNanos, tookNanos, timings, storeNanos, log.syncNanos());
   }
 
   /** Whether writes would wait much longer for that disk than they do for this one. */

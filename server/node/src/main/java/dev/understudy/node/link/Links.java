@@ -8,6 +8,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
@@ -23,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class Links {
   /** More of a node's peers than the largest of three racks is likely to hold. */
   private static final double CUT_OFF_SHARE = 0.75;
-
-  /** When most peers' answers are this late, it is this node that does not get to read them. */
-  private static final int LATE_HEARTBEATS = 4;
 
   final Environment env;
   final Switchboard switchboard;
@@ -43,6 +41,7 @@ public final class Links {
   long mostCongestedAt;
 
   private final IdPressure ids;
+  private final StrainGauge gauge;
   private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
   private List<Suspicion> reported = List.of();
   private long[] wallOffsets = new long[1];
@@ -84,6 +83,7 @@ public final class Links {
     this.clock = parts.clock();
     this.log = parts.log();
     this.disk = new DiskWatch(parts);
+    this.gauge = new StrainGauge(parts);
     this.ids = new IdPressure(env, parts.state());
     this.managers = parts.managers();
     this.goBetween = new GoBetween(env, managers);
@@ -132,6 +132,10 @@ public final class Links {
   /** Whether this node's disk has stopped, to judge by its peers' disks. */
   public boolean isDiskHung() {
     return disk.isStopped();
+  }
+
+  public Strain strain() {
+    return gauge.strain();
   }
 
   /** The longest window of request ids that this node has room for. */
@@ -203,10 +207,11 @@ public final class Links {
     }
     complain(awake);
     goBetween.onTick(byPeer.values());
-    long lateNanos = now - LATE_HEARTBEATS * timing.heartbeatNanos();
-    managers.measureStrain(
-        health == PeerMessage.Health.SATURATED
-            || shareOfPeers(link -> !link.answeredSince(lateNanos)) > 0.5);
+    boolean limped = gauge.isLimping();
+    gauge.onTick(health == PeerMessage.Health.SATURATED, byPeer.values());
+    if (gauge.isLimping() && !limped) {
+      managers.reportSoon();
+    }
   }
 
   /** One link alone does not show which of its ends is slow. */

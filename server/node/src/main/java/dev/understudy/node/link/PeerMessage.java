@@ -49,9 +49,10 @@ public sealed interface PeerMessage {
    * @param tookNanos how long the last one waited
    * @param timings how many have been timed
    * @param storeNanos the store's longest recent stall
+   * @param usualNanos a moving average of its syncs, with their waits for the loop
    */
-  record DiskNews(long waitNanos, long tookNanos, long timings, long storeNanos) {
-    static final DiskNews NONE = new DiskNews(0, 0, 0, 0);
+  record DiskNews(long waitNanos, long tookNanos, long timings, long storeNanos, long usualNanos) {
+    static final DiskNews NONE = new DiskNews(0, 0, 0, 0, 0);
 
     /** About how long a write waits for this disk. */
     long lagNanos() {
@@ -216,7 +217,7 @@ public sealed interface PeerMessage {
     out.putVar(beat.leaseNanos);
     out.putByte(beat.health.ordinal());
     out.putVar(beat.disk.waitNanos).putVar(beat.disk.tookNanos);
-    out.putVar(beat.disk.timings).putVar(beat.disk.storeNanos);
+    out.putVar(beat.disk.timings).putVar(beat.disk.storeNanos).putVar(beat.disk.usualNanos);
     out.putVar(beat.idLimitMillis).putVar(beat.pieces).putBoolean(beat.urgent);
   }
 
@@ -228,7 +229,7 @@ public sealed interface PeerMessage {
         in.getLong(),
         in.getVar(),
         Records.choose(Health.ALL, in.getByte()),
-        new DiskNews(in.getVar(), in.getVar(), in.getVar(), in.getVar()),
+        new DiskNews(in.getVar(), in.getVar(), in.getVar(), in.getVar(), in.getVar()),
         in.getVarInt(),
         in.getVar(),
         in.getBoolean());

@@ -32,8 +32,16 @@ final class CatchUps {
 
   void join(Follower follower) {
     Turns turns = byPeer.computeIfAbsent(follower.link.peer(), Turns::new);
-    turns.waiting.add(follower);
+    (follower.isAwaited() ? turns.awaited : turns.waiting).add(follower);
     turns.grantSoon();
+  }
+
+  /** Moves a waiting follower ahead, if writers have come to wait for it. */
+  void reconsider(Follower follower) {
+    Turns turns = byPeer.get(follower.link.peer());
+    if (turns != null && follower.isAwaited() && turns.waiting.remove(follower)) {
+      turns.awaited.add(follower);
+    }
   }
 
   /** Notes the size of a batch that was read back from the disk. */
@@ -48,6 +56,7 @@ final class CatchUps {
   void leave(Follower follower) {
     Turns turns = byPeer.get(follower.link.peer());
     if (turns != null) {
+      turns.awaited.remove(follower);
       turns.waiting.remove(follower);
       turns.sending.remove(follower);
       turns.grantSoon();
@@ -56,6 +65,7 @@ final class CatchUps {
 
   private final class Turns {
     private final int peer;
+    private final Set<Follower> awaited = new LinkedHashSet<>();
     private final Set<Follower> waiting = new LinkedHashSet<>();
     private final List<Follower> sending = new ArrayList<>();
     private boolean grantDue;
@@ -77,13 +87,10 @@ final class CatchUps {
     private void grant() {
       long fitting = (long) FULL_BATCHES_PER_PEER * BATCH_BYTES / usualBytes;
       long batches = Math.max(FULL_BATCHES_PER_PEER, Math.min(MOST_BATCHES_PER_PEER, fitting));
-      while (sending.size() < batches && !waiting.isEmpty()) {
-        Follower next =
-            waiting.stream()
-                .filter(Follower::isAwaited)
-                .findFirst()
-                .orElse(waiting.iterator().next());
-        waiting.remove(next);
+      while (sending.size() < batches && !(awaited.isEmpty() && waiting.isEmpty())) {
+        Set<Follower> first = awaited.isEmpty() ? waiting : awaited;
+        Follower next = first.iterator().next();
+        first.remove(next);
         sending.add(next);
         next.sendBatch();
       }

@@ -256,6 +256,7 @@ public final class Replicas {
     recentlyCalled.clear();
     return new Managers.Vitals(
         links.isDiskHung(),
+        links.strain(),
         notServing(),
         writes + reads,
         busiest,

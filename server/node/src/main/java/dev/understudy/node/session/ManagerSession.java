@@ -194,13 +194,8 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
-  public void measureStrain(boolean holdsUp) {
-    reporter.measureStrain(holdsUp);
-  }
-
-  @Override
   public void reportSoon() {
-    reporter.reportChange(0);
+    reporter.reportSoon();
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.report.Strain;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,13 +43,6 @@ public interface Managers {
    * @param heard runs once no report of it is on its way any more. It replaces an earlier one.
    */
   void reportDamage(int partition, Runnable heard);
-
-  /**
-   * Has the node's threads measured, which is due at each tick.
-   *
-   * @param holdsUp whether its peers' writes wait for it
-   */
-  void measureStrain(boolean holdsUp);
 
   /**
    * Asks, until it is answered or withdrawn, whether a partition can do without the copy here. The
@@ -159,6 +153,7 @@ public interface Managers {
    */
   record Vitals(
       boolean diskStopped,
+      Strain strain,
       List<Integer> notServing,
       long requests,
       List<PartitionLoad> busiest,

@@ -28,7 +28,6 @@ final class Reporter {
   private final Managers.Listener node;
   private final LongSupplier syncedVersion;
   private final Supplier<ReportMessage.Ping> ping;
-  private final StrainGauge gauge;
   private final Readiness readiness;
 
   /** Damaged partitions, each with the sequence of the first report that carries it. */
@@ -45,11 +44,6 @@ final class Reporter {
   private int unsettledReports;
   private long keptAliveNanos;
   private boolean leaving;
-  private int reportedRestoring;
-  private Strain.Level reportedLevel = Strain.Level.CALM;
-
-  /** For each level of strain, when reaching it may next bring a report forward. */
-  private final Map<Strain.Level, Long> nextAlertNanos = new EnumMap<>(Strain.Level.class);
 
   Reporter(
       Environment env,
@@ -66,7 +60,6 @@ final class Reporter {
     this.group = group;
     this.node = node;
     this.syncedVersion = syncedVersion;
-    this.gauge = new StrainGauge(env);
     this.readiness = new Readiness(env.disk(), log.cluster() == 0);
     this.keptAliveNanos = env.nanos();
   }
@@ -79,22 +72,6 @@ final class Reporter {
     afterDamageHeard.put(partition, heard);
     damaged.put(partition, sequence + 1);
     reportWithin(0);
-  }
-
-  /** The leader must know at once when the strain grows, and then asks for further reports. */
-  void measureStrain(boolean holdsUp) {
-    gauge.sample(state.isBehind(), holdsUp);
-    if (state.restoring().size() != reportedRestoring) {
-      reportChange(0);
-    }
-    Strain.Level level = gauge.strain().level();
-    if (syncedVersion.getAsLong() != 0
-        && level.compareTo(reportedLevel) > 0
-        && env.nanos() >= nextAlertNanos.getOrDefault(level, 0L)) {
-      nextAlertNanos.put(level, env.nanos() + group.spreadNanos());
-      // A timer would wait for the next turn, and this node's are long.
-      report();
-    }
   }
 
   void leave() {
@@ -118,6 +95,18 @@ final class Reporter {
   /** As {@link #reportWithin}, but no more often than the leader could take from every node. */
   void reportChange(long delayNanos) {
     reportWithin(Math.max(delayNanos, reportedNanos + group.spreadNanos() - env.nanos()));
+  }
+
+  /** The same without a timer, which would wait for the next turn. A limping node's are long. */
+  void reportSoon() {
+    env.atEndOfTurn(
+        () -> {
+          if (syncedVersion.getAsLong() != 0 && env.nanos() - reportedNanos > group.spreadNanos()) {
+            report();
+          } else {
+            reportChange(0);
+          }
+        });
   }
 
   void onReported(ReportMessage.Reported answer) {
@@ -160,7 +149,7 @@ final class Reporter {
             syncedVersion.getAsLong(),
             log.mark().position(),
             log.syncNanos(),
-            gauge.strain(),
+            vitals.strain(),
             vitals.diskStopped(),
             leaving,
             readiness.stage(),
@@ -177,8 +166,6 @@ final class Reporter {
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;
-    reportedLevel = report.strain().level();
-    reportedRestoring = report.restoring().size();
     reportedNanos = env.nanos();
     lastSequenceWithDamage = damaged.isEmpty() ? lastSequenceWithDamage : sequence;
     // The first retry finds a new leader. Later ones must not add up to a herd while there is none.
