@@ -6,7 +6,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
@@ -31,16 +31,16 @@ final class RocksLoad implements DiskStore.Load {
   private final Path directory;
   private final String name;
   private final Options options;
-  private final Supplier<RocksDB> db;
+  private final Consumer<List<String>> ingest;
   private final List<String> files = new ArrayList<>();
   private @Nullable SstFileWriter writer;
   private long fileBytes;
 
-  RocksLoad(Path directory, long number, Options options, Supplier<RocksDB> db) {
+  RocksLoad(Path directory, long number, Options options, Consumer<List<String>> ingest) {
     this.directory = directory;
     this.name = PREFIX + number + "-";
     this.options = options;
-    this.db = db;
+    this.ingest = ingest;
   }
 
   /** Deletes what the loads of earlier boots left. */
@@ -85,15 +85,10 @@ final class RocksLoad implements DiskStore.Load {
     }
   }
 
-  /** A bad file here is no sign of damage to the store. */
   @Override
   public void commit() {
-    try (IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
-      if (!files.isEmpty()) {
-        db.get().ingestExternalFile(files, moving);
-      }
-    } catch (RocksDBException e) {
-      throw new DiskStore.Failure(false, e);
+    if (!files.isEmpty()) {
+      ingest.accept(files);
     }
   }
 

@@ -10,9 +10,11 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -39,7 +41,7 @@ public final class RocksStore implements DiskStore {
   private final Path directory;
   private @Nullable Environment env;
   private @Nullable Tuning tuning;
-  private @Nullable RocksDB db;
+  private volatile @Nullable RocksDB db;
   private ReadAhead readAhead = new ReadAhead();
   private Unflushed unflushed = new Unflushed(null);
   private final DiskReads diskReads = new DiskReads();
@@ -53,8 +55,10 @@ public final class RocksStore implements DiskStore {
   /** Where the store is kept as the opening found it, until its leftovers are settled. */
   private @Nullable Path asFound;
 
-  /** Keeps the database from being closed under a view that is read beside the worker. */
+  /** Keeps the database from being closed under a view or a load beside the worker. */
   private final Object closing = new Object();
+
+  private final AtomicInteger closings = new AtomicInteger();
 
   /** What the worker found: a failure, or the flush that is still under way, or neither. */
   private record Progress(@Nullable Flush running, @Nullable IOException failure) {}
@@ -393,7 +397,24 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public Load load() {
-    return new RocksLoad(directory, loads++, tuning().options, this::db);
+    int closingsBefore = closings.get();
+    return new RocksLoad(
+        directory, loads++, tuning().options, files -> ingest(files, closingsBefore));
+  }
+
+  /** A bad file here is no sign of damage to the store. */
+  private void ingest(List<String> files, int closingsBefore) {
+    synchronized (closing) {
+      RocksDB open = db;
+      if (open == null || closings.get() != closingsBefore) {
+        throw new Failure(false, new IOException("the store was opened again"));
+      }
+      try (IngestExternalFileOptions moving = new IngestExternalFileOptions().setMoveFiles(true)) {
+        open.ingestExternalFile(files, moving);
+      } catch (RocksDBException e) {
+        throw new Failure(false, e);
+      }
+    }
   }
 
   @Override
@@ -411,9 +432,10 @@ public final class RocksStore implements DiskStore {
       readAhead.stop();
       readAhead = new ReadAhead();
       synchronized (closing) {
+        closings.incrementAndGet();
         db.close();
+        db = null;
       }
-      db = null;
     }
   }
 

@@ -98,8 +98,7 @@ public interface DiskStore extends AutoCloseable {
   }
 
   /**
-   * Many rows for a range of keys that is empty. All but {@link #commit} may be called beside the
-   * worker, one call at a time.
+   * Many rows for a range of keys that is empty. It is used beside the worker, one call at a time.
    */
   interface Load {
     /** Keys must ascend. The arrays are the load's to keep. */
@@ -108,7 +107,10 @@ public interface DiskStore extends AutoCloseable {
     /** Does the slow part of the commit. No row may follow. */
     void seal();
 
-    /** Adds all the rows, or none. A crash may keep them and yet lose earlier batches. */
+    /**
+     * Adds all the rows, or none, as when the store has been opened again since the load began. A
+     * crash may keep them and yet lose earlier batches.
+     */
     void commit();
 
     /** Frees what has not been committed. */

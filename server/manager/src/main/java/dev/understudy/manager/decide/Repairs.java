@@ -16,6 +16,9 @@ import java.util.List;
 final class Repairs {
   private static final long RETRY_NANOS = 2_000_000_000L;
 
+  /** A node that is only set aside can still stand in, so it is waited for this much longer. */
+  private static final long RECOVERY_NANOS = 120_000_000_000L;
+
   private final Facts facts;
   private final Fleet fleet;
   private final CopySlots slots;
@@ -152,7 +155,9 @@ final class Repairs {
         continue;
       }
       if (draft.isIntactFormer(former.node())) {
-        missing -= patient ? 1 : 0;
+        boolean mayRecover =
+            view.health() == Health.SLOW && !facts.hasPassed(dueNanos + RECOVERY_NANOS, draft);
+        missing -= patient || mayRecover ? 1 : 0;
       } else if (isReady(view, draft)) {
         // Refilling the node that lost the data keeps the copyset, and so the number of peers.
         missing--;

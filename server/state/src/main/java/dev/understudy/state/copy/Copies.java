@@ -7,11 +7,14 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 
 /** The full copies that one node sends and receives. */
@@ -23,6 +26,8 @@ public final class Copies {
   private static final int BRIEF_SECONDS = 10;
 
   private static final long BRIEF_BYTES = 128 << 20;
+  private static final Comparator<Transfer> AS_ASKED_FOR =
+      Comparator.comparingLong(transfer -> transfer.number);
 
   final Environment env;
   final Switchboard switchboard;
@@ -41,8 +46,11 @@ public final class Copies {
   private final Observer observer;
   private final Pace pace;
   private final Map<Integer, Transfer> transfers = new LinkedHashMap<>();
+  private final Set<Transfer> urgentWaiting = new TreeSet<>(AS_ASKED_FOR);
+  private final Set<Transfer> waiting = new TreeSet<>(AS_ASKED_FOR);
   private final Map<String, Timer> orphans = new TreeMap<>();
   private final Map<Address, Window.Path> paths = new HashMap<>();
+  private long askedFor;
   private long copiesReceived;
   private long bytesReceived;
 
@@ -105,7 +113,7 @@ public final class Copies {
       deletion.cancel();
     }
     transfers
-        .computeIfAbsent(partition, absent -> new Transfer(this, partition, new Spool(env, name)))
+        .computeIfAbsent(partition, absent -> new Transfer(this, ++askedFor, partition, new Spool(env, name)))
         .aim(minIndex, sources, urgent, done);
     startWaiting();
   }
@@ -115,6 +123,8 @@ public final class Copies {
     Transfer transfer = transfers.remove(partition);
     if (transfer != null) {
       transfer.stop();
+      urgentWaiting.remove(transfer);
+      waiting.remove(transfer);
       deleteLater(Spool.PREFIX + partition);
       startWaiting();
     }
@@ -159,12 +169,21 @@ public final class Copies {
     if (transfers.isEmpty()) {
       paths.clear();
     }
-    for (boolean urgent : new boolean[] {true, false}) {
-      for (Transfer transfer : transfers.values()) {
-        if (transfer.urgent == urgent && transfer.isWaiting() && hasRoom(receiving, urgent)) {
-          transfer.start();
-        }
-      }
+    startFrom(urgentWaiting, true);
+    startFrom(waiting, false);
+  }
+
+  /** Puts it in line. */
+  void onWaiting(Transfer transfer) {
+    (transfer.urgent ? waiting : urgentWaiting).remove(transfer);
+    (transfer.urgent ? urgentWaiting : waiting).add(transfer);
+  }
+
+  private void startFrom(Set<Transfer> line, boolean urgent) {
+    while (!line.isEmpty() && hasRoom(receiving, urgent)) {
+      Transfer next = line.iterator().next();
+      line.remove(next);
+      next.start();
     }
   }
 

@@ -18,6 +18,7 @@ final class Transfer {
   /** Longer than a failover of its source, or than most lost links stay lost. */
   private static final long STUCK_NANOS = 20_000_000_000L;
 
+  final long number;
   final int partition;
   final Spool spool;
   long minIndex;
@@ -51,7 +52,8 @@ final class Transfer {
   private long troubledSinceNanos;
   private long troubledNanos;
 
-  Transfer(Copies copies, int partition, Spool spool) {
+  Transfer(Copies copies, long number, int partition, Spool spool) {
+    this.number = number;
     this.copies = copies;
     this.env = copies.env;
     this.partition = partition;
@@ -66,10 +68,9 @@ final class Transfer {
     if (attempt != null && attempt.isBefore(index)) {
       stop();
     }
-  }
-
-  boolean isWaiting() {
-    return attempt == null && pause == null;
+    if (attempt == null && pause == null) {
+      copies.onWaiting(this);
+    }
   }
 
   /** Tries the source after the one that failed last, or else the best. */
@@ -168,6 +169,7 @@ final class Transfer {
             delay / 2 + env.random().nextLong(delay / 2),
             () -> {
               pause = null;
+              copies.onWaiting(this);
               copies.startWaiting();
             });
   }

@@ -12,6 +12,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -20,12 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a copy's rows in the store: the first ones as batches, and the rest as one load, which is
- * made beside the worker. Until the last block its area is stored at the empty position, and what a
+ * made and added beside the worker. Until the last block its area is stored at the empty position, and what a
  * crash leaves of such an area is erased at the next start.
  */
 final class DiskImport implements Snapshots.Import {
-  /** A small state is not worth files of its own. */
-  private static final int BATCHED_BYTES = 200 << 10;
+  /** A small state is not worth files of its own, each of which costs the store several syncs. */
+  private static final int BATCHED_BYTES = 1 << 20;
 
   private final DiskEngine engine;
   private final int area;
@@ -40,6 +41,9 @@ final class DiskImport implements Snapshots.Import {
   private @Nullable Runnable afterMarking;
   private @Nullable IOException markingFailure;
   private boolean ended;
+
+  /** Guarded by this object's lock, so that no load is committed behind the area's erasure. */
+  private boolean erased;
 
   DiskImport(DiskEngine engine, int area, Position position, Consumer<LiveState> built) {
     this.engine = engine;
@@ -115,8 +119,21 @@ final class DiskImport implements Snapshots.Import {
     } else {
       Runnable flush = () -> engine.flusher.flush(unlessEnded(failure -> onFlushed(failure, done)));
       Runnable write = () -> write(this::addLast, orFail(flush, done));
-      unlessEnded(orFail(write, done)).onComplete(markingFailure);
+      Runnable next = load == null ? write : () -> besideWorker(this::commitLoad, orFail(write, done));
+      unlessEnded(orFail(next, done)).onComplete(markingFailure);
     }
+  }
+
+  private synchronized void commitLoad() {
+    if (!erased) {
+      Objects.requireNonNull(load).commit();
+    }
+  }
+
+  private synchronized int erase() {
+    erased = true;
+    engine.writeBack.erase(area);
+    return area;
   }
 
   private void addLast(DiskStore.Batch batch) {
@@ -124,9 +141,6 @@ final class DiskImport implements Snapshots.Import {
     if (ids.length > 0) {
       // Malformed ids are refused now, and not at the partition's first write.
       RequestIds.decode(ids, engine.host.settings().idWindowMillis());
-    }
-    if (load != null) {
-      load.commit();
     }
     batch.put(Keys.ids(area), ids);
     batch.put(Keys.position(area), Keys.encode(position, engine.owner));
@@ -144,13 +158,9 @@ final class DiskImport implements Snapshots.Import {
   public void abandon() {
     if (!ended) {
       ended = true;
-      // The load is let go only when the worker is past any commit of it.
       engine.queue.add(
-          () -> {
-            engine.writeBack.erase(area);
-            return area;
-          },
-          erased -> {
+          this::erase,
+          unused -> {
             if (load != null) {
               besideWorker(load::discard, harmless -> {});
             }

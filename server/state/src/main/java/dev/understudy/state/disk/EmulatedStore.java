@@ -49,6 +49,7 @@ public final class EmulatedStore implements DiskStore {
   private long journalEnd;
 
   private long rewrittenBytes;
+  private int startsOver;
   private volatile boolean flushFailed;
 
   private record Change(int kind, byte[] key, byte[] other) {}
@@ -311,6 +312,7 @@ public final class EmulatedStore implements DiskStore {
   @Override
   public Load load() {
     List<Change> loaded = new ArrayList<>();
+    int startsBefore = startsOver;
     return new Load() {
       @Override
       public void put(byte[] key, byte[] value) {
@@ -322,6 +324,9 @@ public final class EmulatedStore implements DiskStore {
 
       @Override
       public void commit() {
+        if (startsOver != startsBefore) {
+          throw new Failure(false, new IOException("the store was opened again"));
+        }
         write(batch -> loaded.forEach(row -> batch.put(row.key, row.other)));
       }
 
@@ -332,6 +337,7 @@ public final class EmulatedStore implements DiskStore {
 
   @Override
   public void startOver(List<Range> kept) {
+    startsOver++;
     faults.mendBlocks();
     List<Change> copied = new ArrayList<>();
     for (Range range : kept) {
