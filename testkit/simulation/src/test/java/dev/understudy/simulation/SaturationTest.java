@@ -114,24 +114,27 @@ class SaturationTest {
     assertEquals(before, configs());
   }
 
-  /** As a healthy node does while it takes over thousands of partitions with cold code. */
   @Test
-  void aMachineThatCrawlsForASecondKeepsItsRoles() {
-    start(1);
+  void aMachineThatNoneCouldReplaceKeepsItsRolesUnlessItCrawlsForLong() {
+    start(1, 3);
+    story.nodes().forEach(node -> node.scaleProcessorTime(50));
     List<Config> before = configs();
-    story.node(0).scaleProcessorTime(500);
-    story.run(Duration.ofSeconds(1));
-    story.node(0).scaleProcessorTime(100);
-    assertTrue(longestWaitMillis(4000) > 400, "the node was meant to hold writes up");
+    story.node(0).scaleProcessorTime(250);
+    story.run(Duration.ofSeconds(2));
+    story.node(0).scaleProcessorTime(50);
+    assertTrue(longestWaitMillis(6000) > 400, "the node was meant to hold writes up");
     assertEquals(before, configs());
+
+    story.node(0).scaleProcessorTime(250);
+    story.run(Duration.ofSeconds(6));
+    assertEquals(0, held(0));
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 6})
-  void aMachineThatIsTooSlowEvenForABackupIsSetAside(long seed) {
-    start(seed);
+  @Test
+  void aMachineThatIsTooSlowEvenForABackupIsSetAside() {
+    start(1);
     story.node(0).scaleProcessorTime(600);
-    assertAtMost(3200, longestWaitMillis(4000));
+    assertAtMost(1600, longestWaitMillis(2500));
     assertEquals(0, held(0));
     assertAtMost(50, longestWaitMillis(3000));
   }

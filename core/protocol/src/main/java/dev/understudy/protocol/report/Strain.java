@@ -6,9 +6,10 @@ package dev.understudy.protocol.report;
  * @param busyPercent the share of the time in which its busiest thread had work
  * @param fullPercent the share in which it had no room for more of its primaries' entries
  * @param limping whether its log has long been far slower than its peers'
+ * @param late whether it has been for a moment, in which every turn of its loop was late
  */
-public record Strain(int busyPercent, int fullPercent, boolean limping) {
-  public static final Strain NONE = new Strain(0, 0, false);
+public record Strain(int busyPercent, int fullPercent, boolean limping, boolean late) {
+  public static final Strain NONE = new Strain(0, 0, false, false);
 
   private static final int LEAST_OPEN_PERCENT = 10;
 

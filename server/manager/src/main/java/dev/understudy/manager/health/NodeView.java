@@ -52,6 +52,10 @@ public final class NodeView {
   long countedNanos;
   long countedRequests;
   long requestsPerSecond;
+
+  /** When a report last showed that it had taken new configurations. */
+  long reconfiguredNanos;
+
   long strainedNanos;
   double usualPercent;
 

@@ -26,6 +26,7 @@ public final class Vitals {
   /** At most one node in this many is set aside as slow, so a wrong rule cannot empty the fleet. */
   private static final int SLOW_SHARE = 20;
 
+  private static final long SETTLING_NANOS = 2 * SECOND_NANOS;
   private static final long LEAST_COUNTED_NANOS = SECOND_NANOS / 5;
 
   private final Fleet fleet;
@@ -113,6 +114,9 @@ public final class Vitals {
                 + stopped.reason());
       }
     }
+    if (before == null || before.syncedVersion() != report.syncedVersion()) {
+      view.reconfiguredNanos = now;
+    }
     view.report = report;
   }
 
@@ -142,8 +146,8 @@ public final class Vitals {
           view,
           Event.Kind.DISK_SLOW,
           "takes " + millis + " ms to sync, several times as long as its peers");
-    } else if (fleet.strains().failsAsBackup(view) && canBeReplaced(view)) {
-      setAside(view, Event.Kind.NODE_SATURATED, "leads nothing, and still holds up its peers");
+    } else if ((isFallingBehind(view) || fleet.strains().failsAsBackup(view)) && canBeReplaced(view)) {
+      setAside(view, Event.Kind.NODE_SATURATED, "is so far behind that its peers' writes wait for it");
     }
   }
 
@@ -153,6 +157,13 @@ public final class Vitals {
       slowness.strike(view.node());
       fleet.judge(view, Health.SLOW, kind, reason);
     }
+  }
+
+  /** A healthy loop is late too, while it takes thousands of new roles with cold code. */
+  private boolean isFallingBehind(NodeView view) {
+    return view.strain().late()
+        && agenda.now() - view.reconfiguredNanos >= SETTLING_NANOS
+        && isWaitedFor(view);
   }
 
   /** One that is only catching up, or opening a new cluster's partitions, holds nobody up. */

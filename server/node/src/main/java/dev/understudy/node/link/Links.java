@@ -207,9 +207,7 @@ public final class Links {
     }
     complain(awake);
     goBetween.onTick(byPeer.values());
-    boolean limped = gauge.isLimping();
-    gauge.onTick(health == PeerMessage.Health.SATURATED, byPeer.values());
-    if (gauge.isLimping() && !limped) {
+    if (gauge.onTick(health == PeerMessage.Health.SATURATED, byPeer.values())) {
       managers.reportSoon();
     }
   }

@@ -20,6 +20,9 @@ final class StrainGauge {
   private static final int SLOW_FACTOR = 5;
   private static final long LASTING_NANOS = 3_000_000_000L;
 
+  /** A loop that is late turn after turn falls ever further behind, so less proof must do. */
+  private static final long LATE_NANOS = 500_000_000L;
+
   private final Environment env;
   private final NodeClock clock;
   private final NodeLog log;
@@ -30,6 +33,7 @@ final class StrainGauge {
   private double fullShare;
   private long peersSyncNanos = -1;
   private long slowForNanos;
+  private long lateForNanos;
 
   StrainGauge(NodeParts parts) {
     env = parts.env();
@@ -42,19 +46,27 @@ final class StrainGauge {
   Strain strain() {
     double busiest = Arrays.stream(busyShares).max().orElse(0);
     return new Strain(
-        (int) Math.round(100 * busiest), (int) Math.round(100 * fullShare), isLimping());
+        (int) Math.round(100 * busiest), (int) Math.round(100 * fullShare), isLimping(), isLate());
   }
 
-  boolean isLimping() {
+  private boolean isLimping() {
     return slowForNanos >= LASTING_NANOS;
   }
 
-  void onTick(boolean full, Collection<Link> links) {
+  private boolean isLate() {
+    return lateForNanos >= LATE_NANOS;
+  }
+
+  /** Returns whether the managers should hear of it at once. */
+  boolean onTick(boolean full, Collection<Link> links) {
+    boolean limped = isLimping();
+    boolean wasLate = isLate();
     long elapsedNanos = Math.max(1, env.nanos() - sampledNanos);
     sampledNanos += elapsedNanos;
     measureWork(full, elapsedNanos);
     followPeers(links, elapsedNanos);
     compareSyncs(elapsedNanos);
+    return (isLimping() && !limped) || (isLate() && !wasLate);
   }
 
   private void measureWork(boolean full, long elapsedNanos) {
@@ -90,13 +102,14 @@ final class StrainGauge {
     if (peersSyncNanos < 0
         || log.syncNanos() < Math.max(SLOW_SYNC_NANOS, SLOW_FACTOR * peersSyncNanos)) {
       slowForNanos = 0;
+      lateForNanos = 0;
       return;
     }
-    // One pause shows nothing. A loop that is late turn after turn is nearly as bad as a silent
-    // one, so its time counts several times over.
+    // One pause shows nothing, however long it is.
     long lagNanos = clock.laggingNanos();
     long countedNanos = Math.min(elapsedNanos, hiccupNanos + lagNanos);
-    slowForNanos += countedNanos * (1 + lagNanos / hiccupNanos);
+    slowForNanos += countedNanos;
+    lateForNanos = lagNanos > 0 ? lateForNanos + countedNanos : 0;
     // With few writes, or no roles left, the figure would otherwise outlast its cause.
     log.probe();
   }
