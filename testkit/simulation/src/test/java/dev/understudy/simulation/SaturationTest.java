@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.client.Callback;
 import dev.understudy.client.Outcome;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.service.TypedMethod;

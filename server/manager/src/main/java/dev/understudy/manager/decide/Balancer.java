@@ -11,8 +11,8 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
- * Relieves overloaded nodes. It evens out primaries and replicas slowly, among nodes that
- * have been calm for a while.
+ * Relieves overloaded nodes. It evens out primaries and replicas slowly, among nodes that have been
+ * calm for a while.
  */
 final class Balancer {
   private static final long SECOND_NANOS = 1_000_000_000L;

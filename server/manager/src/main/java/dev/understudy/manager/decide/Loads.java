@@ -38,7 +38,8 @@ final class Loads {
     double fullPercent = facts.fleet.strains().fullPercent();
     for (NodeView view : facts.fleet.views()) {
       ReportMessage.Report report = view.report();
-      placement.setStrain(view.node(), (int) view.usualPercent(), view.usualPercent() > fullPercent);
+      placement.setStrain(
+          view.node(), (int) view.usualPercent(), view.usualPercent() > fullPercent);
       Weighed last = weighed.get(view.node());
       if (report != null && (last == null || last.sequence() != report.sequence())) {
         weighed.put(view.node(), new Weighed(report.sequence(), now));

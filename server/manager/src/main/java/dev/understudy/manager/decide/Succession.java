@@ -5,8 +5,6 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
-import dev.understudy.protocol.report.ReportMessage;
-import dev.understudy.protocol.report.Strain;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;

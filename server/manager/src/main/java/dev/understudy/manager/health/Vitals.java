@@ -9,14 +9,10 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
-import dev.understudy.protocol.report.Strain;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 
-/**
- * Judges nodes by their own reports: stopped disks, limping, leaving, and coming back.
- */
+/** Judges nodes by their own reports: stopped disks, limping, leaving, and coming back. */
 public final class Vitals {
   private static final long SECOND_NANOS = 1_000_000_000L;
 
@@ -146,8 +142,10 @@ public final class Vitals {
           view,
           Event.Kind.DISK_SLOW,
           "takes " + millis + " ms to sync, several times as long as its peers");
-    } else if ((isFallingBehind(view) || fleet.strains().failsAsBackup(view)) && canBeReplaced(view)) {
-      setAside(view, Event.Kind.NODE_SATURATED, "is so far behind that its peers' writes wait for it");
+    } else if ((isFallingBehind(view) || fleet.strains().failsAsBackup(view))
+        && canBeReplaced(view)) {
+      setAside(
+          view, Event.Kind.NODE_SATURATED, "is so far behind that its peers' writes wait for it");
     }
   }
 
@@ -168,7 +166,8 @@ public final class Vitals {
 
   /** One that is only catching up, or opening a new cluster's partitions, holds nobody up. */
   private boolean isWaitedFor(NodeView view) {
-    return fleet.views().stream().anyMatch(each -> each.report != null && each.report.requests() > 0)
+    return fleet.views().stream()
+            .anyMatch(each -> each.report != null && each.report.requests() > 0)
         && Arrays.stream(view.entry.partitions())
             .anyMatch(partition -> fleet.state.config(partition).member(view.node()) != null);
   }

@@ -125,10 +125,7 @@ public final class Placement {
     }
   }
 
-  /**
-   * The candidate that should lead: one that is up and leads least. NONE if there is
-   * none.
-   */
+  /** The candidate that should lead: one that is up and leads least. NONE if there is none. */
   public int choosePrimary(int[] candidates) {
     Holder best = null;
     for (int id : candidates) {

@@ -113,7 +113,8 @@ public final class Copies {
       deletion.cancel();
     }
     transfers
-        .computeIfAbsent(partition, absent -> new Transfer(this, ++askedFor, partition, new Spool(env, name)))
+        .computeIfAbsent(
+            partition, absent -> new Transfer(this, ++askedFor, partition, new Spool(env, name)))
         .aim(minIndex, sources, urgent, done);
     startWaiting();
   }

@@ -21,12 +21,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Puts a copy's rows in the store: the first ones as batches, and the rest as one load, which is
- * made and added beside the worker. Until the last block its area is stored at the empty position, and what a
- * crash leaves of such an area is erased at the next start.
+ * made and added beside the worker. Until the last block its area is stored at the empty position,
+ * and what a crash leaves of such an area is erased at the next start.
  */
 final class DiskImport implements Snapshots.Import {
-  /** A small state is not worth files of its own, each of which costs the store several syncs. */
-  private static final int BATCHED_BYTES = 1 << 20;
+  /**
+   * A small state is not worth files of its own, each of which costs the store several syncs. This
+   * divides the limit on changed rows.
+   */
+  private static final int BATCHED_SHARE = 16;
 
   private final DiskEngine engine;
   private final int area;
@@ -52,7 +55,10 @@ final class DiskImport implements Snapshots.Import {
     this.built = built;
     reader = new SnapshotReader(engine.host.identity(Keys.partitionOf(area), position));
     storeLife = engine.storeLife();
-    batchedBytesLeft = engine.host.env().rarely("a small copy is loaded") ? 1 : BATCHED_BYTES;
+    batchedBytesLeft =
+        engine.host.env().rarely("a small copy is loaded")
+            ? 1
+            : engine.host.settings().writeBackBytes() / BATCHED_SHARE;
   }
 
   @Override
@@ -119,7 +125,8 @@ final class DiskImport implements Snapshots.Import {
     } else {
       Runnable flush = () -> engine.flusher.flush(unlessEnded(failure -> onFlushed(failure, done)));
       Runnable write = () -> write(this::addLast, orFail(flush, done));
-      Runnable next = load == null ? write : () -> besideWorker(this::commitLoad, orFail(write, done));
+      Runnable next =
+          load == null ? write : () -> besideWorker(this::commitLoad, orFail(write, done));
       unlessEnded(orFail(next, done)).onComplete(markingFailure);
     }
   }
