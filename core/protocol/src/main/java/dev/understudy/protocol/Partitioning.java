@@ -22,7 +22,7 @@ public final class Partitioning {
   }
 
   /** FNV-1a, then a multiply that spreads similar keys. */
-  private static long hashOf(byte[] key, int offset, int length) {
+  public static long hashOf(byte[] key, int offset, int length) {
     long hash = 0xCBF29CE484222325L;
     for (int i = offset; i < offset + length; i++) {
       hash = (hash ^ (key[i] & 0xFF)) * 0x100000001B3L;

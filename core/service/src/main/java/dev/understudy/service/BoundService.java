@@ -1,5 +1,8 @@
 package dev.understudy.service;
 
+import java.util.Arrays;
+import java.util.ArrayList;
+import dev.understudy.api.KeyState;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.SameParameterOrder;
 import dev.understudy.api.Store;
@@ -20,6 +23,10 @@ public final class BoundService implements Service {
   private final Contract contract;
   private final Factory factory;
   private final JavaType state;
+
+/** Null for a service that takes a store. */
+private final @Nullable StateCodec stateCodec;
+
   private final Schema description;
 
   /** The contract's methods, as this class runs them. */
@@ -34,16 +41,16 @@ public final class BoundService implements Service {
       Class<?> implementation,
       Contract contract,
       Factory factory,
-      JavaType state,
+ @Nullable StateCodec stateCodec, JavaType state,
       JavaType earlierState) {
-    this(implementation, contract, factory, state, earlierState, UnaryOperator.identity());
+    this(implementation, contract, factory, stateCodec, state, earlierState, UnaryOperator.identity());
   }
 
   private BoundService(
       Class<?> implementation,
       Contract contract,
       Factory factory,
-      JavaType state,
+ @Nullable StateCodec stateCodec, JavaType state,
       JavaType earlierState,
       UnaryOperator<TypedMethod> checked) {
     this.earlierState = earlierState;
@@ -55,25 +62,27 @@ public final class BoundService implements Service {
     this.contract = contract;
     this.factory = factory;
     this.state = state;
+this.stateCodec = stateCodec;
     runners =
         contract.methods().stream()
             .map(each -> checked.apply(each).runBy(implementation))
             .toArray(TypedMethod[]::new);
-    description =
-        new Schema(
-                contract.type().getSimpleName(),
-                contract.methods().stream().map(TypedMethod::signature).toList(),
-                state.shape(),
-                factory.choices(),
-                List.of(),
-                factory.codecs())
-            .statingSameOrder(contract.type().isAnnotationPresent(SameParameterOrder.class));
+    List<StoredType> stored = new ArrayList<>(factory.codecs());
+    if (stateCodec != null && hasKeyState()) {
+      stored.add(new StoredType(StoredType.KEY_STATE, stateCodec.shape()));
+    }
+    description = new Schema(
+            contract.type().getSimpleName(),
+            contract.methods().stream().map(TypedMethod::signature).toList(),
+            state.shape(),
+            factory.choices(),
+            List.of(), List.copyOf(stored)).statingSameOrder(contract.type().isAnnotationPresent(SameParameterOrder.class));
   }
 
   /** This service with a check that may end a call, by an error, while its arguments are read. */
   public BoundService checkedBy(Runnable check) {
     return new BoundService(
-        implementation, contract, factory, state, earlierState, each -> each.checkedBy(check));
+        implementation, contract, factory, stateCodec, state, earlierState, each -> each.checkedBy(check));
   }
 
   public Class<?> implementation() {
@@ -91,7 +100,7 @@ public final class BoundService implements Service {
 
   @Override
   public boolean usesStore() {
-    return factory.usesStore();
+    return factory.usesStore() || hasKeyState();
   }
 
   @Override
@@ -108,11 +117,17 @@ public final class BoundService implements Service {
   public byte[] likelyGroup(byte[] bytes, int offset, int length) {
     try {
       Decoder command = new Decoder(bytes, offset, length);
-      return runnerOf(Heading.read(command)).signature().keyBytes(command);
+      byte[] key = runnerOf(Heading.read(command)).signature().keyBytes(command);
+return hasKeyState() ? SystemGroups.keyState(key) : key;
     } catch (MalformedException unknown) {
       // Applying the command reports it.
       return new byte[0];
     }
+  }
+
+  @Override
+  public boolean hasKeyState() {
+    return KeyState.class.isAssignableFrom(implementation);
   }
 
   @Override
@@ -148,6 +163,7 @@ public final class BoundService implements Service {
     private final Supplier<Object> instances;
     private Object instance;
     private boolean repeatsEarlierRelease;
+private boolean isLoadedInPart;
 
     Machine(Store store, Runnable onContextUsed) {
       WriteContext offered = new WriteContext(onContextUsed);
@@ -163,7 +179,7 @@ public final class BoundService implements Service {
 
     @Override
     public byte[] write(byte[] bytes, int offset, int length, long wallMillis, long seed) {
-      if (usesStore() && guard.hasReadInPart()) {
+      if (factory.usesStore() && guard.hasReadInPart()) {
         // Its fields are only a cache. The write must read such a row itself, so that it is seen.
         guard.onNewInstance();
         instance = instances.get();
@@ -171,8 +187,7 @@ public final class BoundService implements Service {
       if (context != null) {
         context.begin(wallMillis, seed);
       }
-      if (usesStore()) {
-        guard.beginWrite();
+      if (usesStore()) { guard.beginWrite();
       }
       byte[] result = run(new Decoder(bytes, offset, length));
       guard.endWrite();
@@ -206,6 +221,40 @@ public final class BoundService implements Service {
         return result;
       }
     }
+
+    @Override
+    public byte[] saveState() {
+      if (stateCodec == null) {
+        return new byte[0];
+      } else if (isLoadedInPart) {
+        throw new VersionGap("would have saved its state without the fields that a later version gave it");
+      }
+      try (ContextLoader unused = inOwnContext()) {
+        return stateCodec.encode(
+            instance instanceof KeyState<?> ofKey ? ofKey.save() : ((HeapState<?>) instance).save());
+      }
+    }
+
+    @Override
+    @SuppressWarnings({"unchecked", "NullAway"}) // The declared type says if it may be null.
+    public void loadState(byte[] saved) {
+      if (stateCodec == null) {
+        return;
+      }
+      try (ContextLoader unused = inOwnContext()) {
+        if (instance instanceof KeyState<?> ofKey) {
+          isLoadedInPart = stateCodec.hasLaterFields(saved);
+          ((KeyState<Object>) ofKey).load(stateCodec.decode(saved));
+        } else {
+          ((HeapState<Object>) instance).load(stateCodec.decode(saved));
+        }
+      }
+    }
+
+@Override
+  public boolean sameContent(byte[] one, byte[] other) {
+    return stateCodec == null || stateCodec.sameContent(one, other);
+  }
 
     @Override
     public void repeatEarlierRelease(boolean repeats) {

@@ -23,6 +23,21 @@ public abstract class ForwardingMachine implements StateMachine {
   }
 
   @Override
+  public byte[] saveState() {
+    return machine.saveState();
+  }
+
+  @Override
+  public void loadState(byte[] saved) {
+    machine.loadState(saved);
+  }
+
+@Override
+  public boolean sameContent(byte[] one, byte[] other) {
+    return machine.sameContent(one, other);
+  }
+
+  @Override
   public void repeatEarlierRelease(boolean repeats) {
     machine.repeatEarlierRelease(repeats);
   }

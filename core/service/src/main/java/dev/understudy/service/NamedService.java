@@ -24,6 +24,11 @@ public record NamedService(Service service, long version) implements Service {
   }
 
   @Override
+  public boolean hasKeyState() {
+    return service.hasKeyState();
+  }
+
+  @Override
   public String methodOf(byte[] bytes, int offset, int length) {
     return service.methodOf(bytes, offset, length);
   }

@@ -92,6 +92,13 @@ public record Schema(
     return state.equals(Shape.VOID);
   }
 
+  /** What each key saves, or null unless the service is a {@code KeyState}. */
+  public @Nullable Shape keyState() {
+    return codecs == null
+        ? null
+        : codecs.stream().filter(StoredType::isKeyState).map(StoredType::shape).findAny().orElse(null);
+  }
+
   /** The version of the code to run. */
   public long version() {
     return versions.isEmpty() ? Versions.UNNAMED : versions.get(0);

@@ -49,7 +49,7 @@ public final class Schemas {
                 needed, offered == null ? "no such method" : "'" + offered + "'", HOW_TO_EVOLVE);
       }
     }
-    if (!enabled.state().equals(enabled.state().common(node.state()))) {
+    if (!enabled.state().equals(enabled.state().common(node.state())) || (enabled.keyState() == null) != (node.keyState() == null)) {
       return "the cluster keeps %s, but this node keeps %s.%s"
           .formatted(describeState(enabled), describeState(node), HOW_TO_EVOLVE);
     }
@@ -198,6 +198,9 @@ public final class Schemas {
   }
 
   private static String describeState(Schema schema) {
+    if (schema.keyState() != null) {
+      return "state " + schema.keyState() + " for each key";
+    }
     return schema.usesStore() ? "its state in a Store" : "state " + schema.state();
   }
 

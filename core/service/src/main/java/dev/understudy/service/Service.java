@@ -9,7 +9,12 @@ public interface Service {
   /** Whether the state lives in a {@link Store}. Otherwise it is on the heap. */
   boolean usesStore();
 
-  /** Makes the empty state machine of one partition. */
+  /** Whether each key has an instance, whose state is saved in the {@link #likelyGroup}. */
+  default boolean hasKeyState() {
+    return false;
+  }
+
+  /** Makes a new instance of the service. */
   StateMachine open(Store store);
 
   /** A guess at the name of the group that a command will use, to fetch it early; or empty. */

@@ -1,5 +1,7 @@
 package dev.understudy.service;
 
+import java.util.stream.Stream;
+import dev.understudy.api.KeyState;
 import dev.understudy.api.HeapState;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -37,21 +39,27 @@ public final class Services {
     Factory factory = new Factory(implementation, settings);
     Contract contract =
         Contract.of(interfaceOf(implementation), each -> ParameterNames.of(each, implementation));
-    if (factory.usesStore() == HeapState.class.isAssignableFrom(implementation)) {
+    List<Class<?>> savings =
+        Stream.<Class<?>>of(KeyState.class, HeapState.class)
+            .filter(saving -> saving.isAssignableFrom(implementation))
+            .toList();
+    if (savings.size() != (factory.usesStore() ? 0 : 1)) {
       throw new IllegalArgumentException(
           implementation.getName()
               + " must keep its state in exactly one way: either take a Store in its constructor,"
-              + " or implement HeapState to save and load its fields.");
+              + " or implement KeyState or HeapState to save and load its fields.");
     }
+    StateCodec codec = savings.isEmpty() ? null : stateOf(implementation, savings.get(0), StateCodec::of);
     BoundService service =
-        factory.usesStore()
-            ? new BoundService(implementation, contract, factory, JavaType.VOID, JavaType.VOID)
+        !savings.contains(HeapState.class)
+            ? new BoundService(implementation, contract, factory, codec, JavaType.VOID, JavaType.VOID)
             : new BoundService(
                 implementation,
                 contract,
                 factory,
-                stateOf(implementation, JavaTypes::of),
-                stateOf(implementation, JavaTypes::ofEarlierRelease));
+                codec,
+                stateOf(implementation, HeapState.class, JavaTypes::of),
+                stateOf(implementation, HeapState.class, JavaTypes::ofEarlierRelease));
     // A constructor that rejects its settings should do so now, and not at the first request.
     service.open(
         group -> {
@@ -91,12 +99,11 @@ public final class Services {
     return found.get(0);
   }
 
-  private static JavaType stateOf(
-      Class<?> implementation, Function<AnnotatedType, JavaType> types) {
+  private static <T> T stateOf(Class<?> implementation, Class<?> saving, Function<AnnotatedType, T> types) {
     for (Class<?> type = implementation; type != null; type = type.getSuperclass()) {
       for (AnnotatedType candidate : type.getAnnotatedInterfaces()) {
         if (candidate instanceof AnnotatedParameterizedType generic
-            && ((ParameterizedType) generic.getType()).getRawType() == HeapState.class) {
+            && ((ParameterizedType) generic.getType()).getRawType() == saving) {
           try {
             return types.apply(generic.getAnnotatedActualTypeArguments()[0]);
           } catch (IllegalArgumentException bad) {
@@ -107,7 +114,6 @@ public final class Services {
       }
     }
     throw new IllegalArgumentException(
-        implementation.getName()
-            + " must name the type of its state, as in 'implements HeapState<Map<String, Long>>'.");
+        "%s must name the type of its state, as in 'implements %s<Map<String, Long>>'.".formatted(implementation.getName(), saving.getSimpleName()));
   }
 }

@@ -20,6 +20,19 @@ public interface StateMachine {
 
   byte[] read(byte[] command);
 
+  /** What the service's {@code save} gives, encoded. It throws whatever that does. */
+  default byte[] saveState() {
+    return new byte[0];
+  }
+
+  /** Gives a new instance what {@link #saveState} gave, in this version or an earlier one. */
+  default void loadState(byte[] saved) {}
+
+  /** Whether two saved states differ at most in the order within their collections. */
+  default boolean sameContent(byte[] one, byte[] other) {
+    return Arrays.equals(one, other);
+  }
+
   /**
    * Says whether what comes next was logged by an earlier release. Callers and the log have what
    * that gave, so it must come out the same.
@@ -32,8 +45,8 @@ public interface StateMachine {
   }
 
   /** Writes the heap state. State in the store is not part of it. */
-  void save(DataOutput out) throws IOException;
+  default void save(DataOutput out) throws IOException {}
 
   /** Replaces the heap state of a fresh instance. */
-  void load(DataInput in) throws IOException;
+  default void load(DataInput in) throws IOException {}
 }

@@ -11,12 +11,19 @@ import java.util.stream.Stream;
  * @param name of its Java type, or empty if the nodes have it under different names
  */
 public record StoredType(String name, Shape shape) {
+  /** The name under which what a {@code KeyState} saves is listed. No Java type has it. */
+  static final String KEY_STATE = "(KeyState)";
+
+  boolean isKeyState() {
+    return name.equals(KEY_STATE);
+  }
+
   /**
    * Those of another version that may be this codec, whose own version has those peers. A type may
    * have been renamed, but two that both versions know by their names are different ones.
    */
   List<StoredType> candidates(List<StoredType> peers, List<StoredType> others) {
-    return others.stream()
+    return others.stream().filter(other -> other.isKeyState() == isKeyState())
         .filter(other -> other.name.equals(name) || !isNamedIn(others) || !other.isNamedIn(peers))
         .toList();
   }

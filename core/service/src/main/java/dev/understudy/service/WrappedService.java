@@ -17,6 +17,16 @@ public record WrappedService(Service service, Function<Store, StateMachine> open
   }
 
   @Override
+  public byte[] likelyGroup(byte[] bytes, int offset, int length) {
+    return service.likelyGroup(bytes, offset, length);
+  }
+
+  @Override
+  public boolean hasKeyState() {
+    return service.hasKeyState();
+  }
+
+  @Override
   public String methodOf(byte[] bytes, int offset, int length) {
     return service.methodOf(bytes, offset, length);
   }

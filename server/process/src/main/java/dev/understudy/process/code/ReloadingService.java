@@ -1,5 +1,6 @@
 package dev.understudy.process.code;
 
+import java.util.function.Supplier;
 import dev.understudy.api.Store;
 import dev.understudy.runtime.Leash;
 import dev.understudy.service.BoundService;
@@ -95,6 +96,11 @@ public final class ReloadingService implements Service {
   }
 
   @Override
+  public boolean hasKeyState() {
+    return current.code.hasKeyState();
+  }
+
+  @Override
   public String methodOf(byte[] bytes, int offset, int length) {
     return current.code.methodOf(bytes, offset, length);
   }
@@ -139,9 +145,9 @@ public final class ReloadingService implements Service {
       var unused = Thread.interrupted();
     }
 
-    /** A heap service's fields are its state, so it keeps its classes until that is loaded anew. */
+    /** An instance whose fields are the state keeps its classes until that is loaded anew. */
     private StateMachine latest() {
-      Loaded now = usesStore() ? mended() : loaded;
+      Loaded now = usesStore() && !hasKeyState() ? mended() : loaded;
       if (now != loaded) {
         machine = open(now, store);
         loaded = now;
@@ -175,6 +181,35 @@ public final class ReloadingService implements Service {
         if (error instanceof NoClassDefFoundError && !usesStore() && mended() != loaded) {
           throw new OutdatedClasses(error);
         }
+        throw error;
+      } finally {
+        forgetInterrupt();
+      }
+    }
+
+    @Override
+    public byte[] saveState() {
+      return watched(machine::saveState);
+    }
+
+    @Override
+    public void loadState(byte[] saved) {
+      var unused = watched(() -> {
+            machine.loadState(saved);
+            return saved;
+          });
+    }
+
+@Override
+  public boolean sameContent(byte[] one, byte[] other) {
+    return machine.sameContent(one, other);
+  }
+
+    private <T> T watched(Supplier<T> code) {
+      try {
+        return code.get();
+      } catch (Error error) {
+        loaded.onError(error);
         throw error;
       } finally {
         forgetInterrupt();

@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.state.saved.KeyMachine;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
@@ -66,7 +67,7 @@ final class Instance {
 
   private StateMachine machine() {
     if (machine == null) {
-      machine = service.open(store);
+      machine = service.hasKeyState() ? new KeyMachine(service, store, CallRows::new) : service.open(store);
     }
     return machine;
   }

@@ -1,5 +1,6 @@
 package dev.understudy.workload.check;
 
+import java.util.function.Supplier;
 import dev.understudy.service.ForwardingMachine;
 import dev.understudy.service.StateMachine;
 import java.io.DataInput;
@@ -30,19 +31,32 @@ public final class HostedMachine extends ForwardingMachine {
 
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
-    watcher.onBegun(command);
-    try {
-      return super.write(command, wallMillis, seed);
-    } finally {
-      end();
-    }
+ return watched(command, () -> super.write(command, wallMillis, seed));
   }
 
   @Override
   public byte[] read(byte[] command) {
+ return watched(command, () -> super.read(command));
+  }
+
+  @Override
+  public byte[] saveState() {
+    return watched(null, super::saveState);
+  }
+
+  @Override
+  public void loadState(byte[] saved) {
+    var unused = watched(null, () -> {
+          super.loadState(saved);
+          return saved;
+        });
+  }
+
+
+  private <T> T watched(byte @Nullable [] command, Supplier<T> code) {
     watcher.onBegun(command);
     try {
-      return super.read(command);
+      return code.get();
     } finally {
       end();
     }

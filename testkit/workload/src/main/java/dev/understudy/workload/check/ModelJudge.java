@@ -266,24 +266,14 @@ final class ModelJudge implements Judge {
     private StateMachine open(int wanted) {
       StateMachine machine =
           hosted(versions.get(wanted).open(store, () -> trial.usedContext = true));
-      try {
-        machine.load(new DataInputStream(new ByteArrayInputStream(heap)));
-      } catch (IOException impossible) {
-        throw new UncheckedIOException(impossible);
-      }
+      machine.loadState(heap);
       return machine;
     }
 
     /** Saves the state, and places the reads that it explains. */
     private void settle(StateMachine machine, int ranBy) {
       version = ranBy;
-      ByteArrayOutputStream saved = new ByteArrayOutputStream();
-      try {
-        machine.save(new DataOutputStream(saved));
-      } catch (IOException impossible) {
-        throw new UncheckedIOException(impossible);
-      }
-      heap = saved.toByteArray();
+      heap = machine.saveState();
       fingerprint = ModelStore.hash(writesHash + store.hash(), heap);
       // A heap state only moves on to later versions. Rows are read by whichever node leads.
       for (int reader = service.usesStore() ? 0 : version; reader < versions.size(); reader++) {

@@ -1,0 +1,138 @@
+package dev.understudy.state.saved;
+
+import dev.understudy.api.Rows;
+import dev.understudy.api.Store;
+import dev.understudy.service.Service;
+import dev.understudy.service.Shape;
+import dev.understudy.service.StateMachine;
+import dev.understudy.state.rows.Groups;
+import dev.understudy.state.rows.GuardedStore;
+import dev.understudy.state.work.Invocation.Breach;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One partition of a {@code KeyState} service: a row for each key, and the latest instances. */
+public final class KeyMachine implements StateMachine {
+  private static final int MAX_STATE_BYTES = 1 << 20;
+
+  /** Counts saved bytes, so the instances take some ten times as much of the heap. */
+  private static final int CACHE_BYTES = 128 << 10;
+
+  private static final int INSTANCE_BYTES = 64;
+  private static final byte FORMAT = 1;
+  private static final byte[] ROW = {};
+
+  /** An optional value that is absent. */
+  private static final byte[] ABSENT = {0};
+
+  private final Service code;
+  private final Store store;
+  private final Groups groups;
+
+  /** By group, the least recently used first. */
+  private final Map<ByteBuffer, Loaded> cache = new LinkedHashMap<>(0, 0.75f, true);
+
+  private long cachedBytes;
+  private @Nullable Boolean mayBeAbsent;
+
+  /** The row is null if the key has none. */
+  private record Loaded(byte[] group, StateMachine instance, byte @Nullable [] row) {
+    int weightBytes() {
+      return INSTANCE_BYTES + group.length + (row == null ? 0 : row.length);
+    }
+  }
+
+  /** It must not be used after one of its methods has thrown. */
+  public KeyMachine(Service code, Store store, Groups groups) {
+    this.code = code;
+    this.store = store;
+    this.groups = groups;
+  }
+
+  /** What the service saved, given a key's row. */
+  public static byte[] stateIn(byte[] row) {
+    Saving.requireFormat(row[0], FORMAT);
+    return Arrays.copyOfRange(row, 1, row.length);
+  }
+
+  @Override
+  public byte[] write(byte[] command, long wallMillis, long seed) {
+    Loaded before = loadFor(command);
+    byte[] result = before.instance.write(command, wallMillis, seed);
+    byte[] saved = Saving.save(before.instance);
+    byte[] row = rowOf(saved);
+    StateMachine next = code.open(store);
+    if (row != null) {
+      Saving.reload(before.instance, saved, next);
+    }
+    if (!Arrays.equals(row, before.row)) {
+      Rows rows = groups.rows(before.group);
+      if (row == null) {
+        rows.delete(ROW);
+      } else {
+        rows.put(ROW, row);
+      }
+    }
+    remember(new Loaded(before.group, next, row));
+    return result;
+  }
+
+  @Override
+  public byte[] read(byte[] command) {
+    return loadFor(command).instance.read(command);
+  }
+
+  private Loaded loadFor(byte[] command) {
+    byte[] group = code.likelyGroup(command, 0, command.length);
+    Loaded known = cache.get(ByteBuffer.wrap(group));
+    if (known != null) {
+      return known;
+    } else if (group.length > GuardedStore.MAX_KEY_BYTES) {
+      throw new Breach("has a key of over 65,000 bytes");
+    }
+    Loaded loaded = new Loaded(group, code.open(store), groups.rows(group).get(ROW));
+    if (loaded.row != null) {
+      Saving.load(loaded.instance, stateIn(loaded.row));
+    }
+    remember(loaded);
+    return loaded;
+  }
+
+  private byte @Nullable [] rowOf(byte[] saved) {
+    if (saved.length > MAX_STATE_BYTES) {
+      throw new Breach(
+          "left its key with a state of over 1 MiB, which is saved whole at each write: keep so much in a Store");
+    }
+    return isNothing(saved)
+        ? null
+        : ByteBuffer.allocate(1 + saved.length).put(FORMAT).put(saved).array();
+  }
+
+  /** Any other state keeps its row, since a later version's new instances may start otherwise. */
+  private boolean isNothing(byte[] saved) {
+    if (!Arrays.equals(saved, ABSENT)) {
+      return false;
+    }
+    if (mayBeAbsent == null) {
+      mayBeAbsent =
+          Objects.requireNonNull(code.description().keyState()).kind() == Shape.Kind.OPTIONAL
+              && Arrays.equals(Saving.save(code.open(store)), ABSENT);
+    }
+    return mayBeAbsent;
+  }
+
+  private void remember(Loaded loaded) {
+    Loaded replaced = cache.put(ByteBuffer.wrap(loaded.group), loaded);
+    cachedBytes += loaded.weightBytes() - (replaced == null ? 0 : replaced.weightBytes());
+    while (cachedBytes > CACHE_BYTES && cache.size() > 1) {
+      Iterator<Loaded> oldest = cache.values().iterator();
+      cachedBytes -= oldest.next().weightBytes();
+      oldest.remove();
+    }
+  }
+}

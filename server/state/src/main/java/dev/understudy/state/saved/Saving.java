@@ -1,0 +1,71 @@
+package dev.understudy.state.saved;
+
+import dev.understudy.service.StateMachine;
+import dev.understudy.state.work.Invocation;
+
+/**
+ * Passes a state from one instance to the next. Going on only with what has been loaded makes every
+ * write a rehearsal of a failover, so a real one changes nothing.
+ */
+final class Saving {
+  private Saving() {}
+
+  /** Drops the call, and shows in the log where the service's code has failed. */
+  private static final class Failed extends Invocation.Breach {
+    private static final long serialVersionUID = 1;
+    private final Exception thrown;
+
+    Failed(String what, Exception thrown) {
+      super(what + ": " + Invocation.textOf(thrown));
+      this.thrown = thrown;
+    }
+
+    @Override
+    public StackTraceElement[] getStackTrace() {
+      return thrown.getStackTrace();
+    }
+  }
+
+  static byte[] save(StateMachine instance) {
+    try {
+      return instance.saveState();
+    } catch (Exception thrown) {
+      throw new Failed("left a state that cannot be saved", thrown);
+    }
+  }
+
+  /** Gives a new instance a state from the rows. */
+  static void load(StateMachine fresh, byte[] saved) {
+    try {
+      fresh.loadState(saved);
+    } catch (Exception thrown) {
+      throw new Failed("found a state that cannot be loaded", thrown);
+    }
+  }
+
+  /**
+   * Gives a new instance what the old one has just saved, and fails if that loses something.
+   *
+   * @return what the new one saves
+   */
+  static byte[] reload(StateMachine old, byte[] saved, StateMachine fresh) {
+    byte[] again;
+    try {
+      fresh.loadState(saved);
+      again = fresh.saveState();
+    } catch (Exception thrown) {
+      throw new Failed("left a state that cannot be loaded and saved again", thrown);
+    }
+    // A save that never gives the same twice, as one that notes the time, says nothing of load.
+    if (!old.sameContent(saved, again) && old.sameContent(saved, save(old))) {
+      throw new Invocation.Breach("left a state that differs once it is loaded, so load does not take all that save gives");
+    }
+    return again;
+  }
+
+  static void requireFormat(int found, int known) {
+    if (found != known) {
+      throw new Invocation.Breach("found a state of the unknown format " + found);
+    }
+  }
+}
