@@ -47,8 +47,7 @@ final class BackupCommands {
 
     Partitions connect() {
       return new Partitions(
-              options, Duration.ofSeconds(Ranges.require("--timeout", timeoutSeconds, 1, 86_400)))
-          .requireStore();
+          options, Duration.ofSeconds(Ranges.require("--timeout", timeoutSeconds, 1, 86_400)));
     }
 
     int atOnce(int byDefault) {

@@ -185,9 +185,7 @@ final class ReplayCommand implements Callable<Integer> {
     } else if (outcome.verdict() instanceof Outcome.Differs verdict) {
       Effect logged = verdict.logged();
       line.put("differs", true);
-      if (logged != null) {
-        line.put("logged", describe(method, logged.status(), logged.result()));
-      }
+      line.put("logged", describe(method, logged.status(), logged.result()));
     }
     if (entry.index() > committedIndex) {
       line.put("maybe_uncommitted", true);

@@ -33,8 +33,6 @@ import dev.understudy.state.disk.DiskEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
-import dev.understudy.state.heap.Note;
-import dev.understudy.state.heap.Stop;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
 import java.lang.reflect.Proxy;
@@ -67,6 +65,8 @@ class SlowCallTest implements Host.Events {
 
   private BoundService service = Services.bind(Counter.class);
   private volatile double heapShare;
+  private volatile long enabledVersion = 1;
+  private final CompletableFuture<String> stayAlarm = new CompletableFuture<>();
   private final long[] lastIndex = new long[2];
   private RealEnvironment env;
   private @Nullable RocksStore store;
@@ -421,19 +421,66 @@ class SlowCallTest implements Host.Events {
     assertDropped("keeps running out of time", fourth.thenApply(sleep::decode));
   }
 
-  public static final class NeverLoaded implements Sleeping, HeapState<Long> {
+  public interface Adding {
+    @dev.understudy.api.Write
+    long add(@Key String key);
+
+    @dev.understudy.api.Write
+    long addAfterWait(@Key String key);
+  }
+
+  public static class HeapCounter implements Adding, HeapState<Long> {
+    private long count;
+
+    @Override
+    public long add(String key) {
+      return ++count;
+    }
+
+    @Override
+    public long addAfterWait(String key) {
+      GO_ON.acquireUninterruptibly();
+      return add(key);
+    }
+
+    @Override
+    public Long save() {
+      return count;
+    }
+
+    @Override
+    public void load(Long state) {
+      count = state;
+    }
+  }
+
+  @Test
+  void aHeapServicesSlowWriteIsSavedWithoutTheNextOne() {
+    service = Services.bind(HeapCounter.class);
+    start(false, CallLimits.NO_TIME_LIMIT);
+    CompletableFuture<Entry> first = new CompletableFuture<>();
+    CompletableFuture<Entry> second = new CompletableFuture<>();
+    env.execute(
+        () -> {
+          partitions.get(0).run(draft(0, "addAfterWait"), first::complete);
+          partitions.get(0).run(draft(0, "addAfterWait"), second::complete);
+        });
+    run(1, "add").join();
+
+    GO_ON.release();
+    assertEquals(1, first.join().carried().size());
+    GO_ON.release();
+    assertEquals(1, second.join().carried().size());
+  }
+
+  public static final class NeverLoaded extends HeapCounter {
     static final Semaphore BEGUN = new Semaphore(0);
 
     private volatile byte[] litter = {};
 
     @Override
-    public long sleep(String key) {
+    public long add(String key) {
       return litter.length;
-    }
-
-    @Override
-    public Long save() {
-      return 0L;
     }
 
     @Override
@@ -447,43 +494,39 @@ class SlowCallTest implements Host.Events {
 
   @Test
   void aChangeOfVersionWhoseLoadNeverReturnsFails() {
-    Stop stop = changeVersion(new CallLimits(100_000_000, 1 << 20, 64 << 20)).join();
+    String alarm = changeVersion(new CallLimits(100_000_000, 1 << 20, 64 << 20)).join();
 
-    assertTrue(stop.describe().contains("ran for over 400 ms"), stop.describe());
+    assertTrue(alarm.contains("ran for over 1600 ms"), alarm);
   }
 
   @Test
   void soDoesOneThatFillsTheHeap() {
-    CompletableFuture<Stop> stop = changeVersion(CallLimits.NO_TIME_LIMIT);
-    // This read comes back only once the load has been set aside.
-    CompletableFuture<Status> other = new CompletableFuture<>();
-    byte[] read = Services.bind(NeverLoaded.class).contract().method("sleep").encode("k");
-    env.execute(() -> partitions.get(1).read(read, (status, result) -> other.complete(status)));
-    other.join();
-
+    CompletableFuture<String> alarm = changeVersion(CallLimits.NO_TIME_LIMIT);
+    // This write comes back only once the load has been set aside.
+    run(1, "add").join();
     heapShare = 0.8;
 
-    assertTrue(stop.join().describe().contains("was filling the heap"), stop.join().describe());
+    assertTrue(alarm.join().contains("was filling the heap"), alarm.join());
   }
 
-  private CompletableFuture<Stop> changeVersion(CallLimits limits) {
+  private CompletableFuture<String> changeVersion(CallLimits limits) {
+    service = Services.bind(HeapCounter.class);
     BoundService next = Services.bind(NeverLoaded.class);
-    start(new Versions(List.of(1L, 2L), 2, name -> next, () -> {}), false, limits);
-    LiveState partition = partitions.get(0);
-    CompletableFuture<Stop> stop = new CompletableFuture<>();
-    env.execute(
-        () -> {
-          for (long index = 1; index <= 2; index++) {
-            Entry use = new Note.Use(index, index).addTo(new Entry(1, index, 0, 0, null));
-            partition.apply(use, null);
-          }
-          // It waits behind the change, and is refused once that has failed.
-          partition.read(
-              next.contract().method("sleep").encode("k"),
-              (status, result) -> stop.complete(partition.rerun().stop()));
-        });
+    start(
+        new Versions(List.of(1L, 2L), 2, name -> name == 1 ? service : next, () -> {}),
+        false,
+        limits);
+    commit(0, run(0, "add").join()).join();
+    commit(1, run(1, "add").join()).join();
+    enabledVersion = 2;
+    env.execute(() -> partitions.get(0).run(new Entry(1, 2, 0, 0, null), entry -> {}));
     NeverLoaded.BEGUN.acquireUninterruptibly();
-    return stop;
+    return stayAlarm;
+  }
+
+  @Override
+  public long enabledVersion() {
+    return enabledVersion;
   }
 
   private static void assertDropped(String cause, CompletableFuture<Object> call) {
@@ -507,10 +550,15 @@ class SlowCallTest implements Host.Events {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Environment.class},
-                (proxy, method, arguments) ->
-                    method.getName().equals("heapShare")
-                        ? heapShare
-                        : method.invoke(env, arguments));
+                (proxy, method, arguments) -> {
+                  if (method.getName().equals("log")
+                      && arguments[1].toString().contains("stays on its version")) {
+                    stayAlarm.complete(arguments[1].toString());
+                  }
+                  return method.getName().equals("heapShare")
+                      ? heapShare
+                      : method.invoke(env, arguments);
+                });
     Host host =
         new Host(gauged, hosted, StateSettings.DEFAULTS.withCalls(limits), Observer.NONE, this);
     CompletableFuture<List<LiveState>> opened = new CompletableFuture<>();
@@ -539,10 +587,14 @@ class SlowCallTest implements Host.Events {
   }
 
   private void run(int partition, String name, PartitionState.Completed then) {
-    TypedMethod method = service.contract().method(name);
-    long index = ++lastIndex[partition];
-    Entry draft = new Entry(1, index, 0, 0, new Write(7, index, 0, 0, method.encode("k")));
+    Entry draft = draft(partition, name);
     env.execute(() -> partitions.get(partition).run(draft, then));
+  }
+
+  private Entry draft(int partition, String name) {
+    byte[] command = service.contract().method(name).encode("k");
+    long index = ++lastIndex[partition];
+    return new Entry(1, index, 0, 0, new Write(7, index, 0, 0, command));
   }
 
   private CompletableFuture<byte[]> commit(int partition, Entry ran) {

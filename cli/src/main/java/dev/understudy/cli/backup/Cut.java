@@ -69,7 +69,7 @@ final class Cut {
   private void take(Entry entry, Archive.Arrival arrival) {
     Write write = entry.write();
     Effect effect = entry.effect();
-    if (write == null || (effect != null && effect.kind() != Effect.Kind.RAN)) {
+    if (effect == null ? write == null : effect.kind() != Effect.Kind.RAN) {
       return;
     }
     requireCredibleTime(entry, arrival);
@@ -89,7 +89,8 @@ final class Cut {
       index = entry.index();
       schema = Manifest.newerSchema(schema, arrival.schema());
       isWithinRestore =
-          RestoreStep.isIn(write.bytes(), write.offset(), write.length())
+          write != null
+              && RestoreStep.isIn(write.bytes(), write.offset(), write.length())
               && !RestoreStep.decode(write.command()).last();
     }
   }

@@ -2,22 +2,37 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.service.Plain;
+import dev.understudy.service.Shape;
+import dev.understudy.service.SystemGroups;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.GuardedStore;
+import dev.understudy.state.saved.HeapRows;
+import dev.understudy.state.saved.KeyMachine;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
-/** Writes every row as a line of JSON, one whole partition after another. */
+/** Writes every row or saved state as a line of JSON, one whole partition after another. */
 public final class Exporter {
   private final Partitions partitions;
   private final OutputStream out;
   private long rows;
 
   private record Line(int partition, String group, byte[] key, byte[] value) {}
+
+  private record KeyLine(int partition, String key, @Nullable Object state) {}
+
+  private record HeapLine(int partition, @Nullable Object state) {}
 
   public Exporter(Partitions partitions, OutputStream out) {
     this.partitions = partitions;
@@ -54,18 +69,47 @@ public final class Exporter {
   }
 
   private synchronized Manifest.Part print(SnapshotFile file) throws IOException {
+    int partition = file.partition();
+    Map<byte[], byte[]> heapRows = new TreeMap<>(Arrays::compare);
+    byte[] heapGroup = SystemGroups.heapState();
     SnapshotFile.Contents contents =
         file.read(
-            (group, key, value) ->
-                print(new Line(file.partition(), GuardedStore.groupOf(group), key, value)));
+            (group, key, value) -> {
+              if (Arrays.equals(group, heapGroup)) {
+                heapRows.put(key, value);
+              } else {
+                printLine(lineOf(partition, group, key, value));
+              }
+            });
     Files.delete(file.path());
     if (contents.isHalfRestored()) {
       throw Partitions.beingRestored(file.partition());
     }
+    HeapRows.Saved heap = HeapRows.read(heapRows::get);
+    if (heap != null) {
+      printLine(new HeapLine(partition, decode(partitions.schema.state(), heap.state())));
+    }
     return contents.part();
   }
 
-  private void print(Line line) {
+  private Record lineOf(int partition, byte[] group, byte[] key, byte[] value) {
+    String owner = SystemGroups.keyOf(group);
+    if (owner == null) {
+      return new Line(partition, GuardedStore.groupOf(group), key, value);
+    }
+    Shape shape = Objects.requireNonNull(partitions.schema.keyState());
+    return new KeyLine(partition, owner, decode(shape, KeyMachine.stateIn(value)));
+  }
+
+  private static @Nullable Object decode(Shape shape, byte[] state) {
+    if (!shape.holdsAllOf(state)) {
+      throw new Failure(
+          "a state holds what only a later version of the service knows. What was printed is only a part. Run the command again once every node has that version.");
+    }
+    return Plain.read(shape, new Decoder(state));
+  }
+
+  private void printLine(Record line) {
     try {
       out.write(Json.utf8(line));
       out.write('\n');

@@ -103,17 +103,6 @@ public final class Partitions implements AutoCloseable {
     logLinks = new LogLinks(env, switchboard);
   }
 
-  /** Only rows can be backed up. */
-  public Partitions requireStore() {
-    if (!schema.usesStore()) {
-      close();
-      throw new IllegalArgumentException(
-          schema.name()
-              + " keeps its state on the heap, and this command is only for services on a Store");
-    }
-    return this;
-  }
-
   /** One attempt, whose answer is NotNow if there was none. */
   public LogMessage askAboutLogs(Address node, LongFunction<LogMessage> question) {
     return askAboutLogs(node, question, 0);

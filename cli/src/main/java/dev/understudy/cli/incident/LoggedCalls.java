@@ -59,6 +59,7 @@ public final class LoggedCalls {
   }
 
   public void add(int partition, Entry entry) {
+    entry.carried().forEach(each -> add(partition, each));
     Write write = entry.write();
     Effect effect = entry.effect();
     if (entry.idWindowMillis() > 0) {

@@ -2,7 +2,6 @@ package dev.understudy.cli.replay;
 
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
-import org.jspecify.annotations.Nullable;
 
 /** What a call came to in a replay, and how that stands to what production logged. */
 public record Outcome(Status status, byte[] result, Verdict verdict) {
@@ -13,6 +12,6 @@ public record Outcome(Status status, byte[] result, Verdict verdict) {
 
   public record Unchecked(String reason) implements Verdict {}
 
-  /** The replay ends here. Only a service on a store has its results in the log. */
-  public record Differs(String how, @Nullable Effect logged) implements Verdict {}
+  /** The replay ends here. */
+  public record Differs(String how, Effect logged) implements Verdict {}
 }

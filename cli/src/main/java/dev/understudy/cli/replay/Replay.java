@@ -3,27 +3,24 @@ package dev.understudy.cli.replay;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.client.RequestId;
 import dev.understudy.process.support.Waiting;
-import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.Service;
-import dev.understudy.state.Rerun;
 import dev.understudy.state.StateSettings;
+import dev.understudy.state.Stop;
 import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
-import dev.understudy.state.heap.Note;
-import dev.understudy.state.heap.Stop;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
@@ -40,7 +37,6 @@ public final class Replay {
   private final BlockingLoop loop;
   private final Service service;
   private final LiveState state;
-  private final HeapNotes notes = new HeapNotes();
   private final long firstIndex;
   private final long lastIndex;
 
@@ -52,11 +48,6 @@ public final class Replay {
     state = stretch.open(new Host(loop.env, service, settings, Observer.NONE, new Watch()));
     firstIndex = loop.get(state::appliedIndex) + 1;
     lastIndex = stretch.lastIndex();
-    for (long next = firstIndex; !service.usesStore() && next <= lastIndex; ) {
-      List<Entry> entries = stretch.readFrom(next);
-      entries.forEach(notes::foresee);
-      next += entries.size();
-    }
   }
 
   public long firstIndex() {
@@ -80,21 +71,12 @@ public final class Replay {
       for (Entry entry : stretch.readFrom(next)) {
         next++;
         boolean last = chosen.test(entry);
-        boolean comparing = entry.index() >= fromIndex;
-        if (last) {
-          beforeChosenWrite(entry);
+        if (entry.carried().isEmpty()) {
+          runSingle(entry, entry.index() >= fromIndex, last, watcher);
+        } else {
+          last = runGroup(entry, fromIndex, chosen, watcher);
         }
-        Outcome outcome =
-            service.usesStore()
-                ? onStore(entry, comparing, last)
-                : onHeap(entry, fromIndex <= firstIndex, last);
-        if (comparing && isCall(entry)) {
-          watcher.accept(entry, outcome);
-          if (outcome.verdict() instanceof Outcome.Differs differs) {
-            throw new Failure(nameOf(entry) + " " + differs.how());
-          }
-        }
-        if (last) {
+        if (last && !isCarriedLater(entry)) {
           return true;
         }
       }
@@ -102,8 +84,90 @@ public final class Replay {
     return false;
   }
 
+  private void runSingle(
+      Entry entry, boolean comparing, boolean chosen, BiConsumer<Entry, Outcome> watcher) {
+    if (chosen && entry.write() != null) {
+      beforeChosenWrite(entry);
+    }
+    Outcome outcome = replay(entry, comparing, chosen);
+    if (comparing) {
+      tell(watcher, entry, outcome);
+    }
+  }
+
+  private void tell(BiConsumer<Entry, Outcome> watcher, Entry entry, Outcome outcome) {
+    if (isCall(entry)) {
+      watcher.accept(entry, outcome);
+      if (outcome.verdict() instanceof Outcome.Differs differs) {
+        throw new Failure(nameOf(entry) + " " + differs.how());
+      }
+    }
+  }
+
+  /** Whether the entry stands in for a write that a later one carries. */
+  private boolean isCarriedLater(Entry entry) throws IOException {
+    for (long next = entry.index() + 1; entry.effect() == null && next <= lastIndex; ) {
+      for (Entry later : stretch.readFrom(next)) {
+        next++;
+        if (later.effect() != null) {
+          return !later.carried().isEmpty() && later.carried().get(0).index() <= entry.index();
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Replays writes that shared a save, through the one that is chosen. Returns whether one is. */
+  private boolean runGroup(
+      Entry carrier, long fromIndex, Predicate<Entry> chosen, BiConsumer<Entry, Outcome> watcher) {
+    List<Entry> all = carrier.carried();
+    List<Entry> writes = new ArrayList<>(all.stream().takeWhile(chosen.negate()).toList());
+    boolean hasChosen = writes.size() < all.size();
+    if (carrier.index() < fromIndex && !hasChosen) {
+      replay(carrier, false, false);
+      return false;
+    }
+    GroupRun run = new GroupRun();
+    run.add(runAsPrimary(writes.stream().filter(Replay::tookEffect).toList()));
+    if (hasChosen) {
+      Entry last = all.get(writes.size());
+      writes.add(last);
+      beforeChosenWrite(last);
+      if (Objects.requireNonNull(last.effect()).kind() == Effect.Kind.RAN) {
+        run.add(runAsPrimary(List.of(last)));
+      }
+    }
+    boolean isWhole = writes.size() == all.size();
+    for (Entry each : writes) {
+      Effect logged = Objects.requireNonNull(each.effect());
+      Effect ran = run.effectAt(each.index());
+      if (ran == null) {
+        tell(
+            watcher,
+            each,
+            new Outcome(
+                logged.status(),
+                logged.result(),
+                logged.kind() == Effect.Kind.RAN ? NOT_RUN : SAME));
+      } else if (logged.matches(ran)
+          && !(isWhole && run.leavesAnotherStateAt(each.index(), carrier))) {
+        tell(watcher, each, new Outcome(ran.status(), ran.result(), SAME));
+      } else {
+        tell(watcher, each, difference(ran, logged));
+      }
+    }
+    loop.env.execute(state::endTerm);
+    apply(isWhole ? carrier : run.inPlaceOf(carrier), SAME);
+    return hasChosen;
+  }
+
+  private static boolean tookEffect(Entry write) {
+    Effect logged = Objects.requireNonNull(write.effect());
+    return logged.kind() == Effect.Kind.RAN && !Dropped.is(logged.result());
+  }
+
   /** A write that production dropped may never return, so it runs only if it is chosen. */
-  private Outcome onStore(Entry entry, boolean comparing, boolean chosen) {
+  private Outcome replay(Entry entry, boolean comparing, boolean chosen) {
     Effect logged = entry.effect();
     Write write = entry.write();
     if (logged == null || write == null) {
@@ -120,10 +184,11 @@ public final class Replay {
       loop.env.execute(state::endTerm);
       return apply(entry, NOT_RUN);
     }
-    Effect ran = runAsPrimary(entry);
-    if (logged.matches(ran)) {
-      return apply(entry, SAME);
-    }
+    Effect ran = Objects.requireNonNull(runAsPrimary(List.of(entry)).get(0).effect());
+    return logged.matches(ran) ? apply(entry, SAME) : difference(ran, logged);
+  }
+
+  private static Outcome difference(Effect ran, Effect logged) {
     String how =
         Dropped.is(ran.result())
             ? "crashes"
@@ -133,32 +198,30 @@ public final class Replay {
     return new Outcome(ran.status(), ran.result(), new Outcome.Differs(how, logged));
   }
 
-  private Effect runAsPrimary(Entry entry) {
-    while (!loop.get(() -> state.canRunAfter(entry.index() - 1))) {
+  /** Gives the entries that a primary would log if those writes came at once. */
+  private List<Entry> runAsPrimary(List<Entry> writes) {
+    if (writes.isEmpty()) {
+      return writes;
+    }
+    while (!loop.get(() -> state.canRunAfter(writes.get(0).index() - 1))) {
       // The stored state is still loading.
       Waiting.millis(10);
     }
-    Entry ran = loop.await(then -> state.run(entry, then::accept), () -> reportSlow(entry));
-    return Objects.requireNonNull(ran.effect());
-  }
-
-  private Outcome onHeap(Entry entry, boolean comparingStates, boolean chosen) {
-    if (notes.wasSkipped(entry) && !chosen) {
-      apply(
-          new Entry(entry.term(), entry.index(), entry.wallMillis(), entry.elapsedMillis(), null),
-          SAME);
-      return new Outcome(Status.OK, Dropped.result("it changed nothing"), NOT_RUN);
-    }
-    Outcome ran = apply(notes.toApply(entry, comparingStates), SAME);
-    OptionalInt logged = notes.digestAt(entry.index());
-    int digest = Note.Check.digestOf(ran.status(), ran.result());
-    Outcome.Verdict verdict =
-        logged.isEmpty()
-            ? new Outcome.Unchecked("this log has no digest of its result")
-            : logged.getAsInt() == digest
-                ? SAME
-                : new Outcome.Differs("gives another result than it did in production", null);
-    return new Outcome(ran.status(), ran.result(), verdict);
+    List<Entry> completed = new ArrayList<>();
+    return loop.await(
+        then -> {
+          for (Entry write : writes) {
+            state.run(
+                write,
+                entry -> {
+                  completed.add(entry);
+                  if (completed.size() == writes.size()) {
+                    then.accept(completed);
+                  }
+                });
+          }
+        },
+        () -> reportSlow(writes.get(0)));
   }
 
   private Outcome apply(Entry entry, Outcome.Verdict verdict) {
@@ -218,10 +281,9 @@ public final class Replay {
   private final class Watch implements Host.Events {
     @Override
     public void onReady(int partition) {
-      Rerun rerun = state == null ? null : state.rerun();
-      Stop stop = rerun == null ? null : rerun.stop();
+      Stop stop = state == null ? null : state.stop();
       if (stop != null) {
-        loop.fail(new Failure(stop.describe()));
+        loop.fail(new Failure(stop.reason()));
       }
     }
 

@@ -7,8 +7,7 @@ import dev.understudy.protocol.wire.Records;
 import java.util.Arrays;
 
 /**
- * What became of a write on the primary, for a service on a store. Replicas apply this, and do not
- * run the write.
+ * What became of a write on the primary. Replicas apply this, and do not run the write.
  *
  * @param result what the caller is told, once the entry is committed
  * @param bytes holds the row changes, from the offset on for that length

@@ -3,6 +3,8 @@ package dev.understudy.protocol;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +14,10 @@ import org.jspecify.annotations.Nullable;
  * @param elapsedMillis monotonic time since that primary's previous entry. No time has passed at
  *     its first, which holds the term's id window here, negated.
  * @param write null in the entry that opens a term
- * @param effect null unless the primary ran the write for all replicas, as it does on a store
- * @param note what the primary adds for a heap service's replicas, or empty
+ * @param effect what the primary's run came to. Without a write it holds only changes.
+ * @param note what earlier releases added for a heap service's replicas, or empty
+ * @param carried writes that take effect together, here, since they share this entry's changes.
+ *     Each has the index that it was given, where an empty entry stands in for it.
  */
 public record Entry(
     long term,
@@ -22,17 +26,19 @@ public record Entry(
     long elapsedMillis,
     @Nullable Write write,
     @Nullable Effect effect,
-    byte[] note) {
+    byte[] note,
+    List<Entry> carried) {
   private static final int HAS_WRITE = 1;
   private static final int HAS_EFFECT = 2;
   private static final int HAS_NOTE = 4;
+  private static final int HAS_CARRIED = 8;
   private static final byte[] NO_BYTES = {};
 
   /** Added to the id window of an opening entry. */
   private static final long SECOND_ID_RULES = 1L << Integer.SIZE;
 
   public Entry(long term, long index, long wallMillis, long elapsedMillis, @Nullable Write write) {
-    this(term, index, wallMillis, elapsedMillis, write, null, NO_BYTES);
+    this(term, index, wallMillis, elapsedMillis, write, null, NO_BYTES, List.of());
   }
 
   /** A repeat loses its command. Retries come just when links or disks have no room to spare. */
@@ -43,11 +49,26 @@ public record Entry(
           new Write(
               kept.client(), kept.sequence(), kept.issuedMillis(), kept.confirmedBelow(), NO_BYTES);
     }
-    return new Entry(term, index, wallMillis, elapsedMillis, kept, found, note);
+    return new Entry(term, index, wallMillis, elapsedMillis, kept, found, note, carried);
   }
 
   public Entry withNote(byte[] added) {
-    return new Entry(term, index, wallMillis, elapsedMillis, write, effect, added);
+    return new Entry(term, index, wallMillis, elapsedMillis, write, effect, added, carried);
+  }
+
+  /** What is logged at this entry's index if another one carries its write. */
+  public Entry standIn() {
+    return new Entry(term, index, wallMillis, elapsedMillis, null);
+  }
+
+  /** An entry in this one's place, with those writes and the changes that they have made. */
+  public Entry carrying(List<Entry> writes, Effect changes) {
+    return new Entry(term, index, wallMillis, elapsedMillis, null, changes, NO_BYTES, writes);
+  }
+
+  /** The entries of the writes that are settled here: this one, those that it carries, or none. */
+  public List<Entry> writes() {
+    return write == null ? carried : List.of(this);
   }
 
   /** Tells every replica for how long to remember request ids, as a term's first entry does. */
@@ -72,7 +93,8 @@ public record Entry(
     out.putByte(
         (write == null ? 0 : HAS_WRITE)
             | (effect == null ? 0 : HAS_EFFECT)
-            | (note.length == 0 ? 0 : HAS_NOTE));
+            | (note.length == 0 ? 0 : HAS_NOTE)
+            | (carried.isEmpty() ? 0 : HAS_CARRIED));
     if (write != null) {
       write.encode(out);
     }
@@ -82,17 +104,28 @@ public record Entry(
     if (note.length > 0) {
       out.putBytes(note);
     }
+    if (!carried.isEmpty()) {
+      out.putVar(carried.size());
+      carried.forEach(each -> each.encode(out));
+    }
   }
 
   /**
    * Decodes an entry whose command and changes stay in the decoder's array, which must not change.
    */
   public static Entry view(Decoder in) {
+    return view(in, false);
+  }
+
+  private static Entry view(Decoder in, boolean isCarried) {
     long term = in.getLong();
     long index = in.getVar();
     long wallMillis = in.getLong();
     long elapsedMillis = in.getVar();
     int parts = readParts(in);
+    if (isCarried && parts != (HAS_WRITE | HAS_EFFECT)) {
+      throw new MalformedException("an entry carries something other than a write");
+    }
     return new Entry(
         term,
         index,
@@ -100,7 +133,16 @@ public record Entry(
         elapsedMillis,
         (parts & HAS_WRITE) == 0 ? null : Write.view(in),
         (parts & HAS_EFFECT) == 0 ? null : Effect.view(in),
-        (parts & HAS_NOTE) == 0 ? NO_BYTES : in.getBytes());
+        (parts & HAS_NOTE) == 0 ? NO_BYTES : in.getBytes(),
+        (parts & HAS_CARRIED) == 0 ? List.of() : viewCarried(in));
+  }
+
+  private static List<Entry> viewCarried(Decoder in) {
+    List<Entry> writes = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      writes.add(view(in, true));
+    }
+    return writes;
   }
 
   /** Passes over an entry, refusing whatever {@link #view} would, and returns its length. */
@@ -124,11 +166,14 @@ public record Entry(
     if ((parts & HAS_NOTE) != 0) {
       in.skip(in.getCount());
     }
+    if ((parts & HAS_CARRIED) != 0) {
+      viewCarried(in);
+    }
   }
 
   private static int readParts(Decoder in) {
     int parts = in.getByte();
-    if (parts >= 2 * HAS_NOTE || (parts & (HAS_WRITE | HAS_EFFECT)) == HAS_EFFECT) {
+    if (parts >= HAS_CARRIED && parts != (HAS_CARRIED | HAS_EFFECT)) {
       throw new MalformedException("an entry has unknown parts");
     }
     return parts;

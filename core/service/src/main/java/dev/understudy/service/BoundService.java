@@ -1,7 +1,5 @@
 package dev.understudy.service;
 
-import java.util.Arrays;
-import java.util.ArrayList;
 import dev.understudy.api.KeyState;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.SameParameterOrder;
@@ -12,6 +10,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -24,8 +23,8 @@ public final class BoundService implements Service {
   private final Factory factory;
   private final JavaType state;
 
-/** Null for a service that takes a store. */
-private final @Nullable StateCodec stateCodec;
+  /** Null for a service that takes a store. */
+  private final @Nullable StateCodec stateCodec;
 
   private final Schema description;
 
@@ -41,16 +40,25 @@ private final @Nullable StateCodec stateCodec;
       Class<?> implementation,
       Contract contract,
       Factory factory,
- @Nullable StateCodec stateCodec, JavaType state,
+      @Nullable StateCodec stateCodec,
+      JavaType state,
       JavaType earlierState) {
-    this(implementation, contract, factory, stateCodec, state, earlierState, UnaryOperator.identity());
+    this(
+        implementation,
+        contract,
+        factory,
+        stateCodec,
+        state,
+        earlierState,
+        UnaryOperator.identity());
   }
 
   private BoundService(
       Class<?> implementation,
       Contract contract,
       Factory factory,
- @Nullable StateCodec stateCodec, JavaType state,
+      @Nullable StateCodec stateCodec,
+      JavaType state,
       JavaType earlierState,
       UnaryOperator<TypedMethod> checked) {
     this.earlierState = earlierState;
@@ -62,7 +70,7 @@ private final @Nullable StateCodec stateCodec;
     this.contract = contract;
     this.factory = factory;
     this.state = state;
-this.stateCodec = stateCodec;
+    this.stateCodec = stateCodec;
     runners =
         contract.methods().stream()
             .map(each -> checked.apply(each).runBy(implementation))
@@ -71,7 +79,8 @@ this.stateCodec = stateCodec;
     if (stateCodec != null && hasKeyState()) {
       stored.add(new StoredType(StoredType.KEY_STATE, stateCodec.shape()));
     }
-    description = new Schema(
+    description =
+        new Schema(
             contract.type().getSimpleName(),
             contract.methods().stream().map(TypedMethod::signature).toList(),
             state.shape(),
@@ -82,7 +91,13 @@ this.stateCodec = stateCodec;
   /** This service with a check that may end a call, by an error, while its arguments are read. */
   public BoundService checkedBy(Runnable check) {
     return new BoundService(
-        implementation, contract, factory, stateCodec, state, earlierState, each -> each.checkedBy(check));
+        implementation,
+        contract,
+        factory,
+        stateCodec,
+        state,
+        earlierState,
+        each -> each.checkedBy(check));
   }
 
   public Class<?> implementation() {
@@ -118,7 +133,7 @@ this.stateCodec = stateCodec;
     try {
       Decoder command = new Decoder(bytes, offset, length);
       byte[] key = runnerOf(Heading.read(command)).signature().keyBytes(command);
-return hasKeyState() ? SystemGroups.keyState(key) : key;
+      return hasKeyState() ? SystemGroups.keyState(key) : key;
     } catch (MalformedException unknown) {
       // Applying the command reports it.
       return new byte[0];
@@ -163,7 +178,7 @@ return hasKeyState() ? SystemGroups.keyState(key) : key;
     private final Supplier<Object> instances;
     private Object instance;
     private boolean repeatsEarlierRelease;
-private boolean isLoadedInPart;
+    private boolean isLoadedInPart;
 
     Machine(Store store, Runnable onContextUsed) {
       WriteContext offered = new WriteContext(onContextUsed);
@@ -187,7 +202,8 @@ private boolean isLoadedInPart;
       if (context != null) {
         context.begin(wallMillis, seed);
       }
-      if (usesStore()) { guard.beginWrite();
+      if (usesStore()) {
+        guard.beginWrite();
       }
       byte[] result = run(new Decoder(bytes, offset, length));
       guard.endWrite();
@@ -227,11 +243,14 @@ private boolean isLoadedInPart;
       if (stateCodec == null) {
         return new byte[0];
       } else if (isLoadedInPart) {
-        throw new VersionGap("would have saved its state without the fields that a later version gave it");
+        throw new VersionGap(
+            "would have saved its state without the fields that a later version gave it");
       }
       try (ContextLoader unused = inOwnContext()) {
         return stateCodec.encode(
-            instance instanceof KeyState<?> ofKey ? ofKey.save() : ((HeapState<?>) instance).save());
+            instance instanceof KeyState<?> ofKey
+                ? ofKey.save()
+                : ((HeapState<?>) instance).save());
       }
     }
 
@@ -251,10 +270,10 @@ private boolean isLoadedInPart;
       }
     }
 
-@Override
-  public boolean sameContent(byte[] one, byte[] other) {
-    return stateCodec == null || stateCodec.sameContent(one, other);
-  }
+    @Override
+    public boolean sameContent(byte[] one, byte[] other) {
+      return stateCodec == null || stateCodec.sameContent(one, other);
+    }
 
     @Override
     public void repeatEarlierRelease(boolean repeats) {

@@ -32,7 +32,7 @@ public abstract class ForwardingMachine implements StateMachine {
     machine.loadState(saved);
   }
 
-@Override
+  @Override
   public boolean sameContent(byte[] one, byte[] other) {
     return machine.sameContent(one, other);
   }

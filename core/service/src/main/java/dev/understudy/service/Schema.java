@@ -96,7 +96,11 @@ public record Schema(
   public @Nullable Shape keyState() {
     return codecs == null
         ? null
-        : codecs.stream().filter(StoredType::isKeyState).map(StoredType::shape).findAny().orElse(null);
+        : codecs.stream()
+            .filter(StoredType::isKeyState)
+            .map(StoredType::shape)
+            .findAny()
+            .orElse(null);
   }
 
   /** The version of the code to run. */
@@ -125,6 +129,16 @@ public record Schema(
   /** The method that a command calls. */
   public Signature methodOf(byte[] command) {
     return methods.get(positionOf(Heading.read(new Decoder(command))));
+  }
+
+  /** What a command has that this schema lacks, or null if there is nothing. */
+  public @Nullable String unknownIn(byte[] command) {
+    try {
+      new SchemaGate(this, 1).requireKnown(command, 0, command.length);
+      return null;
+    } catch (MalformedException unknown) {
+      return String.valueOf(unknown.getMessage());
+    }
   }
 
   int positionOf(Heading heading) {

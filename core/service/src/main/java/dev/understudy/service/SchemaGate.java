@@ -34,7 +34,7 @@ record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
 
   @Override
   public boolean takesChains() {
-    return enabled.state().kind() == Shape.Kind.VOID;
+    return true;
   }
 
   /** Throws {@link MalformedException} if a command has anything that the schema lacks. */

@@ -49,7 +49,8 @@ public final class Schemas {
                 needed, offered == null ? "no such method" : "'" + offered + "'", HOW_TO_EVOLVE);
       }
     }
-    if (!enabled.state().equals(enabled.state().common(node.state())) || (enabled.keyState() == null) != (node.keyState() == null)) {
+    if (!enabled.state().equals(enabled.state().common(node.state()))
+        || (enabled.keyState() == null) != (node.keyState() == null)) {
       return "the cluster keeps %s, but this node keeps %s.%s"
           .formatted(describeState(enabled), describeState(node), HOW_TO_EVOLVE);
     }

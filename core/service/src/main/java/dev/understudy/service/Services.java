@@ -1,8 +1,7 @@
 package dev.understudy.service;
 
-import java.util.stream.Stream;
-import dev.understudy.api.KeyState;
 import dev.understudy.api.HeapState;
+import dev.understudy.api.KeyState;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
@@ -11,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Turns an ordinary class into a service. */
 public final class Services {
@@ -49,10 +49,12 @@ public final class Services {
               + " must keep its state in exactly one way: either take a Store in its constructor,"
               + " or implement KeyState or HeapState to save and load its fields.");
     }
-    StateCodec codec = savings.isEmpty() ? null : stateOf(implementation, savings.get(0), StateCodec::of);
+    StateCodec codec =
+        savings.isEmpty() ? null : stateOf(implementation, savings.get(0), StateCodec::of);
     BoundService service =
         !savings.contains(HeapState.class)
-            ? new BoundService(implementation, contract, factory, codec, JavaType.VOID, JavaType.VOID)
+            ? new BoundService(
+                implementation, contract, factory, codec, JavaType.VOID, JavaType.VOID)
             : new BoundService(
                 implementation,
                 contract,
@@ -99,7 +101,8 @@ public final class Services {
     return found.get(0);
   }
 
-  private static <T> T stateOf(Class<?> implementation, Class<?> saving, Function<AnnotatedType, T> types) {
+  private static <T> T stateOf(
+      Class<?> implementation, Class<?> saving, Function<AnnotatedType, T> types) {
     for (Class<?> type = implementation; type != null; type = type.getSuperclass()) {
       for (AnnotatedType candidate : type.getAnnotatedInterfaces()) {
         if (candidate instanceof AnnotatedParameterizedType generic
@@ -114,6 +117,7 @@ public final class Services {
       }
     }
     throw new IllegalArgumentException(
-        "%s must name the type of its state, as in 'implements %s<Map<String, Long>>'.".formatted(implementation.getName(), saving.getSimpleName()));
+        "%s must name the type of its state, as in 'implements %s<Map<String, Long>>'."
+            .formatted(implementation.getName(), saving.getSimpleName()));
   }
 }

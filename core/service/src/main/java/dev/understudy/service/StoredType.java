@@ -23,7 +23,8 @@ public record StoredType(String name, Shape shape) {
    * have been renamed, but two that both versions know by their names are different ones.
    */
   List<StoredType> candidates(List<StoredType> peers, List<StoredType> others) {
-    return others.stream().filter(other -> other.isKeyState() == isKeyState())
+    return others.stream()
+        .filter(other -> other.isKeyState() == isKeyState())
         .filter(other -> other.name.equals(name) || !isNamedIn(others) || !other.isNamedIn(peers))
         .toList();
   }

@@ -4,12 +4,13 @@ import dev.understudy.api.Store;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A heap service in each version of its code that a node keeps. Every replica runs a write with the
- * version that the log names, so the node's own is only the one that it would like to use.
+ * A heap service in each version of its code that a node keeps. A partition runs the version that
+ * its rows name, so the node's own is only the one that it would like to use.
  */
 public final class Versions implements Service {
   /** Stands for the code that ran before any version was logged. */
@@ -63,9 +64,16 @@ public final class Versions implements Service {
   }
 
   /** The code of a version, or null if it is not kept. */
-  @Nullable Service code(long version) {
+  public @Nullable Service code(long version) {
     long wanted = version == UNNAMED || ownVersion == UNNAMED ? first() : version;
     return kept.contains(wanted) ? code.apply(wanted) : null;
+  }
+
+  /** What a kept version can run. Null for the node's own, which takes all that is admitted. */
+  public @Nullable Schema descriptionUnlessOwn(long version) {
+    return version == ownVersion || ownVersion == UNNAMED
+        ? null
+        : Objects.requireNonNull(code(version)).description();
   }
 
   @Override
@@ -74,8 +82,8 @@ public final class Versions implements Service {
   }
 
   @Override
-  public VersionedMachine open(Store store) {
-    return new VersionedMachine(this, store);
+  public StateMachine open(Store store) {
+    return own.open(store);
   }
 
   @Override

@@ -29,7 +29,7 @@ record Identity(int node, long cluster, long salt, int newestSegment, long epoch
    * command, version 3 notes, epochs and clean stops too, version 2 known damage and end marks too,
    * and version 1 also commit points.
    */
-  static final int FORMAT = 5;
+  static final int FORMAT = 6;
 
   private static final String KIND = "Understudy node";
   private static final String DRAFT = FILE + ".new";

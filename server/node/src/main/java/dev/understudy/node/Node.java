@@ -252,9 +252,8 @@ public final class Node {
     }
 
     private void setVersion() {
-      if (service instanceof Versions versions) {
-        Objects.requireNonNull(replicas)
-            .setVersion(Schema.decode(schema).version(), versions.own());
+      if (service instanceof Versions) {
+        Objects.requireNonNull(replicas).setVersion(Schema.decode(schema).version());
       }
     }
 
@@ -287,9 +286,7 @@ public final class Node {
       replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
       calls = new Calls(parts, replicas, service.schema(), service.gate(schema, partitions));
       LogCalls.accept(parts, replicas, service, description, () -> schema);
-      if (service.usesStore()) {
-        RestoreCalls.accept(parts.switchboard(), replicas);
-      }
+      RestoreCalls.accept(parts.switchboard(), replicas);
       if (service instanceof Versions versions) {
         versions.onAdmitted();
       }

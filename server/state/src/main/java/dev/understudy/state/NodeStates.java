@@ -54,6 +54,8 @@ public final class NodeStates implements NodeState {
   /** The version of a store service that runs the calls in the first release's logs. */
   long firstVersion = Versions.UNNAMED;
 
+  private long enabledVersion = Versions.UNNAMED;
+
   /**
    * Finds the durable states and makes them agree with the log, without loading any.
    *
@@ -66,10 +68,10 @@ public final class NodeStates implements NodeState {
       NodeLog log,
       Service service,
       StateSettings settings,
-      @Nullable List<? extends DiskStore> diskStores,
+      @Nullable List<? extends DiskStore> stores,
       Observer observer,
       Consumer<NodeState> ready) {
-    List<? extends DiskStore> stores = service.usesStore() ? diskStores : null;
+
     NodeStates states = new NodeStates(env, switchboard, log, service, settings, stores, observer);
     Consumer<TreeMap<Integer, Position>> opened =
         found -> {
@@ -191,6 +193,9 @@ public final class NodeStates implements NodeState {
 
   @Override
   public void onSchema(byte[] enabledSchema) {
+    if (!usesStore) {
+      enabledVersion = Schema.decode(enabledSchema).version();
+    }
     if (!mayRunLoggedCalls()) {
       firstVersion = Schema.decode(enabledSchema).version();
       new TreeMap<>(partitions).values().forEach(PartitionHandle::retryCall);
@@ -294,6 +299,11 @@ public final class NodeStates implements NodeState {
                 + " move this one away, so that the node copies its partitions from the others.");
       }
       return found.equals(owner());
+    }
+
+    @Override
+    public long enabledVersion() {
+      return enabledVersion;
     }
 
     @Override

@@ -38,7 +38,7 @@ final class PartitionHandle implements PartitionState {
   private boolean hasToldOfUnreadEntries;
   private int erasures;
   private long lastCallIndex;
-  private @Nullable ForeignCall foreignCall;
+  private @Nullable Stop foreignCall;
 
   PartitionHandle(NodeStates node, int partition, @Nullable Position durable) {
     this.node = node;
@@ -88,7 +88,7 @@ final class PartitionHandle implements PartitionState {
   public void apply(Entry entry, @Nullable Answer answer) {
     if (node.usesStore && entry.write() != null && entry.effect() == null) {
       if (!node.mayRunLoggedCalls()) {
-        foreignCall = new ForeignCall(entry.index(), node.firstVersion);
+        foreignCall = Stop.atForeignCall(entry.index(), node.firstVersion);
         node.env.schedule(0, () -> node.onReady(partition));
         return;
       }
@@ -148,12 +148,12 @@ final class PartitionHandle implements PartitionState {
   }
 
   @Override
-  public @Nullable Rerun rerun() {
+  public @Nullable Stop stop() {
     if (exists() && lacksEntries()) {
-      return new Unreadable(
+      return Stop.unreadable(
           "its log through entry " + currentLog.unreadIndex() + " cannot be read");
     }
-    return !exists() ? null : foreignCall != null ? foreignCall : live().rerun();
+    return !exists() ? null : foreignCall != null ? foreignCall : live().stop();
   }
 
   @Override
@@ -175,7 +175,7 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public void repair(Supplier<List<Address>> sources, Runnable done) {
-    long minIndex = foreignCall == null ? appliedIndex() : foreignCall.index();
+    long minIndex = foreignCall == null ? appliedIndex() : appliedIndex() + 1;
     node.copies.receive(
         partition, Math.max(minIndex, currentLog.unreadIndex()), sources, false, done);
   }

@@ -52,9 +52,10 @@ public interface PartitionState {
   boolean canRunAfter(long index);
 
   /**
-   * Completes the entry that a primary will log next. A store service runs the write here, and
-   * later calls see its changes although they are not committed. Callbacks come in order, and none
-   * comes once the term or the state has ended.
+   * Completes the entry that a primary will log next. The write runs here, and later calls see its
+   * changes although they are not committed. Callbacks come in order, and none comes once the term
+   * or the state has ended. A write that a later entry {@linkplain Entry#carried carries} gets an
+   * empty one.
    */
   void run(Entry draft, Completed then);
 
@@ -67,8 +68,10 @@ public interface PartitionState {
    */
   void read(byte[] command, Answer answer);
 
-  /** Null unless this is a heap service's state, and it exists. */
-  @Nullable Rerun rerun();
+  /**
+   * Why the state cannot go on, if it cannot. {@link NodeState.Listener#onReady} tells of a change.
+   */
+  @Nullable Stop stop();
 
   /** Makes the state durable soon, and then tells the log. */
   void checkpoint();

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Checkpoints that version 0.1.0 wrote after the rig's first hundred entries. */
 class EarlierCheckpointsTest {
   @ParameterizedTest
-  @EnumSource(names = {"MEMORY", "HEAP"})
+  @EnumSource(names = "MEMORY")
   void theyOpenWithTheirRequestIdsAndAreReplaced(Kind kind) throws IOException {
     StateRig rig = new StateRig(new World(1), kind);
     rig.machine.kill();

@@ -25,7 +25,7 @@ class ManyCheckpointsTest {
 
   /** A later life is shorter than the one before it, so a checkpoint that came back would win. */
   @ParameterizedTest
-  @EnumSource(names = {"MEMORY", "HEAP"})
+  @EnumSource(names = "MEMORY")
   void noneIsLostAndNoneOutlivesALaterLifeWhereverThePowerFails(Kind kind) {
     for (int seed = 0; seed < 40; seed++) {
       World world = new World(seed);

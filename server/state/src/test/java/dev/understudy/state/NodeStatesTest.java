@@ -214,22 +214,6 @@ class NodeStatesTest {
     assertTrue(rig.machine.drive().list().containsKey("damaged-checkpoint-0"));
   }
 
-  @Test
-  void aHeapServiceIsSavedAsItWasWhenAskedWhileLaterEntriesComeIn() {
-    StateRig rig = new StateRig(world, Kind.HEAP);
-    rig.add(0, 10);
-    rig.states.partition(0).checkpoint();
-    assertFalse(rig.states.partition(1).isBusy());
-    rig.add(0, 10);
-    rig.assertExact(0);
-    world.runFor(Duration.ofSeconds(2));
-
-    rig.restart();
-
-    assertEquals(10, rig.states.partition(0).appliedIndex());
-    rig.assertExact(0);
-  }
-
   @ParameterizedTest
   @EnumSource
   void anotherKindOfStateStopsTheNodeAndLosesNothing(Kind kind) {
@@ -306,7 +290,7 @@ class NodeStatesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"DISK, 1", "DISK, 2", "MEMORY, 1", "MEMORY, 2", "HEAP, 2"})
+  @CsvSource({"DISK, 1", "DISK, 2", "MEMORY, 1", "MEMORY, 2"})
   void anotherNodesStatesAreRefusedAndNothingIsLost(Kind kind, long itsCluster) {
     Map<String, byte[]> foreign = statesOf(savedIn(itsCluster, kind, 100));
     StateRig rig = savedIn(1, kind, 10);

@@ -30,7 +30,7 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
 
   enum Kind {
     MEMORY,
-    HEAP,
+
     DISK
   }
 
@@ -56,7 +56,7 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
 
   void start() {
     states = null;
-    service = Services.bind(kind == Kind.HEAP ? Counters.Heap.class : Counters.Stored.class);
+    service = Services.bind(Counters.Stored.class);
     Environment env = machine.start();
     SharedLog.open(
         env, machine.index(), LogSettings.TINY, Observer.NONE, opened -> open(env, opened));

@@ -179,9 +179,7 @@ final class Cluster implements Targets.View {
         Node.start(
             env,
             options,
-            scenario.settings().flag("misbehaving", false) && service.usesStore()
-                ? Misbehaving.of(service)
-                : service,
+            service,
             onDisk
                 ? nodes
                     .get(NodeIds.machine(options.node()))

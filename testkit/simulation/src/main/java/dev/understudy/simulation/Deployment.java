@@ -12,10 +12,8 @@ import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
 import dev.understudy.service.WrappedService;
-import dev.understudy.simulation.check.SameEffects;
 import dev.understudy.workload.check.HostedMachine;
 import dev.understudy.workload.check.Reruns;
-import dev.understudy.workload.clock.ShiftedCopy;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Scenario;
@@ -32,7 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** The version of the service that each node starts with, and what each write ran with. */
 final class Deployment implements Reruns {
   private final List<BoundService> versions = new ArrayList<>();
-  private final @Nullable SameEffects effects;
+
+  /** Whether the model needs to know what each write ran with. */
+  private final boolean records;
+
+  private final boolean misbehaves;
   private final CallWatch calls;
 
   /** For each loop of a node by name, the true time from which it starts with the new version. */
@@ -45,10 +47,11 @@ final class Deployment implements Reruns {
 
   private record Applied(long term, Inputs inputs) {}
 
-  Deployment(BoundService service, @Nullable SameEffects effects, CallWatch calls) {
+  Deployment(BoundService service, boolean records, boolean misbehaves, CallWatch calls) {
+    this.misbehaves = misbehaves;
     this.calls = calls;
     versions.add(service);
-    this.effects = effects;
+    this.records = records;
   }
 
   /**
@@ -77,28 +80,21 @@ final class Deployment implements Reruns {
     int own =
         machine.trueNanos() >= upgradeNanos.getOrDefault(machine.name(), Long.MAX_VALUE) ? 1 : 0;
     if (versions.get(own).usesStore()) {
-      return hosted(own, machine);
+      return hosted(own);
     }
     List<Long> kept = LongStream.rangeClosed(1, own + 1L).boxed().toList();
-    return new Versions(kept, own + 1L, version -> hosted((int) version - 1, machine), () -> {});
+    return new Versions(kept, own + 1L, version -> hosted((int) version - 1), () -> {});
   }
 
-  private Service hosted(int version, Machine machine) {
-    return effects == null
-        ? versions.get(version)
-        : effects.watched(
-            new WrappedService(versions.get(version), store -> recorded(version, store, machine)),
-            machine.name(),
-            machine::tell);
-  }
-
-  /** Every other node, as in {@code node:3} and {@code node:3.1}. */
-  private static boolean hasOtherClock(Machine machine) {
-    return machine.name().matches("node:[0-9]*[13579](\\..*)?");
+  private Service hosted(int version) {
+    Service code = versions.get(version);
+    Service watched = records ? new WrappedService(code, store -> recorded(version, store)) : code;
+    return misbehaves ? Misbehaving.of(watched) : watched;
   }
 
   /** Only an entry that was applied counts: a deposed primary may have run the same id in vain. */
   void onApplied(Entry entry) {
+    entry.carried().forEach(this::onApplied);
     Write write = entry.write();
     if (write == null || bySeed.isEmpty()) {
       return;
@@ -132,7 +128,7 @@ final class Deployment implements Reruns {
 
   @Override
   public boolean isComplete() {
-    return effects != null;
+    return records;
   }
 
   @Override
@@ -140,11 +136,8 @@ final class Deployment implements Reruns {
     return calls;
   }
 
-  private StateMachine recorded(int version, Store store, Machine machine) {
-    BoundService service = versions.get(version);
-    BoundService code =
-        hasOtherClock(machine) && !service.usesStore() ? ShiftedCopy.of(service) : service;
-    return new ForwardingMachine(new HostedMachine(code.open(store), calls)) {
+  private StateMachine recorded(int version, Store store) {
+    return new ForwardingMachine(new HostedMachine(versions.get(version).open(store), calls)) {
       @Override
       public byte[] write(byte[] command, long wallMillis, long seed) {
         bySeed.putIfAbsent(seed, new Inputs(wallMillis, seed, version));

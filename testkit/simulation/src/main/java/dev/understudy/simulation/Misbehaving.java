@@ -8,8 +8,8 @@ import dev.understudy.service.Service;
 import dev.understudy.service.WrappedService;
 
 /**
- * Makes some calls of a store service fail badly once they have done their work. The history counts
- * such a call as refused, so its check finds any trace that one leaves.
+ * Makes some calls of a service fail badly once they have done their work. The history counts such
+ * a call as refused, so its check finds any trace that one leaves.
  */
 final class Misbehaving extends ForwardingMachine {
   private static final int ONE_CALL_IN = 30;

@@ -16,7 +16,6 @@ import dev.understudy.settings.Tuning;
 import dev.understudy.simulation.check.ArchiveCheck;
 import dev.understudy.simulation.check.Checkers;
 import dev.understudy.simulation.check.Rules;
-import dev.understudy.simulation.check.SameEffects;
 import dev.understudy.simulation.check.Verdicts;
 import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.simulation.trace.Sighting;
@@ -67,7 +66,7 @@ final class Watch {
       World world,
       Scenario scenario,
       BoundService service,
-      boolean checkEffects,
+      boolean recordsInputs,
       @Nullable Trace trace,
       @Nullable Timeline timeline) {
     this.world = world;
@@ -86,13 +85,14 @@ final class Watch {
             world::nanos,
             verdicts);
     archive =
-        scenario.settings().flag("backup", false) && service.usesStore()
+        scenario.settings().flag("backup", false)
             ? new ArchiveCheck(fleet.partitions(), checkers, verdicts)
             : null;
     deployment =
         new Deployment(
             service,
-            checkEffects ? new SameEffects(this::describe, verdicts) : null,
+            recordsInputs,
+            scenario.settings().flag("misbehaving", false),
             new CallWatch(service, Tuning.state(scenario.settings()).calls().timeNanos()));
   }
 

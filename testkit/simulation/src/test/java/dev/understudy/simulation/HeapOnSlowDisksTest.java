@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a gateway can get out of one key of a heap service while every sync takes 0.8 s. */
 class HeapOnSlowDisksTest {
@@ -23,7 +22,7 @@ class HeapOnSlowDisksTest {
   private static final int COMMANDS = 20;
 
   @Test
-  void commandsThatGoOneAtATimeCostTwoCommitsEach() {
+  void commandsThatGoOneAtATimeCostOneCommitEach() {
     try (HeapRig rig = slowRig()) {
       long began = rig.nodes.get(0).trueNanos();
       for (long total = 1; total <= COMMANDS; total++) {
@@ -31,13 +30,12 @@ class HeapOnSlowDisksTest {
       }
       double syncs = (rig.nodes.get(0).trueNanos() - began) / (double) SYNC.toNanos();
       // A commit may find a sync under way, and then takes two.
-      assertTrue(syncs >= 2 * COMMANDS && syncs <= 4.4 * COMMANDS, syncs + " syncs");
+      assertTrue(syncs >= COMMANDS && syncs <= 2.2 * COMMANDS, syncs + " syncs");
     }
   }
 
   /** A chain is how a gateway keeps a key's commands in order without waiting for each. */
   @Test
-  @ExpectedToFail(value = "a heap service takes no chains", withExceptions = AssertionError.class)
   void pipelinedCommandsOnOneKeyAreAnsweredInTime() {
     try (HeapRig rig = slowRig()) {
       Environment env = rig.world.add("gateway").start();

@@ -2,7 +2,6 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.HeapState;
@@ -10,12 +9,14 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.Versions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,9 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The order in a saved list counts if the service keeps it, and not if it is a hash table's. */
+/** No failure or upgrade changes the order that a heap service answers in. */
 public class HeapOrderTest {
   public interface Jobs {
     @Write
@@ -157,10 +157,6 @@ public class HeapOrderTest {
     return rig.call("all", "k");
   }
 
-  private void assertAlarm(String text) {
-    assertTrue(rig.alarms.toString().contains(text), rig.alarms.toString());
-  }
-
   @Test
   void aHashTableInAnotherOrderRaisesNoAlarm() {
     BoundService roomy = Services.bind(Roomy.class);
@@ -182,7 +178,7 @@ public class HeapOrderTest {
 
   @ParameterizedTest
   @CsvSource({"1, 2", "2, 2", "1, 5", "2, 5"})
-  void aBackupWhoseQueueIsInAnotherOrderNeverAnswersFromIt(int offset, int jobs) {
+  void aBackupThatWouldHaveQueuedInAnotherOrderAnswersInThePrimarys(int offset, int jobs) {
     rig = new HeapRig(QUEUE, QUEUE);
     int primary = rig.primary();
     int odd = (primary + offset) % 3;
@@ -192,25 +188,11 @@ public class HeapOrderTest {
     rig.nodes.get(primary).kill();
 
     assertEquals(seen, rig.call("all", "k"));
-    rig.run(3);
-    assertAlarm("node:" + odd + " partition 0 has stopped");
-    assertAlarm("another order");
-  }
-
-  @Test
-  void aQueueInAnotherOrderRaisesAnAlarmThoughThePrimaryStays() {
-    rig = new HeapRig(QUEUE, QUEUE);
-    int odd = (rig.primary() + 1) % 3;
-    rig.restart(odd, Services.bind(Jumping.class));
-
-    push(5);
-
-    assertAlarm("node:" + odd);
-    assertAlarm("another order than on the primary");
+    assertEquals(List.of(), rig.alarms);
   }
 
   /** Returns the primary. */
-  private int copyToBackups(int count, BoundService service) {
+  private int copyToBackups(int count, Service service) {
     int primary = rig.primary();
     for (int offset = 1; offset <= count; offset++) {
       int node = (primary + offset) % 3;
@@ -276,48 +258,63 @@ public class HeapOrderTest {
     assertEquals(List.of(), rig.alarms);
   }
 
+  /** Keeps the map that it is loaded with. */
+  public static class Linked implements Jobs, HeapState<Map<Integer, Boolean>> {
+    private Map<Integer, Boolean> jobs = new LinkedHashMap<>();
+
+    @Override
+    public void push(String key, int job) {
+      jobs.put(job, true);
+    }
+
+    @Override
+    public String all(String key) {
+      return jobs.keySet().toString();
+    }
+
+    @Override
+    public Map<Integer, Boolean> save() {
+      return jobs;
+    }
+
+    @Override
+    public void load(Map<Integer, Boolean> state) {
+      jobs = state;
+    }
+  }
+
   @Test
-  void copiesWhoseLoadSortsAQueueDoNotAnswerFromIt() {
-    BoundService sorting = Services.bind(Sorting.class);
-    rig = new HeapRig(QUEUE, sorting);
+  void aLinkedMapKeepsItsOrder() {
+    assertAlwaysAnswers("[2, 1]", Services.bind(Linked.class));
+  }
+
+  @Test
+  void aLoadThatSortsAQueueShowsInTheFirstAnswer() {
+    assertAlwaysAnswers("[1, 2]", Services.bind(Sorting.class));
+  }
+
+  private void assertAlwaysAnswers(String order, BoundService code) {
+    Versions first = new Versions(List.of(1L), 1, name -> code, () -> {});
+    rig = new HeapRig(QUEUE, first);
     rig.call("push", "k", 2);
     rig.call("push", "k", 1);
-    rig.run(3);
+    assertEquals(order, rig.call("all", "k"));
 
-    rig.nodes.get(copyToBackups(2, sorting)).kill();
-
-    assertEquals("[2, 1]", rig.call("all", "k"));
-    rig.restartAll(sorting);
-    assertEquals("[2, 1]", rig.call("all", "k"));
+    rig.nodes.get(copyToBackups(2, first)).kill();
+    assertEquals(order, rig.call("all", "k"));
+    rig.restartAll(first);
+    assertEquals(order, rig.call("all", "k"));
+    rig.restartAll(new Versions(List.of(1L, 2L), 2, name -> code, () -> {}));
+    assertEquals(order, rig.call("all", "k"));
     assertEquals(List.of(), rig.alarms);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new version's load may sort on purpose",
-      withExceptions = AssertionError.class)
-  void norDoesANewVersionWhoseLoadSortsIt() {
-    BoundService sorting = Services.bind(Sorting.class);
-    rig = new HeapRig(QUEUE, new Versions(List.of(1L), 1, name -> sorting, () -> {}));
-    rig.call("push", "k", 2);
-    rig.call("push", "k", 1);
+  void aWriteThatLoadWouldLoseAPartOfIsDropped() {
+    rig = new HeapRig(QUEUE, Services.bind(Forgetful.class));
+    String answer = String.valueOf(rig.call("push", "k", 1));
 
-    rig.restartAll(new Versions(List.of(1L, 2L), 2, name -> sorting, () -> {}));
-
-    assertNotEquals("[1, 2]", rig.call("all", "k"));
-  }
-
-  @Test
-  void aLoadThatLosesSomethingRaisesAnAlarmThoughNoWriteFollows() {
-    BoundService forgetful = Services.bind(Forgetful.class);
-    rig = new HeapRig(QUEUE, forgetful);
-    push(2);
-    int backup = (rig.primary() + 1) % 3;
-
-    rig.nodes.get(backup).wipe();
-    rig.start(backup, forgetful);
-    rig.run(5);
-
-    assertAlarm("saves another state than it was loaded with");
+    assertTrue(answer.contains("load does not take all that save gives"), answer);
+    assertEquals("[]", rig.call("all", "k"));
   }
 }

@@ -22,7 +22,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A heap state holds values that no caller could have sent. */
 public class HeapValuesTest {
@@ -129,48 +128,10 @@ public class HeapValuesTest {
     assertEquals("a\ud83d", rig.call("preview", "k"));
   }
 
-  @Test
-  void aStateThatCannotBeSavedRaisesOneAlarmOnEachNodeAndCanBeMended() {
-    startWithALargeState();
-    rig.run(120);
-    rig.call("blank", "k");
-    rig.run(3);
-    rig.call("compound", "k", 1);
-    rig.run(3);
-
-    assertEquals(3, rig.alarms.size(), rig.alarms.toString());
-    assertTrue(rig.alarms.get(0).contains("null is not a valid string"), rig.alarms.get(0));
-    assertTrue(rig.alarms.get(0).contains("blank (request "), rig.alarms.get(0));
-    rig.call("cut", "k", "a", 1);
-    replaceEveryDisk();
-    assertEquals(List.of("a", 4), List.of(rig.call("preview", "k"), rig.call("scale", "k")));
-  }
-
-  @Test
-  void whatTheLastReleaseCouldNotSaveOpensAndIsCopied() {
-    rig = HeapRig.onImage("unsavable", PAPERS, PAPERS);
-    rig.run(5);
-    assertEquals(List.of(), rig.alarms);
-
-    replaceEveryDisk();
-
-    assertEquals("a\ud83d", rig.call("preview", "k"));
-    assertEquals(1040, rig.call("scale", "k"));
-  }
-
-  @Test
-  void decimalsThatTheLastReleaseTookForOneKeyReplayAsTheyRan() {
-    BoundService book = Services.bind(Book.OnHeap.class);
-    rig = HeapRig.onImage("decimals", book, book);
-    rig.run(5);
-    assertEquals(List.of(), rig.alarms);
-    assertEquals("{1.5=1, 1.50=1, 2.5=1}", rig.call("offers", "k").toString());
-
-    rig.call("offerAll", "k", Set.of(new BigDecimal("2.5"), new BigDecimal("2.50")));
-    rig.restartAll(book);
-
-    assertEquals("{1.5=1, 1.50=1, 2.5=2, 2.50=1}", rig.call("offers", "k").toString());
-    assertEquals(List.of(), rig.alarms);
+  /** A hash table and a copy of a tree are saved alike, and would answer differently. */
+  private void assertTwinIsDropped() {
+    String answer = String.valueOf(rig.call("offer", "k", new BigDecimal("1.50")));
+    assertTrue(answer.contains("it changed nothing"), answer);
   }
 
   public interface Prices {
@@ -200,26 +161,23 @@ public class HeapValuesTest {
   }
 
   @Test
-  void aLoadedSetKeepsApartTheDecimalsThatTheSavedOneWould() {
+  void aLoadedSetNeverTakesForOneTheDecimalsThatTheSavedOneKeptApart() {
     BoundService adopting = Services.bind(Adopting.class);
     rig = new HeapRig(adopting, adopting);
     rig.call("offer", "k", new BigDecimal("1.5"));
     replaceEveryDisk(adopting);
 
-    assertEquals(2, rig.call("offer", "k", new BigDecimal("1.50")));
+    assertTwinIsDropped();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A new version's load may need the tree that it is given",
-      withExceptions = AssertionError.class)
   void alsoInANewVersion() {
     BoundService adopting = Services.bind(Adopting.class);
     rig = new HeapRig(adopting, new Versions(List.of(1L), 1, name -> adopting, () -> {}));
     rig.call("offer", "k", new BigDecimal("1.5"));
     rig.restartAll(new Versions(List.of(1L, 2L), 2, name -> adopting, () -> {}));
 
-    assertEquals(2, rig.call("offer", "k", new BigDecimal("1.50")));
+    assertTwinIsDropped();
   }
 
   public static class AdoptingATree extends Adopting {
@@ -266,7 +224,7 @@ public class HeapValuesTest {
     rig.call("offer", "k", new BigDecimal("1.5"));
     replaceEveryDisk(adopting);
 
-    assertEquals(21, rig.call("offer", "k", new BigDecimal("1.50")));
+    assertTwinIsDropped();
     assertEquals(List.of(), rig.alarms);
   }
 
@@ -290,13 +248,13 @@ public class HeapValuesTest {
   }
 
   @Test
-  void aTreeThatIsSavedAsAHashTableStillTakesEqualDecimalsForOne() {
+  void aTreeThatIsSavedAsAHashTableNeverTakesEqualDecimalsForTwo() {
     BoundService copying = Services.bind(CopyingATree.class);
     rig = new HeapRig(copying, copying);
     rig.call("offer", "k", new BigDecimal("1.5"));
     replaceEveryDisk(copying);
 
-    assertEquals(2, rig.call("offer", "k", new BigDecimal("1.50")));
+    assertTwinIsDropped();
     assertEquals(List.of(), rig.alarms);
   }
 
@@ -350,7 +308,7 @@ public class HeapValuesTest {
     rig.call("cut", "k", "a", 1);
     int primary = rig.primary();
     var answer = rig.send("blank", "k");
-    rig.await(() -> rig.world.coverage().counts().containsKey("a heap state stops"));
+    rig.await(() -> rig.world.coverage().counts().containsKey("a group of writes is undone"));
 
     rig.nodes.get(primary).kill();
 
@@ -359,9 +317,6 @@ public class HeapValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Saving a large state after each write would stall its worker",
-      withExceptions = AssertionError.class)
   void aWriteThatLeavesALargeStateThatCannotBeSavedIsDropped() {
     startWithALargeState();
 
@@ -387,7 +342,7 @@ public class HeapValuesTest {
   void aSaveThatTidiesItsFieldsStopsNoReplica() {
     BoundService tidy = Services.bind(Tidy.class);
     rig = new HeapRig(tidy, tidy);
-    rig.call("add", "k", 1);
+    assertEquals(1L, rig.call("add", "k", 1));
     rig.run(5);
 
     assertEquals(List.of(), rig.alarms);
@@ -441,19 +396,16 @@ public class HeapValuesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A replica saves for a copy or a checkpoint at a moment of its own",
-      withExceptions = AssertionError.class)
   void norDoesASaveThatChangesItsFieldsEveryTime() {
     BoundService tidy = Services.bind(Tidy.class);
     rig = new HeapRig(tidy, tidy);
-    rig.call("add", "k", 1);
+    assertEquals(1L, rig.call("add", "k", 1));
     int backup = (rig.primary() + 1) % 3;
     rig.nodes.get(backup).wipe();
     rig.start(backup, tidy);
     rig.run(5);
-
-    rig.call("add", "k", 1);
+    rig.nodes.get(rig.primary()).kill();
+    assertEquals(2L, rig.call("add", "k", 1));
     rig.run(5);
 
     assertEquals(List.of(), rig.alarms);

@@ -10,7 +10,6 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Contract;
 import dev.understudy.service.Services;
 import dev.understudy.service.TypedMethod;
-import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -86,35 +85,16 @@ public class OldCallersTest {
   }
 
   @Test
-  void aCrowdOfThemHasThePartitionRebuiltOnce() {
+  void theirWritesChangeNothing() {
     assertEquals(50, takeAtOnce(50));
 
-    assertEquals(1, rig.world.coverage().counts().get("a heap state goes back to its checkpoint"));
     assertEquals(0, rig.call("taken", "k"));
   }
 
   @Test
-  void theirWritesRunNeitherOnACopyNorInAReplayAndOthersDo() {
-    assertEquals(1, takeAtOnce(1));
-    int backup = (rig.primary() + 1) % 3;
-    rig.nodes.get(backup).wipe();
-    rig.start(backup, STICKERS);
-    rig.awaitWhole();
-    rig.run(3);
-
-    assertEquals(3, takeAtOnce(3));
-    assertEquals(Later.Kind.STICKER, rig.call("take", "k"));
-    rig.restartAll(STICKERS);
-
-    assertEquals(1, rig.call("taken", "k"));
-    assertEquals(List.of(), rig.alarms);
-  }
-
-  @Test
-  void afterAPauseThoseThatTheyCanReadRunAgain() {
+  void thoseWhoseResultTheyCanReadRun() {
     assertEquals(1, takeAtOnce(1));
     rig.call("take", "k");
-    rig.run(11);
 
     assertEquals(0, takeAtOnce(1));
   }

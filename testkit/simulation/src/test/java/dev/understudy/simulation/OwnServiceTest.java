@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
+import dev.understudy.api.KeyState;
 import dev.understudy.api.Read;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Setting;
@@ -60,16 +61,48 @@ public class OwnServiceTest {
     }
   }
 
-  /** No answer shows the real clock that it keeps. */
-  public static class ClockReader extends HeapCounters {
+  /** What it keeps goes by the real clock and by the order of a hash table. No answer shows it. */
+  public static class Moody extends HeapCounters {
     @Override
     public long add(String name, int amount) {
+      Map<Object, Long> byAddress = new HashMap<>();
+      counts.values().stream().limit(8).forEach(count -> byAddress.put(new Object(), count));
+      counts.put("some count", byAddress.values().stream().findFirst().orElse(0L));
       counts.put("changed at", System.nanoTime());
       return super.add(name, amount);
     }
   }
 
-  /** Forgets its state whenever it is loaded from a checkpoint or a copy. */
+  /** The same with an instance for each key. */
+  public static class MoodyCounter implements Counters, KeyState<List<Long>> {
+    private long count;
+    private long changedNanos;
+
+    @Override
+    public long add(String name, int amount) {
+      changedNanos = System.nanoTime();
+      count += amount;
+      return count;
+    }
+
+    @Override
+    public long get(String name) {
+      return count;
+    }
+
+    @Override
+    public List<Long> save() {
+      return List.of(count, changedNanos);
+    }
+
+    @Override
+    public void load(List<Long> state) {
+      count = state.get(0);
+      changedNanos = state.get(1);
+    }
+  }
+
+  /** Forgets its state whenever it is loaded. */
   public static class Forgetful extends HeapCounters {
     @Override
     public void load(Map<String, Long> state) {}
@@ -282,11 +315,21 @@ public class OwnServiceTest {
     assertTrue(result.firstViolation().contains("only a @Write method"), result.firstViolation());
   }
 
+  @UnderFaults(service = Moody.class, seeds = 3)
+  void aHeapServiceNeedNotBeDeterministic(Trial trial) {
+    assertEquals(0, trial.run().number("undecided_keys"));
+  }
+
+  @UnderFaults(service = MoodyCounter.class, seeds = 3)
+  void norNeedOneWithAStateForEachKey(Trial trial) {
+    assertEquals(0, trial.run().number("undecided_keys"));
+  }
+
   @Test
-  void readingTheRealClockIsReportedWithTheFirstWrite() {
-    Result result = run(Subject.of(ClockReader.class, Map.of(), null));
-    assertEquals("divergence", result.firstRule());
-    assertTrue(result.firstViolation().contains("first differ at add(u"), result.firstViolation());
+  void aLoadThatForgetsFailsTheRun() {
+    Result result = run(Subject.of(Forgetful.class, Map.of(), null));
+
+    assertTrue(result.firstViolation().contains("load does not take all"), result.firstViolation());
   }
 
   @Test

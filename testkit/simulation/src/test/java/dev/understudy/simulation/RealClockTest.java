@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Setting;
 import dev.understudy.workload.scenario.Scenario;
@@ -16,20 +17,16 @@ import java.util.Date;
 import java.util.GregorianCalendar;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.logging.Level;
-import java.util.logging.LogRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.engine.reporting.ReportEntry;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A heap service that reads the real clock is found, however coarsely it does. */
+/** Answers that go by the real clock, however coarsely, have no model, and are not blamed. */
 public class RealClockTest {
   private static final long DAY_MILLIS = 86_400_000;
 
@@ -42,8 +39,8 @@ public class RealClockTest {
 
     @Override
     public long add(String name, int amount) {
-      counts.put("day", Days.today(source));
-      return super.add(name, amount);
+      // The other keys make the model differ, as it would on a later day.
+      return super.add(name, amount) + Days.today(source) + 1000L * counts.size();
     }
   }
 
@@ -52,17 +49,7 @@ public class RealClockTest {
 
     @Override
     public long add(String name, int amount) {
-      counts.put("prefix", PREFIX);
-      return super.add(name, amount);
-    }
-  }
-
-  /** The JVM draws the order of such a set when it starts. */
-  public static class Salted extends OwnServiceTest.HeapCounters {
-    @Override
-    public long add(String name, int amount) {
-      counts.put("first", Set.of(1L, 2L, 3L, 4L, 5L).iterator().next());
-      return super.add(name, amount);
+      return super.add(name, amount) + PREFIX + 1000L * counts.size();
     }
   }
 
@@ -81,7 +68,7 @@ public class RealClockTest {
         case "function" -> years.apply(ZoneOffset.UTC).getValue();
         case "calendars" -> calendars.get().get(Calendar.YEAR);
         case "library" -> ReportEntry.from("any", "thing").getTimestamp().getYear();
-        case "jdk" -> new LogRecord(Level.INFO, "").getMillis() / DAY_MILLIS;
+
         case "millis" -> System.currentTimeMillis() / DAY_MILLIS;
         case "nanos" -> System.nanoTime() / 1_000_000 / DAY_MILLIS;
         case "reference" -> reference.getAsLong() / DAY_MILLIS;
@@ -105,7 +92,8 @@ public class RealClockTest {
 
   private static Result run(Class<?> service, Map<String, String> settings) {
     return new Simulation(
-            Scenario.parse("[fleet]\nnodes = 3\n[workload]\nusers = 3\nrate = 20\nduration = '1s'"),
+            Scenario.parse(
+                "[fleet]\nnodes = 3\npartitions = 1\n[workload]\nusers = 3\nrate = 20\nduration = '1s'"),
             Subject.of(service, settings, null),
             1)
         .run();
@@ -132,29 +120,22 @@ public class RealClockTest {
         "gregorians",
         "library"
       })
-  void replicasDiffer(String source) {
-    assertEquals("divergence", run(source).firstRule());
+  void theirKeysAreUndecided(String source) {
+    assertUndecided(run(source));
   }
 
   @Test
-  @ExpectedToFail(value = "The JDK cannot be loaded again", withExceptions = AssertionError.class)
-  void replicasDifferForAClockInTheJdk() {
-    assertEquals("divergence", run("jdk").firstRule());
+  void soAreThoseOfARandomValueInAStaticField() {
+    assertUndecided(run(Prefixed.class, Map.of()));
   }
 
   @Test
-  void replicasDifferForARandomValueInAStaticField() {
-    assertEquals("divergence", run(Prefixed.class, Map.of()).firstRule());
+  void aLookAtTheClockThatLeavesNoTraceExcusesNothing() {
+    assertTrue(run("unused").firstViolation().contains("not linearizable"));
   }
 
-  @Test
-  @ExpectedToFail(value = "All emulated nodes share a JVM", withExceptions = AssertionError.class)
-  void replicasDifferForAnOrderThatEachJvmDraws() {
-    assertEquals("divergence", run(Salted.class, Map.of()).firstRule());
-  }
-
-  @Test
-  void aLookAtTheClockThatLeavesNoTraceIsNotBlamed() {
-    assertEquals("", run("unused").firstViolation());
+  private static void assertUndecided(Result result) {
+    assertEquals("", result.firstViolation());
+    assertTrue(result.report().number("undecided_keys") > 0);
   }
 }

@@ -32,7 +32,6 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
   private final NodeLog logs;
   private final byte[] ownSchema;
   private final Replicas replicas;
-  private final boolean usesStore;
   private final String description;
   private final Supplier<byte[]> enabledSchema;
   private byte[] comparedSchema = {};
@@ -48,7 +47,7 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
     this.enabledSchema = enabledSchema;
     this.logs = logs;
     this.replicas = replicas;
-    usesStore = service.usesStore();
+
     ownSchema = service.schema();
     this.description = description;
   }
@@ -67,9 +66,9 @@ public final class LogCalls implements Channel.Handler<LogMessage> {
   public void onMessage(Channel<LogMessage> from, LogMessage message) {
     if (message instanceof LogMessage.Describe) {
       from.send(new LogMessage.Description(message.tag(), description));
-    } else if (message instanceof LogMessage.Trace trace && usesStore) {
+    } else if (message instanceof LogMessage.Trace trace) {
       asPrimary(from, trace.tag(), trace.partition(), readIndex -> trace(from, trace, readIndex));
-    } else if (!(message instanceof LogMessage.Ask ask) || (ask.ofPrimary() && !usesStore)) {
+    } else if (!(message instanceof LogMessage.Ask ask)) {
       from.close();
     } else if (ask.ofPrimary()) {
       asPrimary(from, ask.tag(), ask.partition(), readIndex -> read(from, ask, readIndex));

@@ -6,12 +6,11 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.state.PartitionState;
 import java.util.List;
-import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Feeds one partition's committed entries to its state, from memory or back from the disk. A
- * store's runs pass through as they are, so the loop's work does not grow with their length.
+ * Feeds one partition's committed entries to its state, from memory or back from the disk. Runs
+ * pass through as they are, so the loop's work does not grow with their length.
  */
 final class Applier {
   private static final int READ_BYTES = 128 << 10;
@@ -31,13 +30,9 @@ final class Applier {
     this.state = replica.state;
   }
 
-  /**
-   * Applies as much as is committed and at hand.
-   *
-   * @param callers gives, by its index, who waits for the result of a write that has yet to run
-   */
-  void run(LongFunction<PartitionState.@Nullable Answer> callers) {
-    while (canApply() && applyNext(callers)) {}
+  /** Applies as much as is committed and at hand. */
+  void run() {
+    while (canApply() && applyNext()) {}
     if (!readBack.isEmpty() && (!state.exists() || state.appliedIndex() >= replica.commitIndex())) {
       readBack = List.of();
     }
@@ -61,7 +56,7 @@ final class Applier {
   }
 
   /** Applies from the next entry on, if that is at hand. Otherwise it has the log read it. */
-  private boolean applyNext(LongFunction<PartitionState.@Nullable Answer> callers) {
+  private boolean applyNext() {
     long index = state.appliedIndex() + 1;
     Entries run = runWith(index);
     if (run == null) {
@@ -82,7 +77,7 @@ final class Applier {
         termWithEffects = run.term();
         return true;
       }
-      state.apply(entry, callers.apply(index));
+      state.apply(entry, null);
     } while (in.remaining() > 0 && state.appliedIndex() == index++ && canApply());
     return true;
   }

@@ -14,7 +14,6 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
-import dev.understudy.state.heap.HeapCalls;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +47,7 @@ final class Primary implements Role {
   final Admission.Share share;
   final Followers followers;
   final Writes writes;
-  final Attester attester;
+  final Impasse impasse;
   final Grace grace;
   final ReadRight readRight;
   private final Reads reads;
@@ -99,7 +98,7 @@ final class Primary implements Role {
     share = replica.node.admission.new Share();
     followers = new Followers(this);
     writes = new Writes(this);
-    attester = new Attester(this);
+    impasse = new Impasse(this);
     reads = new Reads(this);
     proposer = new Proposer(this);
     readRight = new ReadRight(this);
@@ -182,8 +181,8 @@ final class Primary implements Role {
   }
 
   /**
-   * A read waits for one only behind an earlier term's write or a recovery, or for a heap service's
-   * digest.
+   * A read waits for one only behind an earlier term's write or a recovery, or behind a change of
+   * version.
    */
   private boolean isCommitAwaited() {
     if (!writes.isEmpty()) {
@@ -191,7 +190,7 @@ final class Primary implements Role {
     } else if (!isServing()) {
       return isLeading() && !isHistorySettled();
     }
-    return replica.state.rerun() instanceof HeapCalls && !knowsEveryOutcome();
+    return writes.isUpgrading();
   }
 
   private void noteCaller() {
@@ -222,7 +221,7 @@ final class Primary implements Role {
   }
 
   void onRequest(Caller caller, CallMessage.Request request) {
-    if (attester.turnsAway(caller, request)) {
+    if (impasse.turnsAway(caller, request)) {
       return;
     }
     endWaitIfOver();
@@ -358,12 +357,8 @@ final class Primary implements Role {
     firstIndex = replica.log.lastIndex() + 1;
     append(
         Entries.of(
-            attester.complete(
-                Entry.opening(
-                    term,
-                    firstIndex,
-                    parts.clock().wallMillis(),
-                    parts.state().idWindowMillis()))));
+            Entry.opening(
+                term, firstIndex, parts.clock().wallMillis(), parts.state().idWindowMillis())));
     // The record of a clean stop is a proof, but an image of everything carries it too.
     boolean restarted = replica.isMember() && !config.members().contains(replica.node.self);
     if (evidence == Standing.DOUBTED || restarted) {
@@ -410,8 +405,8 @@ final class Primary implements Role {
         index < replica.log.lastIndex() || writes.anyAfter(index) ? parts.clock().turnNanos() : 0;
     replica.commit(index);
     followers.onCommitted();
-    attester.onCommitted();
-    needsTick &= !writes.isEmpty() || replica.state.rerun() != null || waitsForSomething();
+
+    needsTick &= !writes.isEmpty() || replica.state.stop() != null || waitsForSomething();
   }
 
   /** A deposed primary that is still in touch spares its successor the wait. */
@@ -454,7 +449,7 @@ final class Primary implements Role {
     if (replica.state.appliedIndex() < replica.commitIndex()) {
       replica.node.probeDisk(nowNanos);
     }
-    return attester.advance() || waitsForSomething();
+    return impasse.advance() || waitsForSomething();
   }
 
   private boolean waitsForSomething() {
@@ -484,6 +479,5 @@ final class Primary implements Role {
     followers.releaseFormers();
     writes.abandon();
     reads.abandon();
-    attester.abandon();
   }
 }

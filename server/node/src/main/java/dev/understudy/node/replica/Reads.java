@@ -95,8 +95,8 @@ final class Reads {
         .observer()
         .onRead(replica.partition, primary.term, state.appliedIndex(), leased);
     running.add(read);
-    byte[] command = read.request.command();
-    state.read(command, primary.attester.holdRead(command, read));
+    primary.writes.upgradeIfDue();
+    state.read(read.request.command(), read);
     return true;
   }
 

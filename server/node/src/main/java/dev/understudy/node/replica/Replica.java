@@ -322,7 +322,7 @@ final class Replica {
 
   private void applyCommitted() {
     Primary primary = primary();
-    applier.run(primary == null ? index -> null : primary.writes.callers);
+    applier.run();
     long applied = state.exists() ? Math.min(state.appliedIndex(), commitIndex) : commitIndex;
     log.uncacheThrough(
         primary == null ? applied : Math.min(applied, primary.followers.neededAfter()));
@@ -484,7 +484,7 @@ final class Replica {
     node.stops.review(this);
     if (role instanceof Primary primary) {
       primary.serveReads();
-      if (primary.attester.advance()) {
+      if (primary.impasse.advance()) {
         node.watch(primary);
       }
     } else if (role instanceof Backup backup) {

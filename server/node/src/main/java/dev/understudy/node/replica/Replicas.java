@@ -18,7 +18,6 @@ import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Versions;
-import dev.understudy.state.heap.Note;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -53,7 +52,7 @@ public final class Replicas {
   final Stops stops = new Stops(this);
 
   /** The version of a heap service's code that the managers have enabled, if it has versions. */
-  Note.@Nullable Use use;
+  long enabledVersion = Versions.UNNAMED;
 
   boolean saturated;
   long writes;
@@ -105,15 +104,12 @@ public final class Replicas {
   }
 
   /** Has the partitions led here move to the enabled version of a heap service's code. */
-  public void setVersion(long enabled, long own) {
-    if (enabled == Versions.UNNAMED || (use != null && use.version() == enabled)) {
-      return;
-    }
-    use = new Note.Use(enabled, own);
+  public void setVersion(long enabled) {
+    enabledVersion = enabled;
     for (Replica replica : assignments.replicas()) {
       Primary primary = replica.primary();
       if (primary != null) {
-        primary.attester.onVersionEnabled(use);
+        primary.writes.upgradeIfDue();
       }
     }
   }
@@ -268,7 +264,7 @@ public final class Replicas {
     return watched.stream()
         .filter(
             primary ->
-                (!primary.isServing() || primary.attester.isAtImpasse())
+                (!primary.isServing() || primary.impasse.isReached())
                     && primary.replica.primary() == primary)
         .map(primary -> primary.replica.partition)
         .toList();

@@ -3,8 +3,7 @@ package dev.understudy.node.replica;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.StoppedReplica;
-import dev.understudy.state.Rerun;
-import dev.understudy.state.heap.Stop;
+import dev.understudy.state.Stop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -12,15 +11,14 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The replicas here whose heap state has stopped. Such a one goes on logging, so it still counts as
- * a copy, and takes the primary's state. It gives nothing up first, so no data is lost even if all
+ * The replicas here whose state has stopped. Such a one goes on logging, so it still counts as a
+ * copy, and takes the primary's state. It gives nothing up first, so no data is lost even if all
  * replicas stop.
  */
 final class Stops {
-  /** Most stops are ended by a note that is on its way. */
+  /** Many stops end by themselves, as when the managers name a version. */
   private static final long PATIENCE_NANOS = 1_000_000_000L;
 
-  /** A service that is not deterministic differs again at once. */
   private static final long LONGEST_PAUSE_NANOS = 64 * PATIENCE_NANOS;
 
   private static final int MOST_REPORTED = 16;
@@ -52,8 +50,7 @@ final class Stops {
   }
 
   static @Nullable Stop of(Replica replica) {
-    Rerun rerun = replica.isRemoved() ? null : replica.state.rerun();
-    return rerun == null ? null : rerun.stop();
+    return replica.isRemoved() ? null : replica.state.stop();
   }
 
   /** The state may have stopped, or gone on. */
@@ -94,14 +91,13 @@ final class Stops {
 
   private void announce(Case each) {
     Replica replica = each.replica;
-    Rerun rerun = replica.state.rerun();
+
     Stop stop = of(replica);
-    if (rerun != null && stop != null && !replica.isReplaying() && !rerun.awaitsSkip()) {
-      rerun.releaseWaiting();
+    if (stop != null && !replica.isReplaying()) {
       node.alarm(
           replica.partition,
           "has stopped here, and cannot lead until it has another replica's state: "
-              + stop.describe());
+              + stop.reason());
       moveTo(each, Stage.ANNOUNCED);
     }
   }
@@ -142,11 +138,11 @@ final class Stops {
     for (Case each : cases.values()) {
       Stop stop = of(each.replica);
       Primary primary = each.replica.primary();
-      boolean impasse = primary != null && primary.attester.isAtImpasse();
+      boolean impasse = primary != null && primary.impasse.isReached();
       if (stop != null && (impasse || each.stage != Stage.WAITING)) {
         stopped.add(
             impasse ? 0 : stopped.size(),
-            new StoppedReplica(each.replica.partition, impasse, stop.describe()));
+            new StoppedReplica(each.replica.partition, impasse, stop.reason()));
       }
     }
     return stopped.subList(0, Math.min(stopped.size(), MOST_REPORTED));
@@ -157,7 +153,7 @@ final class Stops {
     for (Case each : cases.values()) {
       Primary primary = each.replica.primary();
       if (primary != null && (partition < 0 || partition == each.replica.partition)) {
-        primary.attester.resume();
+        primary.impasse.resume();
       }
     }
   }

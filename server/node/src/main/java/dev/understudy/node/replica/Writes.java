@@ -10,14 +10,17 @@ import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Glance;
+import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState;
-import dev.understudy.state.heap.Note;
+import dev.understudy.state.machine.RestoreStep;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that a primary has taken and not yet answered. */
@@ -27,9 +30,6 @@ final class Writes {
    * patience is the suspicion time, and grows where syncs are slow.
    */
   private static final int STUCK_PATIENCES = 3;
-
-  /** Gives, by its index, who waits for the result of a write that runs when it is applied. */
-  final LongFunction<PartitionState.@Nullable Answer> callers = this::callerOf;
 
   /** Sooner than a client sends a write again. */
   private static final long SLOW_NANOS = 50_000_000L;
@@ -50,6 +50,15 @@ final class Writes {
 
   private final PartitionState.Completed onRan = this::onRan;
   private long lastLoggedIndex;
+
+  /** Writes that have run, and whose outcome the entry that carries them will bring. */
+  private final ArrayDeque<Taken> awaitingCarrier = new ArrayDeque<>(0);
+
+  /** The version of a heap service's code to which the state has been asked to pass. */
+  private long askedVersion = Versions.UNNAMED;
+
+  /** The last entry at which it did. */
+  private long upgradeIndex;
 
   // One linked queue, whose numbered writes come before those that are not yet.
   private @Nullable Taken oldest;
@@ -139,11 +148,36 @@ final class Writes {
     if (firstUnnumbered == null || !canRun()) {
       return;
     }
+    upgrade();
     while (firstUnnumbered != null) {
       Taken taken = firstUnnumbered;
       firstUnnumbered = taken.next;
       run(taken.numbered(lastNumberedIndex + 1), taken);
     }
+  }
+
+  /** Until the term has committed, a further entry would keep reads waiting. */
+  void upgradeIfDue() {
+    if (primary.isServing()) {
+      upgrade();
+    }
+  }
+
+  private void upgrade() {
+    if (askedVersion != replica.node.enabledVersion && canRun()) {
+      askedVersion = replica.node.enabledVersion;
+      run(
+          null,
+          entry -> {
+            upgradeIndex = entry.effect() == null ? upgradeIndex : entry.index();
+            onRan(entry);
+            replica.node.watch(primary);
+          });
+    }
+  }
+
+  boolean isUpgrading() {
+    return upgradeIndex > replica.commitIndex();
   }
 
   private boolean canRun() {
@@ -183,20 +217,6 @@ final class Writes {
         then);
   }
 
-  /** The last entry that is logged, or about to be. */
-  long lastIndex() {
-    return Math.max(lastNumberedIndex, replica.log.lastIndex());
-  }
-
-  /** Logs an entry that holds only a note, after the writes so far. Returns its index. */
-  long log(Note note) {
-    lastNumberedIndex = lastIndex() + 1;
-    long wallMillis = replica.node.parts.clock().wallMillis();
-    onRan(note.addTo(new Entry(primary.term, lastNumberedIndex, wallMillis, 0, null)));
-    replica.node.watch(primary);
-    return lastNumberedIndex;
-  }
-
   private void onRan(Entry entry) {
     if (ran == null) {
       ran = new ArrayList<>(2);
@@ -231,19 +251,16 @@ final class Writes {
     return oldest == null || oldest.index == 0 ? 0 : oldest.takenNanos;
   }
 
-  /** Answers the writes that ran before they were logged, as far as the state has been given. */
+  /** Answers the writes, as far as the state has been given. */
   void onApplied(long index) {
     while (oldest != null && oldest.result != null && oldest.index <= index) {
       Taken taken = remove(oldest);
       taken.accept(taken.status, Objects.requireNonNull(taken.result));
+      // A restored state may have been saved by another version.
+      askedVersion = taken.isRestoreStep ? Versions.UNNAMED : askedVersion;
     }
+    upgradeIfDue();
     runWaiting();
-  }
-
-  private PartitionState.@Nullable Answer callerOf(long index) {
-    return oldest != null && oldest.index == index
-        ? primary.attester.holdWrite(remove(oldest))
-        : null;
   }
 
   /** Sends everyone elsewhere. The next primary may still commit a write that was logged. */
@@ -275,6 +292,7 @@ final class Writes {
     private final long tag;
     private final int weight;
     private final long takenNanos;
+    private final boolean isRestoreStep;
     private int method;
     private int expectedBytes;
     private boolean spare;
@@ -295,6 +313,7 @@ final class Writes {
       this.caller = caller;
       this.tag = request.tag();
       this.write = request.write();
+      isRestoreStep = RestoreStep.isIn(write.bytes(), write.offset(), write.length());
       this.weight = weight;
       this.takenNanos = takenNanos;
     }
@@ -322,12 +341,22 @@ final class Writes {
 
     @Override
     public void accept(Entry completed) {
-      Effect effect = completed.effect();
-      if (effect != null) {
-        status = effect.status();
-        result = effect.result();
+      if (completed.write() != null) {
+        settle(completed, index);
+      } else {
+        awaitingCarrier.add(this);
+        completed
+            .carried()
+            .forEach(each -> awaitingCarrier.remove().settle(each, completed.index()));
       }
       onRan(completed);
+    }
+
+    private void settle(Entry own, long answerIndex) {
+      Effect effect = Objects.requireNonNull(own.effect());
+      status = effect.status();
+      result = effect.result();
+      index = answerIndex;
     }
 
     @Override

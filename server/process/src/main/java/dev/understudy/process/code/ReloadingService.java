@@ -1,10 +1,8 @@
 package dev.understudy.process.code;
 
-import java.util.function.Supplier;
 import dev.understudy.api.Store;
 import dev.understudy.runtime.Leash;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.OutdatedClasses;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
@@ -14,6 +12,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 
 /**
  * Loads a service's classes anew once a static initialiser has run out of heap or stack, since the
@@ -178,9 +177,6 @@ public final class ReloadingService implements Service {
         return latest().read(command);
       } catch (Error error) {
         loaded.onError(error);
-        if (error instanceof NoClassDefFoundError && !usesStore() && mended() != loaded) {
-          throw new OutdatedClasses(error);
-        }
         throw error;
       } finally {
         forgetInterrupt();
@@ -194,16 +190,18 @@ public final class ReloadingService implements Service {
 
     @Override
     public void loadState(byte[] saved) {
-      var unused = watched(() -> {
-            machine.loadState(saved);
-            return saved;
-          });
+      var unused =
+          watched(
+              () -> {
+                machine.loadState(saved);
+                return saved;
+              });
     }
 
-@Override
-  public boolean sameContent(byte[] one, byte[] other) {
-    return machine.sameContent(one, other);
-  }
+    @Override
+    public boolean sameContent(byte[] one, byte[] other) {
+      return machine.sameContent(one, other);
+    }
 
     private <T> T watched(Supplier<T> code) {
       try {

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.api.Store;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.OutdatedClasses;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.TypedMethod;
@@ -125,13 +124,12 @@ public class ReloadingServiceTest {
   }
 
   @Test
-  void aHeapServicesNextReadAsksForANewInstance() throws IOException {
+  void aHeapServicesNextInstanceHasNewClasses() throws IOException {
     Service service = host("OnHeap");
     StateMachine partition = service.open(UNUSED);
     TROUBLE.set(ReloadingServiceTest::findTheHeapFull);
     assertThrows(OutOfMemoryError.class, () -> count(partition, "k"));
 
-    assertThrows(OutdatedClasses.class, () -> count(partition, "k"));
     assertEquals(3, count(service.open(UNUSED), "k"));
   }
 

@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.env.Environment;
 import dev.understudy.state.engine.Host;
+import dev.understudy.state.work.Turns;
 import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -37,13 +38,16 @@ public final class CallHost {
   final AtomicLong readBytes = new AtomicLong();
 
   /** The calls that were revoked and still run. Another like them would only strand a thread. */
-  final List<StoreCall> strays = new ArrayList<>(0);
+  final List<RowCall> strays = new ArrayList<>(0);
 
   /** The partitions that may have an instance of the service. It is for the loop. */
   final Set<StoreCalls> running = new LinkedHashSet<>();
 
   /** For the worker only. */
   final Chains chains = new Chains();
+
+  /** A large heap state takes several times its room while it is saved and loaded again. */
+  final Turns largeSaves = new Turns(2);
 
   private Instance.Seat seat = new Instance.Seat();
   private long alarmedNanos;
@@ -58,7 +62,7 @@ public final class CallHost {
     queue.whenHeapFills(this::onHeapFilling);
   }
 
-  /** A store service's fields are only a cache, so they can be let go at any time. */
+  /** A service's fields are only a cache, so they can be let go at any time. */
   private void onHeapFilling(int percent) {
     running.forEach(StoreCalls::renewInstance);
     if (alarmedNanos == 0 || host.env().nanos() - alarmedNanos > ALARM_GAP_NANOS) {
@@ -73,7 +77,7 @@ public final class CallHost {
   }
 
   /** Seats a call that is about to run, on the worker. One that runs aside keeps its seat. */
-  Instance.Seat seat(StoreCall call) {
+  Instance.Seat seat(RowCall call) {
     if (seat.call != null && !seat.call.hasReturned()) {
       seat = new Instance.Seat();
     }
@@ -97,7 +101,7 @@ public final class CallHost {
   }
 
   /** Idle instances may still point to the seat of a call that ran aside, and would keep it all. */
-  void vacate(Instance.Seat taken, StoreCall ended) {
+  void vacate(Instance.Seat taken, RowCall ended) {
     if (taken != seat && taken.call == ended) {
       taken.call = null;
     }

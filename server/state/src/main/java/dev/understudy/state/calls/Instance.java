@@ -1,14 +1,16 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.state.saved.KeyMachine;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.Versions;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
+import dev.understudy.state.saved.HeapMachine;
+import dev.understudy.state.saved.KeyMachine;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +29,13 @@ final class Instance {
     rows = new Uncommitted(applied, pending, tableSeed, () -> call().changes());
   }
 
-  byte[] write(Entry entry, Write write) {
+  byte[] run(Request request) {
+    return request.isWrite() && !request.write().onlyReads()
+        ? write(request.entry(), request.write())
+        : machine().read(request.bytes());
+  }
+
+  private byte[] write(Entry entry, Write write) {
     StateMachine target = machine();
     store.setWritable(true);
     byte[] result =
@@ -41,10 +49,6 @@ final class Instance {
     return result;
   }
 
-  byte[] read(byte[] command) {
-    return machine().read(command);
-  }
-
   /** Says where its next call will be found. */
   void use(Seat taken) {
     if (seat != taken) {
@@ -56,8 +60,8 @@ final class Instance {
     return seat;
   }
 
-  private StoreCall call() {
-    StoreCall call = seat.call;
+  private RowCall call() {
+    RowCall call = seat.call;
     if (call == null || !call.isRunningOn(this)) {
       throw new IllegalStateException("the store may be used only inside a method of the service");
     }
@@ -65,11 +69,24 @@ final class Instance {
     return call;
   }
 
+  HeapMachine heap() {
+    return (HeapMachine) machine();
+  }
+
   private StateMachine machine() {
     if (machine == null) {
-      machine = service.hasKeyState() ? new KeyMachine(service, store, CallRows::new) : service.open(store);
+      machine = open();
     }
     return machine;
+  }
+
+  private StateMachine open() {
+    if (service instanceof Versions versions) {
+      return new HeapMachine(versions, store, CallRows::new);
+    }
+    return service.hasKeyState()
+        ? new KeyMachine(service, store, CallRows::new)
+        : service.open(store);
   }
 
   /**
@@ -77,7 +94,7 @@ final class Instance {
    * would rescan an old object for every call.
    */
   static final class Seat {
-    @Nullable StoreCall call;
+    @Nullable RowCall call;
   }
 
   /** A handle on one group, which a service may keep from call to call. */

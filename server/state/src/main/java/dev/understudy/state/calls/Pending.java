@@ -67,8 +67,10 @@ final class Pending {
     for (; number >= first; number = fact(number, EARLIER)) {
       if (fact(number, ID_HASH) == hash) {
         Entry entry = entry((int) (number - first));
-        Write other = Objects.requireNonNull(entry.write());
-        if (other.client() == write.client() && other.sequence() == write.sequence()) {
+        Write other = entry.write();
+        if (other != null
+            && other.client() == write.client()
+            && other.sequence() == write.sequence()) {
           return Objects.requireNonNull(entry.effect()).result();
         }
       }
@@ -86,7 +88,8 @@ final class Pending {
     facts[at + INDEX] = entry.index();
     facts[at + GROUPS] = groups;
     facts[at + BYTES] = bytes;
-    facts[at + ID_HASH] = hashOf(Objects.requireNonNull(entry.write()));
+    Write write = entry.write();
+    facts[at + ID_HASH] = write == null ? number : hashOf(write);
     link(number);
   }
 

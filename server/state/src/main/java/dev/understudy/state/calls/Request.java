@@ -32,8 +32,9 @@ public record Request(@Nullable Entry draft, byte[] bytes, int offset, int lengt
     return Objects.requireNonNull(entry().write());
   }
 
-  boolean hasCommandOf(Request other) {
-    return Arrays.equals(
-        bytes, offset, offset + length, other.bytes, other.offset, other.offset + other.length);
+  boolean hasCommandOf(@Nullable Request other) {
+    return other != null
+        && Arrays.equals(
+            bytes, offset, offset + length, other.bytes, other.offset, other.offset + other.length);
   }
 }

@@ -1,5 +1,7 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.api.Rows;
+import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
@@ -19,7 +21,7 @@ final class Runner {
   static final Effect NO_ROOM = new Effect(Effect.Kind.REFUSED, new byte[0]);
 
   final CallHost shared;
-  private final int partition;
+  final int partition;
   private final Pending pending = new Pending();
   private final Expiries expiries = new Expiries();
 
@@ -49,15 +51,22 @@ final class Runner {
 
   /** The outcome of a request that must not run, or null if it may. */
   @Nullable Effect screen(PartitionMachine machine, Request request) {
+    return screen(machine, request, false);
+  }
+
+  /** The same for a write that may follow its chain's previous call within one group. */
+  @Nullable Effect screen(PartitionMachine machine, Request request, boolean followsInGroup) {
     if (RestoreStep.isIn(request.bytes(), request.offset(), request.length())) {
       return runStep(machine, request);
     }
-    if (stepIsPending || machine.isRestoring()) {
+    if (isClosedByRestore(machine)) {
       return NO_ROOM;
     }
     if (request.isWrite()) {
       Place place = request.write().place();
-      if (place != null && !shared.chains.isNext(partition, request.entry().term(), place)) {
+      if (place != null
+          && !followsInGroup
+          && !shared.chains.isNext(partition, request.entry().term(), place)) {
         return NO_ROOM;
       }
       byte[] first = pending.resultOf(request.write());
@@ -70,8 +79,8 @@ final class Runner {
       }
     }
     if (!shared.strays.isEmpty()) {
-      shared.strays.removeIf(StoreCall::hasReturned);
-      if (shared.strays.stream().anyMatch(stray -> stray.request().hasCommandOf(request))) {
+      shared.strays.removeIf(RowCall::hasReturned);
+      if (shared.strays.stream().anyMatch(stray -> request.hasCommandOf(stray.request()))) {
         return dropped(
             request, "was not run, since the same call has overrun its time and still runs");
       }
@@ -80,6 +89,10 @@ final class Runner {
       return NO_ROOM;
     }
     return shared.hasRoom(openBytes.get()) ? null : NO_ROOM;
+  }
+
+  boolean isClosedByRestore(PartitionMachine machine) {
+    return stepIsPending || machine.isRestoring();
   }
 
   private Effect runStep(PartitionMachine machine, Request request) {
@@ -96,24 +109,40 @@ final class Runner {
     return effect;
   }
 
-  StoreCall prepare(PartitionMachine machine, Request request) {
+  Instance instance(PartitionMachine machine) {
     if (instance == null) {
       instance = new Instance(shared.host.service(), machine.rows(), pending, shared.tableSeed);
     }
-    StoreCall call = new StoreCall(this, instance, request);
-    instance.use(shared.seat(call));
+    return instance;
+  }
+
+  /** A group's rows as the next call would read them. */
+  Rows latestRows(PartitionMachine machine, byte[] group) {
+    return instance(machine)
+        .rows
+        .latest(group, Uncommitted.bitsOf(group), machine.rows().rows(group));
+  }
+
+  /** Lets a call that is about to run use its instance's rows. */
+  <T extends RowCall> T seat(T call) {
+    call.instance.use(shared.seat(call));
     return call;
   }
 
-  /** The outcome of a call that has failed, of which nothing is kept. */
-  Effect drop(StoreCall call, Throwable failure) {
+  /** Keeps nothing of a call that has failed. */
+  void discard(RowCall call) {
     instance = null;
     if (!call.hasReturned()) {
       shared.strays.add(call);
     }
+  }
+
+  /** The same, and gives its outcome. */
+  Effect drop(RowCall call, Request request, Throwable failure) {
+    discard(call);
     return failure instanceof StoreCall.Crowded
         ? NO_ROOM
-        : dropped(call.request(), Invocation.causeOf(failure));
+        : dropped(request, Invocation.causeOf(failure));
   }
 
   Effect dropped(Request request, String cause) {
@@ -124,21 +153,44 @@ final class Runner {
   /** Returns the entry of a write. If it ran, later calls see it. */
   Entry keep(Request request, Effect effect) {
     Entry entry = request.entry().withEffect(effect);
-    Place place = request.write().place();
-    if (place != null && Expiries.settles(effect)) {
-      shared.chains.onTaken(partition, entry.term(), place);
-    }
+    advanceChain(request, effect);
     if (effect.kind() == Effect.Kind.RAN) {
-      int bytes = effect.length() + effect.result().length;
-      pending.add(
-          entry, instance == null ? Uncommitted.ALL_GROUPS : instance.rows.runningGroups(), bytes);
-      open(bytes);
-      countUncommitted(bytes);
-      if (instance != null) {
-        instance.rows.onRan();
-      }
+      keepChanges(entry, effect);
     }
     return entry;
+  }
+
+  /** The same for a write that another entry will carry, which must be kept next. */
+  Entry keepCarried(Request request, Effect effect) {
+    Entry entry = request.entry().withEffect(effect);
+    advanceChain(request, effect);
+    if (effect.kind() == Effect.Kind.RAN) {
+      addPending(entry, effect, 0);
+    }
+    return entry;
+  }
+
+  /** Has later calls see the changes of the entry that has just run. */
+  void keepChanges(Entry entry, Effect effect) {
+    addPending(
+        entry, effect, instance == null ? Uncommitted.ALL_GROUPS : instance.rows.runningGroups());
+    if (instance != null) {
+      instance.rows.onRan();
+    }
+  }
+
+  private void addPending(Entry entry, Effect effect, long groups) {
+    int bytes = effect.length() + effect.result().length;
+    pending.add(entry, groups, bytes);
+    open(bytes);
+    countUncommitted(bytes);
+  }
+
+  private void advanceChain(Request request, Effect effect) {
+    Place place = request.write().place();
+    if (place != null && Expiries.settles(effect)) {
+      shared.chains.onTaken(partition, request.entry().term(), place);
+    }
   }
 
   /** The index of the last write that a call could see and that is not yet applied, or 0. */
@@ -146,8 +198,18 @@ final class Runner {
     return pending.isEmpty() ? 0 : pending.index(pending.size() - 1);
   }
 
-  /** An entry whose write ran here has been applied. */
-  void onApplied(long index) {
+  /** An entry that was completed here has been applied. */
+  void onApplied(Entry entry) {
+    Effect effect = entry.effect();
+    if (effect != null && effect.kind() == Effect.Kind.RAN) {
+      for (int i = 0; i < entry.carried().size(); i++) {
+        onApplied(entry.carried().get(i));
+      }
+      removeOldest(entry.index());
+    }
+  }
+
+  private void removeOldest(long index) {
     if (pending.isEmpty() || pending.index(0) != index) {
       throw new IllegalStateException("entry " + index + " is not the oldest that is pending");
     }
@@ -201,6 +263,10 @@ final class Runner {
   String nameOf(Request request) {
     String name = "The call " + methodOf(request) + " in partition " + partition;
     return request.isWrite() ? name + ", request " + request.write() + "," : name;
+  }
+
+  String warningOf(Request request, Throwable failure) {
+    return nameOf(request) + " was dropped: it " + Invocation.describe(failure);
   }
 
   private String methodOf(Request request) {

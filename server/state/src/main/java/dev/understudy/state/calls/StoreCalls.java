@@ -13,6 +13,7 @@ import dev.understudy.state.rows.Changes;
 import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ public final class StoreCalls {
   private final int partition;
   private final ArrayDeque<Read> held = new ArrayDeque<>(0);
   private @Nullable Runner runner;
+
+  /** Null unless a heap service has a runner. */
+  private @Nullable SharedSaves saves;
 
   /** The term of the writes that the runner has been given, or 0. */
   private long runnerTerm;
@@ -74,7 +78,7 @@ public final class StoreCalls {
   /** As {@link PartitionState#apply(Entry, Answer)}. */
   public void apply(Entry entry, @Nullable Answer answer) {
     appliedIndex = entry.index();
-    if (entry.write() != null && entry.term() != runnerTerm) {
+    if ((entry.write() != null || entry.effect() != null) && entry.term() != runnerTerm) {
       dismissRunner();
     }
     shared.queue.add(new Apply(entry, answer));
@@ -107,6 +111,14 @@ public final class StoreCalls {
   /** As {@link PartitionState#run}. */
   public void run(Entry draft, Completed then) {
     runnerTerm = draft.term();
+    if (shared.host.service().usesStore()) {
+      runAlone(draft, then);
+    } else {
+      saves().add(draft, then);
+    }
+  }
+
+  void runAlone(Entry draft, Completed then) {
     Write write = draft.write();
     if (write == null) {
       shared.queue.add(track, () -> draft, then);
@@ -116,7 +128,19 @@ public final class StoreCalls {
   }
 
   public void read(byte[] command, Answer answer) {
-    shared.queue.add(new Read(runner(), Request.toRead(command), answer));
+    Read read = new Read(runner(), Request.toRead(command), answer);
+    if (shared.host.service().usesStore()) {
+      shared.queue.add(read);
+    } else {
+      saves().addRead(read);
+    }
+  }
+
+  private SharedSaves saves() {
+    if (saves == null) {
+      saves = new SharedSaves(this, runner());
+    }
+    return saves;
   }
 
   /** As {@link PartitionState#endTerm}. */
@@ -163,6 +187,10 @@ public final class StoreCalls {
   }
 
   private void dismissRunner() {
+    if (saves != null) {
+      saves.end();
+      saves = null;
+    }
     if (runner != null) {
       shared.queue.add(track, runner::end);
       shared.queue.add(track, backing::afterTerm);
@@ -174,9 +202,8 @@ public final class StoreCalls {
 
   private void afterApplying(Entry entry, @Nullable Runner ranBy) {
     backing.afterApplying(entry);
-    Effect effect = entry.effect();
-    if (ranBy != null && effect != null && effect.kind() == Effect.Kind.RAN) {
-      ranBy.onApplied(entry.index());
+    if (ranBy != null) {
+      ranBy.onApplied(entry);
     }
   }
 
@@ -306,7 +333,9 @@ public final class StoreCalls {
     final Runner by;
     final Request request;
     private final long deadlineNanos;
-    private @Nullable StoreCall call;
+    
+    private final long enabledVersion = shared.host.enabledVersion();
+    private @Nullable RowCall call;
     private @Nullable String warning;
     private int cost = 1;
     private boolean late;
@@ -364,13 +393,17 @@ public final class StoreCalls {
         return null;
       }
       backing.beforeCall(request);
-      call = by.prepare(machine, request);
-      return call;
+      Instance instance = by.instance(machine);
+      call =
+          shared.host.service().usesStore()
+              ? new StoreCall(by, instance, request)
+              : new HeapCall(by, instance, List.of(request), enabledVersion);
+      return by.seat(call);
     }
 
     @Override
     final void end() {
-      StoreCall ended = Objects.requireNonNull(call);
+      RowCall ended = Objects.requireNonNull(call);
       call = null;
       ended.settle();
       cost = ended.cost();
@@ -380,9 +413,9 @@ public final class StoreCalls {
         // It may have been revoked for that alone, and can be tried on the next primary.
         return;
       }
-      onOutcome(failure == null ? ended.effect() : by.drop(ended, failure));
+      onOutcome(failure == null ? ended.effect() : by.drop(ended, request, failure));
       if (failure != null && !(failure instanceof StoreCall.Crowded)) {
-        warning = by.nameOf(request) + " was dropped: it " + Invocation.describe(failure);
+        warning = by.warningOf(request, failure);
       }
     }
 

@@ -42,6 +42,11 @@ public record Host(
     /** Request ids take so much more, or less. It is called on any thread. */
     default void onIdsChanged(long bytes) {}
 
+    /** The version of a heap service's code that the managers have enabled, if that is known. */
+    default long enabledVersion() {
+      return Versions.UNNAMED;
+    }
+
     /** What the states that are stored from now on say of themselves. */
     default Owner owner() {
       return Owner.UNKNOWN;
@@ -53,8 +58,16 @@ public record Host(
     }
   }
 
+  /** The version of the code that a heap service's partitions are to run. It is for the loop. */
+  public long enabledVersion() {
+    long enabled = events.enabledVersion();
+    return enabled == Versions.UNNAMED && service instanceof Versions versions
+        ? versions.own()
+        : enabled;
+  }
+
   public Identity identity(int partition, Position position) {
-    return new Identity(partition, position, service.usesStore());
+    return new Identity(partition, position, true);
   }
 
   public PartitionMachine machine(

@@ -5,6 +5,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Rerun;
+import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Snapshots;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,7 @@ public interface LiveState {
 
   void read(byte[] command, Answer answer);
 
-  default @Nullable Rerun rerun() {
+  default @Nullable Stop stop() {
     return null;
   }
 

@@ -13,6 +13,7 @@ import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import java.nio.ByteBuffer;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +106,10 @@ public final class PartitionMachine {
       }
     }
     secondIdRules |= entry.callsForSecondIdRules();
-    if (ids == null && write == null) {
+    if (write == null && entry.effect() != null) {
+      Changes.apply(entry, groups.get());
+    }
+    if (ids == null && write == null && entry.carried().isEmpty()) {
       return NOTHING;
     }
     if (ids == null) {
@@ -114,6 +118,11 @@ public final class PartitionMachine {
       ids.useSecondRules();
     }
     ids.advance(entry);
+    for (int i = 0; i < entry.carried().size(); i++) {
+      Entry carried = entry.carried().get(i);
+      apply(carried, Objects.requireNonNull(carried.write()), ids);
+      status = Status.OK;
+    }
     byte[] result = write == null ? NOTHING : apply(entry, write, ids);
     account.set(idBytes());
     return result;

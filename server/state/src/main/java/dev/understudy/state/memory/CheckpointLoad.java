@@ -22,7 +22,6 @@ final class CheckpointLoad {
   private final Checkpoint checkpoint;
   private final String name;
   private final ContentsBuilder builder;
-  private final long rescuer;
   private final Outcome outcome;
   private DiskFile file;
   private long offset;
@@ -34,15 +33,12 @@ final class CheckpointLoad {
 
     void onDamaged(String reason);
 
-    /** The checkpoint is intact, but the service's own code failed on it. */
-    void onUnloadable(String reason);
-
     /** Reads keep failing, which shows nothing about what is stored. */
     void onUnreadable(String reason);
   }
 
-  CheckpointLoad(Host host, Packs packs, Checkpoint checkpoint, long rescuer, Outcome outcome) {
-    this.rescuer = rescuer;
+  CheckpointLoad(Host host, Packs packs, Checkpoint checkpoint, Outcome outcome) {
+
     this.packs = packs;
     this.checkpoint = checkpoint;
     pack = Objects.requireNonNull(checkpoint.pack);
@@ -91,7 +87,7 @@ final class CheckpointLoad {
         () -> decode(bytes, atEnd),
         nextLength -> {
           if (atEnd) {
-            Attempt.offload(env, () -> builder.build(rescuer), this::onBuilt, this::onRefused);
+            Attempt.offload(env, builder::build, this::onBuilt, this::onRefused);
           } else {
             read(nextLength);
           }
@@ -123,8 +119,7 @@ final class CheckpointLoad {
     close();
     if (failure instanceof MalformedException) {
       outcome.onDamaged(name + ": " + failure.getMessage());
-    } else if (failure instanceof ContentsBuilder.NotLoaded) {
-      outcome.onUnloadable(name + " is intact, but " + failure.getMessage());
+
     } else {
       // Every replica would refuse it too, so treating it as damage would destroy the partition.
       env.halt(

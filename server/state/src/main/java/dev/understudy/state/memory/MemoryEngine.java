@@ -7,10 +7,6 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
-import dev.understudy.state.heap.HeapCalls;
-import dev.understudy.state.heap.ReplayBudget;
-import dev.understudy.state.heap.SaveBudget;
-import dev.understudy.state.heap.SlowWrites;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Slabs;
 import dev.understudy.state.work.Ailment;
@@ -23,18 +19,12 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Keeps each partition's state on the heap, and makes the state durable as a checkpoint file. It
- * serves the memory store, and heap services.
- */
+/** Keeps each partition's state on the heap, and makes the state durable as a checkpoint file. */
 public final class MemoryEngine implements Engine {
   private static final int SAVES_AT_ONCE = 2;
   private static final int LOADS_AT_ONCE = 4;
 
   final Host host;
-  final SlowWrites slowWrites;
-  final HeapCalls.Budgets heapBudgets =
-      new HeapCalls.Budgets(new SaveBudget(), new SaveBudget(), new ReplayBudget(), new Turns(1));
   final CheckpointFiles files;
   final Turns saves = new Turns(SAVES_AT_ONCE);
   final Turns smallFreezes = new Turns(Pack.SLOTS);
@@ -52,7 +42,7 @@ public final class MemoryEngine implements Engine {
 
   public MemoryEngine(Host host) {
     this.host = host;
-    slowWrites = new SlowWrites(host.env().disk());
+
     files = new CheckpointFiles(host.env(), host.events());
     tableSeed = host.env().random().nextLong();
     queue = new WorkQueue(host.env(), host.settings().calls().timeNanos(), new AroundBatches());

@@ -43,13 +43,7 @@ final class MemoryImport implements Snapshots.Import {
   public void finish(Completion done) {
     onWorker(
         builder::build,
-        contents ->
-            Frozen.of(
-                engine.host,
-                partition,
-                contents,
-                frozen -> save(contents, frozen, done),
-                failure -> complete(done, failure)),
+        contents -> save(contents, Frozen.of(engine.host, partition, contents), done),
         done);
   }
 

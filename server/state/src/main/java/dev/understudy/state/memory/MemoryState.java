@@ -4,23 +4,19 @@ import dev.understudy.env.Completion;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
-import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Rerun;
 import dev.understudy.state.Unreadable;
+import dev.understudy.state.Stop;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
-import dev.understudy.state.heap.HeapCalls;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.work.Track;
 import dev.understudy.state.work.Turns;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,7 +33,7 @@ final class MemoryState implements LiveState {
   private long unsavedBytes;
   private @Nullable Contents contents;
 
-  /** Null for a heap service, and until the contents have loaded. */
+  /** Null until the contents have loaded. */
   private @Nullable StoreCalls calls;
 
   private final Runnable onReady = this::onReady;
@@ -45,13 +41,8 @@ final class MemoryState implements LiveState {
   /** Work that came while the state was busy. It is null exactly when the state is not. */
   private @Nullable ArrayDeque<Runnable> held;
 
-  /** Null for a service on a store. */
-  private final @Nullable HeapCalls heap;
-
-  /** Set while the checkpoint of a service on a store fails to load. */
-  private @Nullable Unreadable unreadable;
-
-  private boolean reloadDue;
+  /** Set while the checkpoint fails to load. */
+  private @Nullable Stop unreadable;
 
   private boolean checkpointing;
   private boolean closed;
@@ -70,15 +61,7 @@ final class MemoryState implements LiveState {
       long checkpointBytes) {
     this.engine = engine;
     this.partition = partition;
-    heap =
-        engine.host.service().usesStore()
-            ? null
-            : new HeapCalls(
-                engine.callHost,
-                engine.slowWrites,
-                engine.heapBudgets,
-                partition,
-                new HeapCalls.Owner(this::reload, this::checkpoint, onReady));
+
     if (contents != null) {
       keep(contents);
     }
@@ -89,11 +72,7 @@ final class MemoryState implements LiveState {
 
   private void keep(Contents whole) {
     contents = whole.keptIn(engine.slabs);
-    if (heap != null) {
-      heap.begin(whole.machine);
-    } else {
-      calls = new StoreCalls(engine.callHost, partition, new Track(), whole);
-    }
+    calls = new StoreCalls(engine.callHost, partition, new Track(), whole);
   }
 
   private void onReady() {
@@ -109,7 +88,7 @@ final class MemoryState implements LiveState {
 
   @Override
   public boolean isBusy() {
-    return held != null || (heap != null && heap.isBusy()) || engine.busy.holdsBack(onReady);
+    return held != null || engine.busy.holdsBack(onReady);
   }
 
   @Override
@@ -124,13 +103,13 @@ final class MemoryState implements LiveState {
 
   @Override
   public boolean canRunAfter(long index) {
-    return !engine.host.service().usesStore() || (held == null && appliedIndex >= index);
+    return held == null && appliedIndex >= index;
   }
 
   @Override
   public void run(Entry draft, Completed then) {
     if (calls == null) {
-      then.accept(heap == null ? draft : heap.complete(draft));
+      then.accept(draft);
     } else {
       calls.run(draft, then);
     }
@@ -170,16 +149,15 @@ final class MemoryState implements LiveState {
   private void applyNow(Entry entry, @Nullable Answer answer) {
     if (calls != null) {
       calls.apply(entry, answer);
-    } else if (heap != null) {
-      heap.apply(entry, answer);
+
     } else if (answer != null) {
       answer.accept(Status.UNCERTAIN, NOTHING);
     }
   }
 
   @Override
-  public @Nullable Rerun rerun() {
-    return unreadable == null ? heap : unreadable;
+  public @Nullable Stop stop() {
+    return unreadable;
   }
 
   @Override
@@ -192,12 +170,10 @@ final class MemoryState implements LiveState {
   }
 
   private void readNow(byte[] command, Answer answer) {
-    if (contents == null) {
+    if (calls == null) {
       answer.accept(Status.NOT_PRIMARY, NOTHING);
-    } else if (calls != null) {
-      calls.read(command, answer);
     } else {
-      Objects.requireNonNull(heap).read(command, answer);
+      calls.read(command, answer);
     }
   }
 
@@ -205,8 +181,7 @@ final class MemoryState implements LiveState {
   public void checkpoint() {
     if (appliedIndex == durable.index()) {
       engine.host.events().onDurable(partition, durable, checkpointBytes);
-    } else if (!checkpointing
-        && (heap == null || heap.mayCheckpoint(appliedIndex, durable.index()))) {
+    } else if (!checkpointing) {
       checkpointing = true;
       boolean small = calls != null && checkpointBytes + unsavedBytes < SaveQueue.LARGE_BYTES;
       unsavedBytes = 0;
@@ -244,9 +219,6 @@ final class MemoryState implements LiveState {
             durable = frozen.snapshot().position();
             checkpointBytes = engine.files.current(partition).bytes;
             engine.host.events().onDurable(partition, durable, checkpointBytes);
-            if (heap != null) {
-              heap.onCheckpointed(durable.index());
-            }
           }
           onSaveEnded(failure);
         };
@@ -263,18 +235,11 @@ final class MemoryState implements LiveState {
     if (!closed) {
       engine.onSaveEnded(partition, failure);
     }
-    if (reloadDue) {
-      reload();
-    }
   }
 
   @Override
   public void export(Consumer<Snapshots.@Nullable Export> then) {
-    if (heap != null && held != null) {
-      held.add(heap::prepareCopy);
-    } else if (heap != null) {
-      heap.prepareCopy();
-    }
+
     freeze(
         frozen -> then.accept(new MemoryExport(engine.host.env(), frozen)),
         failure -> then.accept(null));
@@ -286,9 +251,6 @@ final class MemoryState implements LiveState {
     if (contents != null && calls != null) {
       calls.close();
       engine.queue.add(calls.track, contents::end);
-    }
-    if (heap != null) {
-      heap.close();
     }
     calls = null;
     dropContents();
@@ -312,14 +274,10 @@ final class MemoryState implements LiveState {
   }
 
   private void freezeNow(Consumer<Frozen> then, Consumer<IOException> failed) {
-    if (contents == null) {
+    if (contents == null || calls == null) {
       failed.accept(new IOException("the state was dropped"));
-    } else if (calls != null) {
-      freezeRows(contents, calls.track, then, failed);
     } else {
-      Contents whole = contents;
-      Objects.requireNonNull(heap)
-          .save(appliedIndex, () -> Frozen.ofHeap(engine.host, partition, whole), then, failed);
+      freezeRows(contents, calls.track, then, failed);
     }
   }
 
@@ -327,11 +285,7 @@ final class MemoryState implements LiveState {
       Contents whole, Track track, Consumer<Frozen> then, Consumer<IOException> failed) {
     engine.queue.add(
         track,
-        () -> {
-          List<Frozen> made = new ArrayList<>(1);
-          Frozen.of(engine.host, partition, whole, made::add, unused -> {});
-          return made.get(0);
-        },
+        () -> Frozen.of(engine.host, partition, whole),
         frozen -> {
           Runnable release = () -> engine.queue.add(track, frozen.release());
           if (closed) {
@@ -349,17 +303,6 @@ final class MemoryState implements LiveState {
     held = null;
     if (work != null) {
       work.forEach(Runnable::run);
-      onReady();
-    }
-  }
-
-  /** A checkpoint that is being written may let the log drop what follows the present one. */
-  private void reload() {
-    reloadDue = checkpointing;
-    if (!reloadDue && !closed) {
-      appliedIndex = durable.index();
-      dropContents();
-      startFromCheckpoint();
       onReady();
     }
   }
@@ -402,25 +345,12 @@ final class MemoryState implements LiveState {
           }
 
           @Override
-          public void onUnloadable(String reason) {
-            engine.loads.release();
-            if (!closed) {
-              Objects.requireNonNull(heap).onUnloadable(reason);
-              resume();
-            }
-          }
-
-          @Override
           public void onUnreadable(String reason) {
             engine.loads.release();
             if (closed) {
               return;
-            } else if (heap != null) {
-              heap.onUnreadable(reason, REREAD_NANOS);
-              resume();
-              return;
             }
-            unreadable = new Unreadable(reason);
+            unreadable = Stop.unreadable(reason);
             onReady();
             engine
                 .host
@@ -428,9 +358,8 @@ final class MemoryState implements LiveState {
                 .schedule(REREAD_NANOS, () -> engine.loads.take(MemoryState.this::load));
           }
         };
-    long rescuer = heap == null ? Versions.UNNAMED : heap.rescuerOf(durable.index());
-    new CheckpointLoad(
-            engine.host, engine.files.packs, engine.files.current(partition), rescuer, outcome)
+
+    new CheckpointLoad(engine.host, engine.files.packs, engine.files.current(partition), outcome)
         .start();
   }
 }

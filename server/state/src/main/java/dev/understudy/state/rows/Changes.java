@@ -30,6 +30,9 @@ public final class Changes {
   /** How often the command may be searched in vain, which keeps many large puts linear. */
   private static final int SEARCHES = 4;
 
+  /** Has nothing to quote. */
+  private static final Write NO_WRITE = new Write(0, 0, 0, 0, new byte[0]);
+
   private final Write write;
   private final Encoder out = new Encoder(96);
   private byte @Nullable [] group;
@@ -37,6 +40,11 @@ public final class Changes {
   private int searchFrom;
   private int givenBytes;
   private byte[] givenGroup = {};
+
+  /** For an entry that has no write of its own. */
+  public Changes() {
+    this(NO_WRITE);
+  }
 
   public Changes(Write write) {
     this.write = write;
@@ -76,13 +84,13 @@ public final class Changes {
   public static void apply(Entry entry, Groups target) {
     Effect effect = Objects.requireNonNull(entry.effect());
     Decoder in = new Decoder(effect.bytes(), effect.offset(), effect.length());
-    apply(Objects.requireNonNull(entry.write()), in, new byte[0], target);
+    apply(Objects.requireNonNullElse(entry.write(), NO_WRITE), in, new byte[0], target);
   }
 
   /** The {@link Slot} that an entry's write left in one row, or null if it did not change that. */
   public static byte @Nullable [] lastSlot(Entry entry, byte[] name, byte[] key) {
     Effect effect = Objects.requireNonNull(entry.effect());
-    Write write = Objects.requireNonNull(entry.write());
+    Write write = Objects.requireNonNullElse(entry.write(), NO_WRITE);
     Decoder in = new Decoder(effect.bytes(), effect.offset(), effect.length());
     boolean inGroup = name.length == 0;
     byte[] slot = null;

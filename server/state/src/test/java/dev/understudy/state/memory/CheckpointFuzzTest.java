@@ -83,7 +83,7 @@ class CheckpointFuzzTest {
       feed.accept(builder);
       Contents contents = builder.build();
       contents.machine.apply(new Entry(1, 301, Long.MAX_VALUE, Long.MAX_VALUE, null));
-      Frozen.of(host, 0, contents, CheckpointFuzzTest::drain, failure -> {});
+      drain(Frozen.of(host, 0, contents));
       return true;
     } catch (MalformedException | SnapshotReader.Unsupported refused) {
       return false;
@@ -113,7 +113,7 @@ class CheckpointFuzzTest {
           new Entry(1, index, 0, 0, new Write(index % 9, index, 0, 250, command)));
     }
     List<byte[]> sample = new ArrayList<>();
-    Frozen.of(host, 0, contents, frozen -> sample.addAll(drain(frozen)), failure -> {});
+    sample.addAll(drain(Frozen.of(host, 0, contents)));
     return sample;
   }
 

@@ -9,10 +9,8 @@ import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator's {@code recover} may cost one partition: the entries after the one that the dry
@@ -36,9 +34,10 @@ final class AcceptedLosses {
   private long firstLostTerm;
   private long firstLostNanos = Long.MAX_VALUE;
 
-  /** An entry as it was first applied. Only a write that took effect has an id. */
-  record Applied(
-      long index, long term, long nanos, @Nullable String id, long idDigest, int result) {}
+  /** An entry as it was first applied, with the writes that took effect there. */
+  record Applied(long index, long term, long nanos, List<Executed> writes) {}
+
+  record Executed(String id, long idDigest, int result) {}
 
   AcceptedLosses(int partition, Verdicts verdicts) {
     this.partition = partition;
@@ -97,7 +96,9 @@ final class AcceptedLosses {
     }
     Optional<Applied> again =
         history.stream()
-            .filter(each -> each.id() != null && undated(each.id()).equals(undated(id)))
+            .filter(
+                each ->
+                    each.writes.stream().anyMatch(write -> undated(write.id).equals(undated(id))))
             .findFirst();
     if (again.isEmpty()) {
       lostIds.add(undated(id));
@@ -145,22 +146,22 @@ final class AcceptedLosses {
   }
 
   /** Gives up the entries from that one's index on, and says which writes are left. */
-  List<Applied> fork(Entry first) {
+  List<Executed> fork(Entry first) {
     long index = first.index();
     forkTerm = first.term();
     forkIndex = index;
     firstLostTerm = replacedTerm(index);
     giveUp(from(index));
     from(index).clear();
-    List<Applied> kept = history.stream().filter(each -> each.id() != null).toList();
-    kept.forEach(each -> lostIds.remove(undated(Objects.requireNonNull(each.id()))));
+    List<Executed> kept = history.stream().flatMap(each -> each.writes.stream()).toList();
+    kept.forEach(each -> lostIds.remove(undated(each.id)));
     return kept;
   }
 
   private void giveUp(List<Applied> entries) {
     for (Applied lost : entries) {
-      if (lost.id() != null) {
-        lostIds.add(undated(lost.id()));
+      for (Executed write : lost.writes) {
+        lostIds.add(undated(write.id));
         firstLostNanos = Math.min(firstLostNanos, lost.nanos());
       }
     }
@@ -177,8 +178,10 @@ final class AcceptedLosses {
   void onFirstApplied(Applied entry) {
     from(entry.index()).clear();
     history.add(entry);
-    if (entry.id() != null && hasLost(entry.id())) {
-      redoneIds.add(undated(entry.id()));
+    for (Executed write : entry.writes) {
+      if (hasLost(write.id)) {
+        redoneIds.add(undated(write.id));
+      }
     }
   }
 

@@ -68,7 +68,7 @@ public final class ArchiveCheck {
 
   public void onApplied(int partition, Entry entry) {
     partitions.get(partition).appliedTerms.put(entry.index(), entry.term());
-    if (entry.write() != null) {
+    if (!entry.writes().isEmpty()) {
       partitions.get(partition).writeIndexes.add(entry.index());
     }
   }

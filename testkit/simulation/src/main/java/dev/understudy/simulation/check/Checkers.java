@@ -5,6 +5,7 @@ import dev.understudy.emulator.SeededRandom;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
@@ -15,10 +16,10 @@ import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds what every process does to the checkers. An observer digests on its machine's thread, and
@@ -184,12 +185,10 @@ public final class Checkers {
 
   private void onApplied(int node, int partition, Application applied) {
     Entry entry = applied.entry;
-    Write executed = applied.executed;
+
     AcceptedLosses recovery = accepted.isEmpty() ? null : accepted.get(partition);
     if (recovery != null && recovery.isGivenUp(entry)) {
-      if (executed != null) {
-        recovery.onGivenUpApplied(AcceptedLosses.idOf(executed));
-      }
+      applied.executed.forEach(each -> recovery.onGivenUpApplied(AcceptedLosses.idOf(each.write)));
       return;
     } else if (recovery != null && recovery.forksAt(entry)) {
       fork(partition, entry, recovery);
@@ -206,20 +205,18 @@ public final class Checkers {
       onSettled(newest, entry.index(), entry.term());
     }
     if (recovery != null) {
-      String name = executed == null ? null : AcceptedLosses.idOf(executed);
+
       recovery.onFirstApplied(
           new AcceptedLosses.Applied(
               entry.index(),
               entry.term(),
               applied.nanos,
-              name,
-              applied.idDigest,
-              applied.resultDigest));
+              applied.executed.stream().map(Execution::named).toList()));
     }
-    if (executed != null) {
-      once.onExecuted(partition, entry, applied.idDigest, applied.resultDigest);
-      if (!applied.dropped) {
-        order.onExecuted(partition, executed, applied.nanos);
+    for (Execution each : applied.executed) {
+      once.onExecuted(partition, entry, idDigestOf(each.write), each.resultDigest);
+      if (!each.dropped) {
+        order.onExecuted(partition, each.write, applied.nanos);
       }
     }
   }
@@ -231,15 +228,21 @@ public final class Checkers {
     order.forget(recovery::hasLostUndated);
   }
 
-  /** One replica's applying of an entry. The write is there only if it took effect. */
+  private static long idDigestOf(Write write) {
+    return SeededRandom.mix(
+        SeededRandom.mix(write.client(), write.sequence()), write.issuedMillis());
+  }
+
+  /** One replica's applying of an entry, with the writes that took effect. */
   private record Application(
-      Entry entry,
-      @Nullable Write executed,
-      boolean dropped,
-      long idDigest,
-      int entryDigest,
-      int resultDigest,
-      long nanos) {}
+      Entry entry, List<Execution> executed, int entryDigest, int resultDigest, long nanos) {}
+
+  private record Execution(Write write, boolean dropped, int resultDigest) {
+    AcceptedLosses.Executed named() {
+      return new AcceptedLosses.Executed(
+          AcceptedLosses.idOf(write), idDigestOf(write), resultDigest);
+    }
+  }
 
   private final class Feed implements Observer {
     private final int node;
@@ -333,22 +336,23 @@ public final class Checkers {
 
     @Override
     public void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {
-      Write write = entry.write();
-      long id =
-          write == null
-              ? 0
-              : SeededRandom.mix(
-                  SeededRandom.mix(write.client(), write.sequence()), write.issuedMillis());
-      long stamp = SeededRandom.mix(SeededRandom.mix(entry.term(), entry.wallMillis()), id);
+      long stamp = SeededRandom.mix(entry.term(), entry.wallMillis());
+      int results = 0;
+      List<Execution> executed = new ArrayList<>(1);
+      for (Entry each : entry.writes()) {
+        Write write = Objects.requireNonNull(each.write());
+        Effect logged = entry.write() == null ? each.effect() : null;
+        CallMessage.Status itsStatus = logged == null ? status : logged.status();
+        byte[] itsResult = logged == null ? result : logged.result();
+        int resultDigest = digest(itsResult) + itsStatus.ordinal();
+        stamp = SeededRandom.mix(stamp, idDigestOf(write)) ^ digest(write.command());
+        results = 31 * results + resultDigest;
+        if (itsStatus == CallMessage.Status.OK) {
+          executed.add(new Execution(write, Dropped.is(itsResult), resultDigest));
+        }
+      }
       Application applied =
-          new Application(
-              entry,
-              status == CallMessage.Status.OK ? write : null,
-              Dropped.is(result),
-              id,
-              (int) stamp ^ (write == null ? 0 : digest(write.command())),
-              digest(result) + status.ordinal(),
-              machine.trueNanos());
+          new Application(entry, executed, (int) stamp, results, machine.trueNanos());
       judge(
           partition,
           () -> {

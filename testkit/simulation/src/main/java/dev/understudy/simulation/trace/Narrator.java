@@ -17,6 +17,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the trace, and the timeline if there is one, what a node or manager does. */
@@ -49,7 +50,11 @@ public class Narrator implements Observer {
   /** An entry's call and id, in a few words. */
   public static String describe(Schema schema, Entry entry) {
     Write write = entry.write();
-    if (write == null) {
+    if (!entry.carried().isEmpty()) {
+      return entry.carried().stream()
+          .map(each -> describe(schema, each))
+          .collect(Collectors.joining(", "));
+    } else if (write == null) {
       return "an entry without a write";
     } else if (RestoreStep.isIn(write.bytes(), write.offset(), write.length())) {
       return "a step of a restore";

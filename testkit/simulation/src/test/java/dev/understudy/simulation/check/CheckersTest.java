@@ -332,7 +332,9 @@ class CheckersTest {
       long term, long index, long lastKept) {
     AcceptedLosses losses = new AcceptedLosses(0, verdicts);
     for (int i = 1; i <= 5; i++) {
-      losses.onFirstApplied(new AcceptedLosses.Applied(i, 1, i, i + "-0", i, i));
+      losses.onFirstApplied(
+          new AcceptedLosses.Applied(
+              i, 1, i, List.of(new AcceptedLosses.Executed(i + "-0", i, i))));
     }
     losses.onAccepted(3);
     forcedAt = 9;

@@ -1,11 +1,11 @@
 package dev.understudy.workload.check;
 
-import java.util.function.Supplier;
 import dev.understudy.service.ForwardingMachine;
 import dev.understudy.service.StateMachine;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,12 +31,12 @@ public final class HostedMachine extends ForwardingMachine {
 
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
- return watched(command, () -> super.write(command, wallMillis, seed));
+    return watched(command, () -> super.write(command, wallMillis, seed));
   }
 
   @Override
   public byte[] read(byte[] command) {
- return watched(command, () -> super.read(command));
+    return watched(command, () -> super.read(command));
   }
 
   @Override
@@ -46,12 +46,14 @@ public final class HostedMachine extends ForwardingMachine {
 
   @Override
   public void loadState(byte[] saved) {
-    var unused = watched(null, () -> {
-          super.loadState(saved);
-          return saved;
-        });
+    var unused =
+        watched(
+            null,
+            () -> {
+              super.loadState(saved);
+              return saved;
+            });
   }
-
 
   private <T> T watched(byte @Nullable [] command, Supplier<T> code) {
     watcher.onBegun(command);

@@ -7,12 +7,6 @@ import dev.understudy.service.Signature;
 import dev.understudy.service.StateMachine;
 import dev.understudy.workload.clock.ShiftedCopy;
 import dev.understudy.workload.history.Request;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -134,7 +128,7 @@ final class ModelJudge implements Judge {
     return new HostedMachine(machine, reruns.watcher());
   }
 
-  /** Whether those calls, in one order, give other results or rows at another real time. */
+  /** Whether those calls, in one order, give other results or states at another real time. */
   private boolean varies(Trial trial) {
     BoundService shifted;
     try {
@@ -166,7 +160,7 @@ final class ModelJudge implements Judge {
                       : machine.read(step.command));
       digest = ModelStore.hash(digest + store.hash(), result == null ? new byte[0] : result);
     }
-    return digest;
+    return ModelStore.hash(digest, machine.saveState());
   }
 
   /** What all the orders that are tried for one key share. */

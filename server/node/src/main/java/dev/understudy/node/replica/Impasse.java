@@ -1,0 +1,57 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.node.link.PeerMessage.Fitness;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.state.Stop;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/** A primary whose state has stopped hands over. If nobody can take over, it tells callers why. */
+final class Impasse {
+  private final Primary primary;
+  private final Replica replica;
+
+  /** The stop that no member is known to have got past. */
+  private @Nullable Stop reached;
+
+  Impasse(Primary primary) {
+    this.primary = primary;
+    this.replica = primary.replica;
+  }
+
+  boolean isReached() {
+    return reached != null;
+  }
+
+  /** Answers a request that cannot be taken, and returns whether it was one. */
+  boolean turnsAway(Caller caller, CallMessage.Request request) {
+    if (reached == null) {
+      return false;
+    }
+    String reason = "partition %d has stopped: %s".formatted(replica.partition, reached.reason());
+    caller.answer(
+        request.tag(), CallMessage.Status.INVALID, reason.getBytes(StandardCharsets.UTF_8));
+    return true;
+  }
+
+  /** Takes the step that is due, and returns whether more may follow. */
+  boolean advance() {
+    Stop stop = primary.isServing() ? replica.state.stop() : null;
+    reached = null;
+    if (stop == null) {
+      return false;
+    }
+    for (Follower follower : primary.followers) {
+      if (follower.role == Follower.Role.MEMBER && follower.fitness() == Fitness.WHOLE) {
+        replica.node.parts.env().reached("a stopped primary hands over");
+        primary.release(follower.member);
+        return true;
+      }
+    }
+    reached = stop;
+    return true;
+  }
+
+  /** An operator accepts that answers may change. */
+  void resume() {}
+}

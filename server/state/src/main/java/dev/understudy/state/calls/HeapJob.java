@@ -1,0 +1,75 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.work.Invocation;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Work that may take one run of a heap service. It does nothing once the term has ended. */
+abstract class HeapJob extends StoreJob {
+  final Runner by;
+  final long enabledVersion;
+
+  /** The size of the state, if the service has run. */
+  int stateBytes;
+
+  private @Nullable HeapCall call;
+
+  HeapJob(StoreCalls calls, Runner by) {
+    super(calls);
+    this.by = by;
+    enabledVersion = by.shared.host.enabledVersion();
+  }
+
+  /** What to give a {@link HeapCall}, or null if the job needs none. */
+  abstract @Nullable List<Request> prepare(PartitionMachine machine);
+
+  abstract void onReturned(HeapCall ended);
+
+  abstract void onFailed(HeapCall ended, Throwable failure);
+
+  @Override
+  final @Nullable Invocation begin(PartitionMachine machine) {
+    List<Request> requests = by.isAbandoned() ? null : prepare(machine);
+    if (requests != null) {
+      call = by.seat(new HeapCall(by, by.instance(machine), requests, enabledVersion));
+    }
+    return call;
+  }
+
+  @Override
+  final void end() {
+    HeapCall ended = Objects.requireNonNull(call);
+    call = null;
+    ended.settle();
+    stateBytes = ended.stateBytes();
+    Throwable failure = ended.failure();
+    backing().afterCall(failure != null);
+    if (by.isAbandoned()) {
+      return;
+    }
+    if (failure == null) {
+      onReturned(ended);
+    } else {
+      by.discard(ended);
+      onFailed(ended, failure);
+    }
+  }
+
+  /** There is nothing to fetch ahead. */
+  @Override
+  public final @Nullable Request request() {
+    return null;
+  }
+
+  @Override
+  public final boolean isCall() {
+    return true;
+  }
+
+  @Override
+  public final int weightBytes() {
+    return 0;
+  }
+}

@@ -1,0 +1,196 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.api.Rows;
+import dev.understudy.protocol.Effect;
+import dev.understudy.state.calls.Instance.CallRows;
+import dev.understudy.state.rows.Changes;
+import dev.understudy.state.work.Invocation;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a service's code over a partition's rows. Its changes are only recorded, so that they
+ * can be dropped, and an error that passes through here fails it even if the service catches that.
+ */
+abstract class RowCall extends Invocation {
+  /** What a row costs beyond its key and value, in the log or in a list. */
+  static final int ROW_BYTES = 8;
+
+  /** Each deleted range slows the disk store's reads for a while, so short ones go row by row. */
+  private static final int SHORT_RANGE_ROWS = 64;
+
+  /** Such rows do not count towards a call's limit, so they get some of a frame's spare room. */
+  private static final int MOST_SHORT_RANGE_BYTES = 1 << 20;
+
+  final Runner runner;
+  final Instance instance;
+  long changedBytes;
+  private final @Nullable Changes changes;
+  private long shortRangeBytes;
+  private @Nullable Object thread;
+  private volatile boolean returned;
+
+  /** The changes are null for a read. */
+  RowCall(Runner runner, Instance instance, @Nullable Changes changes) {
+    this.runner = runner;
+    this.instance = instance;
+    this.changes = changes;
+  }
+
+  /** The service's code. */
+  abstract void perform();
+
+  /** The request whose method is running, if one is. Any thread may ask. */
+  abstract @Nullable Request request();
+
+  /** The outcome of a single call that has not failed. */
+  abstract Effect effect();
+
+  /** How many of the cheapest calls would have taken about as long. */
+  int cost() {
+    return 1;
+  }
+
+  void countRead(int bytes) {}
+
+  void chargeChanges() {}
+
+  @Override
+  protected final void body() {
+    thread = CallingThread.identity();
+    try {
+      perform();
+    } finally {
+      returned = true;
+    }
+  }
+
+  /** Comes on the worker, once the call is out of the state for good. */
+  void settle() {
+    if (returned) {
+      runner.shared.vacate(instance.seat(), this);
+    }
+  }
+
+  @Override
+  protected boolean isAbandoned() {
+    return runner.isAbandoned();
+  }
+
+  boolean hasReturned() {
+    return returned;
+  }
+
+  boolean isRunningOn(Instance other) {
+    return instance == other && !returned;
+  }
+
+  /** Nothing here is locked, so a second thread would garble the changes that go into the log. */
+  void requireOwnThread() {
+    if (!CallingThread.identity().equals(thread)) {
+      Breach breach = new Breach("used its store from another thread, as a parallel stream does");
+      failure = failure == null ? breach : failure;
+      throw breach;
+    }
+  }
+
+  /** What a write has changed so far. */
+  Changes changes() {
+    return Objects.requireNonNull(changes);
+  }
+
+  byte @Nullable [] get(CallRows group, byte[] key) {
+    try {
+      enter();
+      byte[] value = group.latest(key);
+      countRead(key.length + (value == null ? 0 : value.length));
+      return value;
+    } catch (Error error) {
+      failure = failure == null ? error : failure;
+      throw error;
+    } finally {
+      inState = false;
+    }
+  }
+
+  void scan(CallRows group, byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
+    Rows.Visitor outsideState =
+        (key, value) -> {
+          countRead(key.length + value.length);
+          inState = false;
+          boolean wanted = visitor.visit(key, value);
+          enter();
+          return wanted;
+        };
+    try {
+      enter();
+      if (descending) {
+        group.latest().descend(from, to, outsideState);
+      } else {
+        group.latest().ascend(from, to, outsideState);
+      }
+    } catch (Error error) {
+      failure = failure == null ? error : failure;
+      throw error;
+    } finally {
+      inState = false;
+    }
+  }
+
+  /** Puts a value, or deletes the row if there is none. */
+  void change(CallRows group, byte[] key, byte @Nullable [] value) {
+    try {
+      enter();
+      if (value == null) {
+        record(group, key.length).delete(group.name, key);
+      } else {
+        record(group, key.length + value.length).put(group.name, key, value);
+      }
+    } catch (Error error) {
+      failure = failure == null ? error : failure;
+      throw error;
+    } finally {
+      inState = false;
+    }
+  }
+
+  void deleteRange(CallRows group, byte[] from, byte[] to) {
+    try {
+      enter();
+      List<byte[]> keys = new ArrayList<>();
+      group
+          .latest()
+          .ascend(from, to, (key, value) -> keys.add(key) && keys.size() <= SHORT_RANGE_ROWS);
+      long rowByRowBytes = 0;
+      for (byte[] key : keys) {
+        rowByRowBytes += ROW_BYTES + key.length;
+      }
+      if (keys.size() > SHORT_RANGE_ROWS
+          || shortRangeBytes + rowByRowBytes > MOST_SHORT_RANGE_BYTES) {
+        record(group, from.length + to.length).deleteRange(group.name, from, to);
+      } else {
+        shortRangeBytes += rowByRowBytes;
+        keys.forEach(key -> record(group, key.length).delete(group.name, key));
+      }
+    } catch (Error error) {
+      failure = failure == null ? error : failure;
+      throw error;
+    } finally {
+      inState = false;
+    }
+  }
+
+  /** Counts a change, and returns where it is to be recorded. */
+  private Changes record(CallRows group, int bytes) {
+    Changes made = changes();
+    changedBytes += ROW_BYTES + bytes + (made.isIn(group.name) ? 0 : ROW_BYTES + group.name.length);
+    if (changedBytes - shortRangeBytes > Effect.MAX_CHANGE_BYTES) {
+      throw new Breach("changed over " + (Effect.MAX_CHANGE_BYTES >> 20) + " MiB of rows");
+    }
+    chargeChanges();
+    instance.rows.onChanged(group.bits);
+    return made;
+  }
+}

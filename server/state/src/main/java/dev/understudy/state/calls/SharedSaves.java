@@ -1,0 +1,205 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.service.Versions;
+import dev.understudy.state.machine.RestoreStep;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The entries of a heap service's partition that wait to run, in one term. One job is at the worker
+ * at a time, and the writes that come meanwhile share the next one's save. It belongs to the loop.
+ */
+final class SharedSaves {
+  private static final int MOST_WRITES = 4096;
+
+  /** A longer write goes alone, so that an entry fits in a frame. */
+  private static final int MOST_BYTES = 256 << 10;
+
+  private static final int LARGE_STATE_BYTES = 64 << 10;
+
+  /** A call that never returns must not hold up every other large partition. */
+  private static final long LONGEST_TURN_NANOS = 1_000_000_000;
+
+  private static final long PRETENDED_SAVE_NANOS = 20_000_000;
+
+  private final StoreCalls calls;
+  private final Runner runner;
+  private final Environment env;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
+  private boolean isAtWork;
+  private int groupSize = MOST_WRITES;
+  private boolean needsTurn;
+
+  /** Ends the turn, and is null without one. */
+  private @Nullable Timer turn;
+
+  /** It is not tried again in this term. */
+  private long failedVersion = Versions.UNNAMED;
+
+  private @Nullable Waiting lastUpgrade;
+
+  /** An entry that is not complete. */
+  static final class Waiting {
+    private final Entry draft;
+    private final Completed then;
+    private final List<StoreJob> readsBehind = new ArrayList<>(0);
+
+    /** Set on the worker once its write has been dropped, so that it does not run again. */
+    @Nullable Effect verdict;
+
+    private Waiting(Entry draft, Completed then) {
+      this.draft = draft;
+      this.then = then;
+    }
+
+    Request request() {
+      return Request.toWrite(draft, Objects.requireNonNull(draft.write()));
+    }
+
+    private boolean isCall() {
+      Write write = draft.write();
+      return write != null && !RestoreStep.isIn(write.bytes(), write.offset(), write.length());
+    }
+  }
+
+  SharedSaves(StoreCalls calls, Runner runner) {
+    this.calls = calls;
+    this.runner = runner;
+    env = runner.shared.host.env();
+  }
+
+  void add(Entry draft, Completed then) {
+    waiting.add(new Waiting(draft, then));
+    if (draft.write() == null) {
+      lastUpgrade = waiting.getLast();
+    }
+    if (!isAtWork) {
+      isAtWork = true;
+      if (env.rarely("writes wait for a slow save")) {
+        env.schedule(env.random().nextLong(PRETENDED_SAVE_NANOS), this::goOn);
+      } else {
+        env.atEndOfTurn(this::goOn);
+      }
+    }
+  }
+
+  /** A read may pass waiting writes, but not a change of version, whose methods it may call. */
+  void addRead(StoreJob read) {
+    if (lastUpgrade == null) {
+      runner.shared.queue.add(read);
+    } else {
+      lastUpgrade.readsBehind.add(read);
+    }
+  }
+
+  /** The reads learn at the worker that the term is over. */
+  void end() {
+    while (!waiting.isEmpty()) {
+      removeOldest();
+    }
+  }
+
+  private Waiting removeOldest() {
+    Waiting oldest = waiting.remove();
+    lastUpgrade = oldest == lastUpgrade ? null : lastUpgrade;
+    oldest.readsBehind.forEach(runner.shared.queue::add);
+    return oldest;
+  }
+
+  private void goOn() {
+    endTurn();
+    if (waiting.isEmpty()) {
+      isAtWork = false;
+    } else if (needsTurn) {
+      runner.shared.largeSaves.take(
+          () -> {
+            turn = env.schedule(LONGEST_TURN_NANOS, this::endTurn);
+            sendNext();
+          });
+    } else {
+      sendNext();
+    }
+  }
+
+  private void endTurn() {
+    if (turn != null) {
+      turn.cancel();
+      turn = null;
+      runner.shared.largeSaves.release();
+    }
+  }
+
+  private void sendNext() {
+    Waiting oldest = waiting.peek();
+    if (oldest == null) {
+      goOn();
+    } else if (oldest.isCall()) {
+      runner.shared.queue.add(new WriteGroup(calls, runner, this, nextGroup()));
+    } else if (oldest.draft.write() == null && mayUpgrade()) {
+      runner.shared.queue.add(new Upgrade(calls, runner, this, oldest.draft, turn != null));
+    } else {
+      calls.runAlone(oldest.draft, entry -> onCompleted(List.of(entry), 0));
+    }
+  }
+
+  private boolean mayUpgrade() {
+    long enabled = runner.shared.host.events().enabledVersion();
+    return enabled != Versions.UNNAMED && enabled != failedVersion;
+  }
+
+  private List<Waiting> nextGroup() {
+    List<Waiting> group = new ArrayList<>();
+    int bytes = 0;
+    for (Waiting each : waiting) {
+      bytes += each.draft.weightBytes();
+      if (!group.isEmpty() && (!each.isCall() || group.size() == groupSize || bytes > MOST_BYTES)) {
+        break;
+      }
+      group.add(each);
+    }
+    return group;
+  }
+
+  /** Takes the oldest entries. There are none only if the term or the state has ended. */
+  void onCompleted(List<Entry> entries, int stateBytes) {
+    if (entries.isEmpty() || waiting.isEmpty()) {
+      endTurn();
+      return;
+    } else if (entries.size() > 1) {
+      env.reached("writes share a save");
+    }
+    needsTurn = stateBytes > LARGE_STATE_BYTES;
+    groupSize = Math.min(2 * groupSize, MOST_WRITES);
+    for (int i = 0; i < entries.size() && !waiting.isEmpty(); i++) {
+      removeOldest().then.accept(entries.get(i));
+    }
+    goOn();
+  }
+
+  /** A group has failed, and so many of its writes are to be tried next. */
+  void onUndone(int nextSize) {
+    env.reached("a group of writes is undone");
+    groupSize = nextSize;
+    goOn();
+  }
+
+  /** All of a loop's partitions come to a change of version at the same moment. */
+  void onTurnNeeded() {
+    needsTurn = true;
+    goOn();
+  }
+
+  void onUpgradeFailed(long version) {
+    failedVersion = version;
+  }
+}

@@ -1,0 +1,140 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Place;
+import dev.understudy.protocol.Write;
+import dev.understudy.state.calls.SharedSaves.Waiting;
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.rows.Changes;
+import dev.understudy.state.work.Invocation;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes of a heap service that share one save. The last one's entry carries them all, so they
+ * commit together or not at all. If anything fails, none is completed, and all but the one to blame
+ * run again.
+ */
+final class WriteGroup extends HeapJob {
+  private static final byte[] NOTHING = {};
+
+  private final SharedSaves saves;
+  private final List<Waiting> writes;
+  private final List<Plan> plans = new ArrayList<>();
+  private final List<Waiting> running = new ArrayList<>();
+  private final List<Entry> completed = new ArrayList<>();
+  private int nextSize;
+  private @Nullable String warning;
+
+  /**
+   * How a write gets its outcome.
+   *
+   * @param known null if it has the result of that run
+   */
+  private record Plan(@Nullable Effect known, int run, boolean repeats) {}
+
+  private record Id(long client, long sequence) {}
+
+  WriteGroup(StoreCalls calls, Runner by, SharedSaves saves, List<Waiting> writes) {
+    super(calls, by);
+    this.saves = saves;
+    this.writes = writes;
+  }
+
+  @Override
+  @Nullable List<Request> prepare(PartitionMachine machine) {
+    Map<Id, Integer> runs = new HashMap<>();
+    Chains chains = new Chains();
+    for (Waiting each : writes) {
+      Request request = each.request();
+      Write write = request.write();
+      Place place = write.place();
+      Effect known = by.screen(machine, request, place != null && chains.isNext(0, 0, place));
+      Id id = new Id(write.client(), write.sequence());
+      Integer first = runs.get(id);
+      if (known != null && known.kind() != Effect.Kind.RAN) {
+        plans.add(new Plan(known, 0, false));
+      } else if (first != null) {
+        plans.add(new Plan(plans.get(first).known, plans.get(first).run, true));
+      } else {
+        runs.put(id, plans.size());
+        Effect dropped = each.verdict != null ? each.verdict : known;
+        plans.add(new Plan(dropped, running.size(), false));
+        if (dropped == null) {
+          running.add(each);
+        }
+      }
+      if (place != null && (known == null || Expiries.settles(known))) {
+        chains.onTaken(0, 0, place);
+      }
+    }
+    if (running.isEmpty()) {
+      complete(List.of(), new Changes());
+      return null;
+    }
+    return running.stream().map(Waiting::request).toList();
+  }
+
+  @Override
+  void onReturned(HeapCall ended) {
+    complete(ended.results(), ended.changes());
+  }
+
+  /** Completes the writes up to the first that has yet to run. */
+  private void complete(List<byte[]> results, Changes changes) {
+    List<Entry> carried = new ArrayList<>();
+    for (Plan plan : plans) {
+      if (plan.known == null && plan.run >= results.size()) {
+        break;
+      }
+      Effect effect =
+          plan.known != null ? plan.known : new Effect(Effect.Kind.RAN, results.get(plan.run));
+      Request request = writes.get(carried.size()).request();
+      carried.add(
+          by.keepCarried(
+              request, plan.repeats ? new Effect(Effect.Kind.REPEATED, effect.result()) : effect));
+      completed.add(request.entry().standIn());
+    }
+    Effect shared = changes.toEffect(NOTHING);
+    Entry carrier = completed.remove(completed.size() - 1).carrying(carried, shared);
+    by.keepChanges(carrier, shared);
+    completed.add(carrier);
+  }
+
+  @Override
+  void onFailed(HeapCall ended, Throwable failure) {
+    int part = ended.part();
+    if (part >= 0 || running.size() == 1) {
+      Waiting culprit = running.get(Math.max(part, 0));
+      drop(culprit, failure);
+      nextSize = writes.indexOf(culprit) + 1;
+    } else if (ended.isLoading()) {
+      running.forEach(each -> drop(each, failure));
+      nextSize = writes.size();
+    } else {
+      nextSize = writes.size() / 2;
+    }
+  }
+
+  private void drop(Waiting write, Throwable failure) {
+    write.verdict = by.dropped(write.request(), Invocation.causeOf(failure));
+    warning = by.warningOf(write.request(), failure);
+  }
+
+  @Override
+  void report() {
+    if (warning != null) {
+      by.shared.warn(warning);
+    }
+    if (nextSize > 0) {
+      saves.onUndone(nextSize);
+    } else {
+      saves.onCompleted(completed, stateBytes);
+    }
+  }
+}

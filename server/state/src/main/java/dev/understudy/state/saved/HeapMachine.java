@@ -1,0 +1,113 @@
+package dev.understudy.state.saved;
+
+import dev.understudy.api.Store;
+import dev.understudy.service.Dropped;
+import dev.understudy.service.Schema;
+import dev.understudy.service.Service;
+import dev.understudy.service.StateMachine;
+import dev.understudy.service.SystemGroups;
+import dev.understudy.service.Versions;
+import dev.understudy.state.rows.Groups;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of a {@code HeapState} service, in the version of the code that its rows name. It
+ * must not be used after one of its methods has thrown.
+ */
+public final class HeapMachine implements StateMachine {
+  private final Versions versions;
+  private final Store store;
+  private final HeapRows rows;
+  private long version;
+  private @Nullable StateMachine instance;
+  private @Nullable Schema schema;
+  private volatile int stateBytes;
+
+  public HeapMachine(Versions versions, Store store, Groups groups) {
+    this.versions = versions;
+    this.store = store;
+    rows = new HeapRows(groups.rows(SystemGroups.heapState()));
+  }
+
+  public boolean isLoaded() {
+    return instance != null;
+  }
+
+  /** The size of what was last loaded or saved. Any thread may ask. */
+  public int stateBytes() {
+    return stateBytes;
+  }
+
+  /**
+   * Comes before all else. The enabled version starts an empty partition, and takes over from code
+   * that this node does not have, as after a restore.
+   *
+   * @param upgrading whether it takes over in any case
+   */
+  public void load(long enabled, boolean upgrading) {
+    HeapRows.Saved saved = rows.read();
+    version =
+        saved == null || upgrading || versions.code(saved.version()) == null
+            ? enabled
+            : saved.version();
+    schema = versions.descriptionUnlessOwn(version);
+    instance = code().open(store);
+    if (saved != null) {
+      stateBytes = saved.state().length;
+      Saving.load(instance, saved.state());
+      restoreOrder(saved.state(), Saving.save(instance));
+    }
+  }
+
+  /** Puts the state in the rows, and goes on with an instance that has loaded it. */
+  public void save() {
+    StateMachine old = Objects.requireNonNull(instance);
+    byte[] saved = Saving.save(old);
+    stateBytes = saved.length;
+    instance = code().open(store);
+    restoreOrder(saved, Saving.reload(old, saved, instance));
+    rows.write(version, saved);
+  }
+
+  /**
+   * Follows every load. If the instance saves something else, that is loaded in its turn. That
+   * turns back a queue which load has reversed, and does no harm to a list of what a hash table
+   * holds.
+   */
+  private void restoreOrder(byte[] loaded, byte[] savedAgain) {
+    if (!Arrays.equals(loaded, savedAgain)) {
+      instance = code().open(store);
+      Saving.load(instance, savedAgain);
+    }
+  }
+
+  @Override
+  public byte[] write(byte[] command, long wallMillis, long seed) {
+    byte[] refusal = refusalOf(command);
+    return refusal != null
+        ? refusal
+        : Objects.requireNonNull(instance).write(command, wallMillis, seed);
+  }
+
+  @Override
+  public byte[] read(byte[] command) {
+    byte[] refusal = refusalOf(command);
+    return refusal != null ? refusal : Objects.requireNonNull(instance).read(command);
+  }
+
+  /** The cluster admits the calls of a new version even if this partition could not pass to it. */
+  private byte @Nullable [] refusalOf(byte[] command) {
+    String unknown = schema == null ? null : schema.unknownIn(command);
+    return unknown == null
+        ? null
+        : Dropped.result(
+            "this partition runs version %s of the service, which cannot take the call: %s; it changed nothing"
+                .formatted(Versions.name(version), unknown));
+  }
+
+  private Service code() {
+    return Objects.requireNonNull(versions.code(version), "the enabled version is not kept here");
+  }
+}
