@@ -102,11 +102,11 @@ public final class Exporter {
   }
 
   private static @Nullable Object decode(Shape shape, byte[] state) {
-    if (!shape.holdsAllOf(state)) {
+    try { return shape.plain(state); } catch (MalformedException later) {
       throw new Failure(
           "a state holds what only a later version of the service knows. What was printed is only a part. Run the command again once every node has that version.");
     }
-    return Plain.read(shape, new Decoder(state));
+    
   }
 
   private void printLine(Record line) {

@@ -9,8 +9,7 @@ import dev.understudy.api.ServiceException;
 public final class Misuse extends IllegalStateException {
   private static final long serialVersionUID = 1;
 
-  /** Starts the cause of a write that is dropped for what its service's save or load did. */
-  public static final String BAD_STATE = "left a state that ";
+  
 
   public Misuse(String rule) {
     super(rule);
@@ -20,9 +19,9 @@ public final class Misuse extends IllegalStateException {
     return new Misuse("the result cannot be sent: " + bad.getMessage());
   }
 
-  /** Whether the text of a call's error tells of one, if only as the cause of another. */
+  /** Whether the text of a call's error names this exception, if only as the cause of another. */
   public static boolean isIn(String error) {
     return error.contains(Misuse.class.getName())
-        || (error.startsWith(ServiceException.DROPPED) && error.contains(BAD_STATE));
+        ;
   }
 }

@@ -166,6 +166,12 @@ public record Shape(Kind kind, List<Field> parts) {
     }
   }
 
+  /** A value as a plain one. Throws {@link MalformedException} if this shape cannot hold it all. */
+  public @Nullable Object plain(byte[] value) {
+    walk(new Decoder(value), Scalars::skip);
+    return Plain.read(this, new Decoder(value));
+  }
+
   /** Passes over a caller's value, and throws if it does not fit or is past a limit. */
   void check(Decoder in) {
     walk(in, Scalars::checkArgument);

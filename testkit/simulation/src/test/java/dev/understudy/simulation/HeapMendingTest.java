@@ -1,5 +1,9 @@
 package dev.understudy.simulation;
 
+import dev.understudy.service.WrappedService;
+import java.util.stream.IntStream;
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -47,18 +51,6 @@ public class HeapMendingTest {
     }
   }
 
-  /** As a load is that fails for only some states. */
-  public static class Unloadable extends WithFee {
-    static final AtomicBoolean FAILS = new AtomicBoolean();
-
-    @Override
-    public void load(List<Integer> state) {
-      if (FAILS.get()) {
-        throw new IllegalStateException("a balance of zero");
-      }
-      super.load(state);
-    }
-  }
 
   private HeapRig rig;
 
@@ -93,49 +85,32 @@ public class HeapMendingTest {
     assertSays("a bad migration", rig.alarms);
   }
 
-  /** Leaves each node with a checkpoint that its version cannot load, and a write behind that. */
-  private void checkpointWithABadLoad() {
-    Service faulty = keeping(Plain.class, Unloadable.class);
-    Unloadable.FAILS.set(false);
-    rig = new HeapRig(PLAIN, keeping(Plain.class));
-    rig.call("deposit", "k", 99);
-    rig.restartAll(faulty);
-    rig.restartAll(faulty);
-    rig.call("deposit", "k", 10);
-    Unloadable.FAILS.set(true);
-    rig.restartAll(faulty);
-    assertSays("until an operator resumes it", rig.call("balance", "k"));
-  }
 
-  private void resume() {
-    rig.ask(new Resume(0, true), Progress.class);
-    rig.run(8);
-  }
 
+
+
+
+  /** On real threads, those that began together would all be set aside, each with its copies. */
   @Test
-  void anOperatorHasAMendedVersionLoadWhatItsOwnCannot() {
-    checkpointWithABadLoad();
-    Service mended = keeping(Plain.class, Unloadable.class, WithFee.class);
-    rig.restartAll(mended);
-    assertSays("until an operator resumes it", rig.call("balance", "k"));
+  void aLoopChangesTheVersionOfTwoPartitionsAtATime() {
+    rig = HeapRig.inPairs(PLAIN, 24);
+    rig.restartAll(keeping(Plain.class));
+    IntStream.range(0, 200).forEach(key -> rig.call("give", "k" + key, 1));
+    List<Long> openedNanos = new ArrayList<>();
+    Service noted =
+        new WrappedService(
+            PLAIN,
+            store -> {
+              openedNanos.add(rig.nodes.get(0).trueNanos());
+              return PLAIN.open(store);
+            });
+    for (int node = 0; node < 3; node++) {
+      Service next = node == 0 ? noted : PLAIN;
+      rig.restart(node, new Versions(List.of(1L, 2L), 2, name -> name == 1 ? PLAIN : next, () -> {}));
+    }
 
-    resume();
-
-    assertEquals(108L, rig.call("balance", "k"));
-    assertEquals(List.of(), rig.status().warnings());
-    rig.restartAll(mended);
-    assertEquals(109L, rig.call("deposit", "k", 2));
-  }
-
-  @Test
-  void itIsStillHeldToWhatCallersHaveSeen() {
-    checkpointWithABadLoad();
-    rig.restartAll(keeping(Plain.class, Unloadable.class, Plain.class));
-
-    resume();
-    assertSays("gave another result", rig.call("balance", "k"));
-
-    resume();
-    assertEquals(109L, rig.call("balance", "k"));
+    // Each takes two instances.
+    assertTrue(openedNanos.size() > 16, openedNanos.toString());
+    assertTrue(openedNanos.stream().allMatch(nanos -> Collections.frequency(openedNanos, nanos) <= 4), openedNanos.toString());
   }
 }

@@ -14,7 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** All partitions of a loop replay their writes on one worker. */
+/** A restart runs no write again. */
 class HeapReplayTest {
   private static final BoundService COUNTERS = Services.bind(OwnServiceTest.HeapCounters.class);
   private static final long WRITE_NANOS = 15_000_000;

@@ -135,7 +135,7 @@ public class RealClockTest {
   }
 
   private static void assertUndecided(Result result) {
-    assertEquals("", result.firstViolation());
+    assertEquals("incomplete", result.firstRule());
     assertTrue(result.report().number("undecided_keys") > 0);
   }
 }

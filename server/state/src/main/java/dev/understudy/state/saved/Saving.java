@@ -31,7 +31,7 @@ final class Saving {
     try {
       return instance.saveState();
     } catch (Exception thrown) {
-      throw new Failed(Misuse.BAD_STATE + "cannot be saved", thrown);
+      throw new Failed("left a state that cannot be saved", thrown);
     }
   }
 
@@ -55,13 +55,12 @@ final class Saving {
       fresh.loadState(saved);
       again = fresh.saveState();
     } catch (Exception thrown) {
-      throw new Failed(Misuse.BAD_STATE + "cannot be loaded and saved again", thrown);
+      throw new Failed("left a state that cannot be loaded and saved again", thrown);
     }
     // A save that never gives the same twice, as one that notes the time, says nothing of load.
     if (!old.sameContent(saved, again) && old.sameContent(saved, save(old))) {
       throw new Invocation.Breach(
-          Misuse.BAD_STATE
-              + "differs once it is loaded, so load does not take all that save gives");
+          "left a state that differs once it is loaded, so load does not take all that save gives");
     }
     return again;
   }
