@@ -4,7 +4,7 @@ import dev.understudy.api.HeapState;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Accounts in ordinary maps, with no locks, files or sockets. */
+/** All of a partition's accounts in one instance. */
 public class Ledger implements Wallet, HeapState<Ledger.State> {
   private final Map<String, Long> balances = new HashMap<>();
   private final Map<String, Long> overdrafts = new HashMap<>();

@@ -1,5 +1,7 @@
 package dev.understudy.cli;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -138,5 +140,50 @@ class HeapServiceTest {
             .json();
 
     assertTrue(report.get("upgraded_writes").asLong() > 0, report.toString());
+  }
+
+
+  private static final String BY_KEY =
+      """
+      import dev.understudy.api.*;
+
+      interface Purse {
+        @Write long deposit(@Key String key, long cents);
+        @Read long balance(@Key String key);
+      }
+
+      public class Impl implements Purse, KeyState<Long> {
+        private long cents;
+        public long deposit(String key, long more) { return cents += more - FEE; }
+        public long balance(String key) { return cents; }
+        public Long save() { return cents; }
+        public void load(Long state) { cents = state; }
+      }
+      """;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupIsRestoredUnderANewVersionAndExportedReadably(boolean byKey) throws Exception {
+    String source = byKey ? BY_KEY : SOURCE;
+    Path backup = scratch.resolve("backup");
+    Path directory = scratch.resolve("first");
+    try {
+      String address = start(directory, Run.compile(scratch, source.replace("FEE", "0")));
+      String id = run("call", "--cluster", address, "--new-id").exits(0);
+      run("call", "--cluster", address, "--id", id, "deposit", "ann", 100).exits(0);
+      run("backup", "--cluster", address, "--to", backup).exits(0);
+      run("cluster", "down", "--dir", directory).exits(0);
+
+      directory = scratch.resolve("second");
+      address = start(directory, Run.compile(scratch, source.replace("FEE", "1")));
+      run("restore", "--cluster", address, "--from", backup).exits(0);
+      assertEquals("100", run("call", "--cluster", address, "--id", id, "deposit", "ann", 100).exits(0));
+      assertEquals("109", run("call", "--cluster", address, "deposit", "ann", 10).exits(0));
+      assertEquals(
+          byKey ? "\"key\":\"ann\",\"state\":109}" : "\"state\":{\"ann\":109}}",
+          run("export", "--cluster", address).exits(0).split(",", 2)[1]);
+    } finally {
+      run("cluster", "down", "--dir", directory).exits(0);
+    }
   }
 }

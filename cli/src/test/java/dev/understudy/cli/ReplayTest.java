@@ -1,5 +1,10 @@
 package dev.understudy.cli;
 
+import java.util.concurrent.CompletableFuture;
+import dev.understudy.remote.Remote;
+import dev.understudy.remote.Cluster;
+import dev.understudy.api.Write;
+import dev.understudy.api.Key;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -31,9 +36,14 @@ class ReplayTest {
   private static final String ON_THE_HEAP =
       """
       import dev.understudy.api.*;
-      interface Tickets { @Write long take(@Key String key, long amount); }
+      interface Tickets {
+        @Write long take(@Key String key, long amount);
+        @Read long taken(@Key String key);
+      }
+
       public class Impl implements Tickets, HeapState<Long> {
         private long taken;
+        public long taken(String key) { return taken; }
         public long take(String key, long amount) { CHANGE; return taken += amount; }
         public Long save() { return taken; }
         public void load(Long state) { taken = state; }
@@ -153,7 +163,7 @@ class ReplayTest {
   }
 
   @Test
-  void aHeapServiceIsComparedWithTheLoggedDigests() throws Exception {
+  void aHeapServiceIsComparedWithTheLoggedResults() throws Exception {
     Path same = build(ON_THE_HEAP, "");
     String address = start(same);
     for (int amount = 1; amount <= 3; amount++) {
@@ -167,6 +177,28 @@ class ReplayTest {
     assertEquals(
         "[\"ann\",2] 2 true",
         line.get("args") + " " + line.get("result") + " " + line.get("differs"));
+  }
+
+  interface Tickets {
+    @Write
+    long take(@Key String key, long amount);
+  }
+
+  @Test
+  void writesThatSharedASaveAreReplayedThroughAnyOfThem() throws Exception {
+    Path same = build(ON_THE_HEAP, "");
+    try (Cluster cluster = Cluster.connect(start(same))) {
+      Remote<Tickets> tickets = cluster.service(Tickets.class);
+      Stream.generate(() -> tickets.async(each -> each.take("ann", 1))).limit(200).toList().forEach(CompletableFuture::join);
+    }
+    stop();
+
+    List<String> lines = replay(same).exits(0).lines().toList();
+    assertEquals(200, lines.size());
+    String index = new ObjectMapper().readTree(lines.get(149)).get("index").asText();
+    assertEquals(150, replay(same, "--to", index, "taken", "ann").json().get("result").asInt());
+    Path savingMore = build(ON_THE_HEAP.replace("return taken += amount", "return (taken += amount) == 200 ? taken++ : taken"), "");
+    replay(savingMore).refuses(1, "changes other rows than it did");
   }
 
   private Path build(String source, String change) throws IOException {
@@ -191,15 +223,9 @@ class ReplayTest {
         .exits(0);
   }
 
-  private Run replay(Path classes) throws IOException {
-    return run(
-        "replay",
-        "--dir",
-        scratch.resolve("cluster/node-0"),
-        "--partition=0",
-        "--service=Impl",
-        "--classpath",
-        classes);
+  private Run replay(Path classes, String... more) throws IOException {
+    Stream<Object> usual = Stream.of("replay", "--dir", scratch.resolve("cluster/node-0"), "--partition=0", "--service=Impl", "--classpath", classes);
+    return run(Stream.concat(usual, Stream.of(more)).toArray());
   }
 
   private Run replayRecordings(Path classes) throws IOException {

@@ -57,6 +57,9 @@ final class SharedSaves {
     /** Set on the worker once its write has been dropped, so that it does not run again. */
     @Nullable Effect verdict;
 
+/** Whether its caller had stopped waiting when its group was formed. */
+boolean isLate;
+
     private Waiting(Entry draft, Completed then) {
       this.draft = draft;
       this.then = then;
@@ -160,12 +163,14 @@ final class SharedSaves {
   private List<Waiting> nextGroup() {
     List<Waiting> group = new ArrayList<>();
     int bytes = 0;
+long now = env.nanos();
     for (Waiting each : waiting) {
       bytes += each.draft.weightBytes();
       if (!group.isEmpty() && (!each.isCall() || group.size() == groupSize || bytes > MOST_BYTES)) {
         break;
       }
-      group.add(each);
+      each.isLate = each.verdict == null && now > each.then.deadlineNanos();
+group.add(each);
     }
     return group;
   }
