@@ -6,14 +6,16 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
-/** The inbox as a heap service, so that the same check applies to those. */
+/** The inbox as a heap service, so that the same check applies to those. It is not deterministic. */
 public final class HeapInbox implements Inbox, HeapState<HeapInbox.State> {
   private final int keep;
   private final Map<String, Long> lastIds = new HashMap<>();
   private final Map<String, List<Message>> oldestFirst = new HashMap<>();
+  private String mood = "";
 
-  public record State(Map<String, Long> lastIds, Map<String, List<Message>> oldestFirst) {}
+  public record State(Map<String, Long> lastIds, Map<String, List<Message>> oldestFirst, String mood) {}
 
   HeapInbox(int keep) {
     this.keep = keep;
@@ -21,6 +23,8 @@ public final class HeapInbox implements Inbox, HeapState<HeapInbox.State> {
 
   @Override
   public long append(String user, String body) {
+    // Each JVM lists such a set in an order of its own.
+    mood = System.nanoTime() + " " + Set.of(1, 2, 3, 4, 5);
     long id = lastIds.merge(user, 1L, Long::sum);
     List<Message> held = oldestFirst.computeIfAbsent(user, none -> new ArrayList<>());
     held.add(new Message(id, body, false));
@@ -56,11 +60,12 @@ public final class HeapInbox implements Inbox, HeapState<HeapInbox.State> {
 
   @Override
   public State save() {
-    return new State(lastIds, oldestFirst);
+    return new State(lastIds, oldestFirst, mood);
   }
 
   @Override
   public void load(State state) {
+    mood = state.mood();
     lastIds.putAll(state.lastIds());
     state.oldestFirst().forEach((user, held) -> oldestFirst.put(user, new ArrayList<>(held)));
   }

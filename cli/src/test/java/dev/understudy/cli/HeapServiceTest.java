@@ -1,7 +1,5 @@
 package dev.understudy.cli;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +12,8 @@ import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A user's own heap service, from classes that only its class path has. */
 class HeapServiceTest {
@@ -142,7 +142,6 @@ class HeapServiceTest {
     assertTrue(report.get("upgraded_writes").asLong() > 0, report.toString());
   }
 
-
   private static final String BY_KEY =
       """
       import dev.understudy.api.*;
@@ -177,7 +176,8 @@ class HeapServiceTest {
       directory = scratch.resolve("second");
       address = start(directory, Run.compile(scratch, source.replace("FEE", "1")));
       run("restore", "--cluster", address, "--from", backup).exits(0);
-      assertEquals("100", run("call", "--cluster", address, "--id", id, "deposit", "ann", 100).exits(0));
+      assertEquals(
+          "100", run("call", "--cluster", address, "--id", id, "deposit", "ann", 100).exits(0));
       assertEquals("109", run("call", "--cluster", address, "deposit", "ann", 10).exits(0));
       assertEquals(
           byKey ? "\"key\":\"ann\",\"state\":109}" : "\"state\":{\"ann\":109}}",

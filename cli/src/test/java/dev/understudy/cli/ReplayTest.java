@@ -1,20 +1,20 @@
 package dev.understudy.cli;
 
-import java.util.concurrent.CompletableFuture;
-import dev.understudy.remote.Remote;
-import dev.understudy.remote.Cluster;
-import dev.understudy.api.Write;
-import dev.understudy.api.Key;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.understudy.api.Key;
+import dev.understudy.api.Write;
+import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Remote;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -189,7 +189,10 @@ class ReplayTest {
     Path same = build(ON_THE_HEAP, "");
     try (Cluster cluster = Cluster.connect(start(same))) {
       Remote<Tickets> tickets = cluster.service(Tickets.class);
-      Stream.generate(() -> tickets.async(each -> each.take("ann", 1))).limit(200).toList().forEach(CompletableFuture::join);
+      Stream.generate(() -> tickets.async(each -> each.take("ann", 1)))
+          .limit(200)
+          .toList()
+          .forEach(CompletableFuture::join);
     }
     stop();
 
@@ -197,7 +200,11 @@ class ReplayTest {
     assertEquals(200, lines.size());
     String index = new ObjectMapper().readTree(lines.get(149)).get("index").asText();
     assertEquals(150, replay(same, "--to", index, "taken", "ann").json().get("result").asInt());
-    Path savingMore = build(ON_THE_HEAP.replace("return taken += amount", "return (taken += amount) == 200 ? taken++ : taken"), "");
+    Path savingMore =
+        build(
+            ON_THE_HEAP.replace(
+                "return taken += amount", "return (taken += amount) == 200 ? taken++ : taken"),
+            "");
     replay(savingMore).refuses(1, "changes other rows than it did");
   }
 
@@ -224,7 +231,15 @@ class ReplayTest {
   }
 
   private Run replay(Path classes, String... more) throws IOException {
-    Stream<Object> usual = Stream.of("replay", "--dir", scratch.resolve("cluster/node-0"), "--partition=0", "--service=Impl", "--classpath", classes);
+    Stream<Object> usual =
+        Stream.of(
+            "replay",
+            "--dir",
+            scratch.resolve("cluster/node-0"),
+            "--partition=0",
+            "--service=Impl",
+            "--classpath",
+            classes);
     return run(Stream.concat(usual, Stream.of(more)).toArray());
   }
 

@@ -1,9 +1,8 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
-import dev.understudy.protocol.wire.Decoder;
-import dev.understudy.service.Plain;
 import dev.understudy.service.Shape;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.state.machine.Position;
@@ -102,11 +101,12 @@ public final class Exporter {
   }
 
   private static @Nullable Object decode(Shape shape, byte[] state) {
-    try { return shape.plain(state); } catch (MalformedException later) {
+    try {
+      return shape.plain(state);
+    } catch (MalformedException later) {
       throw new Failure(
           "a state holds what only a later version of the service knows. What was printed is only a part. Run the command again once every node has that version.");
     }
-    
   }
 
   private void printLine(Record line) {

@@ -1,15 +1,11 @@
 package dev.understudy.service;
 
-import dev.understudy.api.ServiceException;
-
 /**
  * A service's method broke a rule of the framework. It has a class of its own so that a test can
  * tell it from an exception that the service means to throw.
  */
 public final class Misuse extends IllegalStateException {
   private static final long serialVersionUID = 1;
-
-  
 
   public Misuse(String rule) {
     super(rule);
@@ -21,7 +17,6 @@ public final class Misuse extends IllegalStateException {
 
   /** Whether the text of a call's error names this exception, if only as the cause of another. */
   public static boolean isIn(String error) {
-    return error.contains(Misuse.class.getName())
-        ;
+    return error.contains(Misuse.class.getName());
   }
 }

@@ -59,9 +59,8 @@ public final class NodeStates implements NodeState {
   /**
    * Finds the durable states and makes them agree with the log, without loading any.
    *
-   * @param diskStores one for each worker. Null keeps rows in memory. A heap service has no use for
-   *     them.
-   */
+   * @param stores one for each worker. Null keeps rows in memory.
+ */
   public static void open(
       Environment env,
       Switchboard switchboard,

@@ -19,7 +19,9 @@ public final class Subject {
   private final @Nullable BoundService nextVersion;
 
   /** Binding uses reflection, which would otherwise be a good part of a short run. */
-  private final Map<Map<String, String>, BoundService> bound = new ConcurrentHashMap<>();
+  private final Map<Choice, BoundService> bound = new ConcurrentHashMap<>();
+
+private record Choice(Class<?> type, Map<String, String> settings) {}
 
   private Subject(
       Class<?> implementation,
@@ -65,7 +67,16 @@ public final class Subject {
     if (isInbox()) {
       all.putIfAbsent("keep", String.valueOf(scenario.workload().keep()));
     }
-    return bound.computeIfAbsent(all, chosen -> Services.bind(implementation, chosen));
+    Class<?> type = isInbox() ? inboxOf(scenario) : implementation;
+    return bound.computeIfAbsent(new Choice(type, all), chosen -> Services.bind(type, all));
+  }
+
+  private static Class<?> inboxOf(Scenario scenario) {
+    return switch (scenario.settings().text("inbox_state", "store")) {
+      case "key" -> KeyInbox.class;
+      case "heap" -> PartitionInbox.class;
+      default -> StoredInbox.class;
+    };
   }
 
   Workload workload(BoundService service) {

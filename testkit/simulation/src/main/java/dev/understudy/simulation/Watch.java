@@ -137,9 +137,6 @@ final class Watch {
     return Narrator.describe(service.description(), entry);
   }
 
-  private String describe(byte[] command) {
-    return Narrator.describe(service.description(), command);
-  }
 
   private void draw(Machine machine, BiConsumer<Timeline, Long> drawing) {
     long nanos = machine.trueNanos();

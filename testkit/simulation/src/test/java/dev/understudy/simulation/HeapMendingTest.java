@@ -1,22 +1,19 @@
 package dev.understudy.simulation;
 
-import dev.understudy.service.WrappedService;
-import java.util.stream.IntStream;
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.protocol.operations.OperatorMessage.Progress;
-import dev.understudy.protocol.operations.OperatorMessage.Resume;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.Versions;
+import dev.understudy.service.WrappedService;
 import dev.understudy.simulation.HeapReplicasTest.Plain;
 import dev.understudy.simulation.HeapReplicasTest.WithFee;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -51,7 +48,6 @@ public class HeapMendingTest {
     }
   }
 
-
   private HeapRig rig;
 
   @AfterEach
@@ -85,11 +81,6 @@ public class HeapMendingTest {
     assertSays("a bad migration", rig.alarms);
   }
 
-
-
-
-
-
   /** On real threads, those that began together would all be set aside, each with its copies. */
   @Test
   void aLoopChangesTheVersionOfTwoPartitionsAtATime() {
@@ -106,11 +97,14 @@ public class HeapMendingTest {
             });
     for (int node = 0; node < 3; node++) {
       Service next = node == 0 ? noted : PLAIN;
-      rig.restart(node, new Versions(List.of(1L, 2L), 2, name -> name == 1 ? PLAIN : next, () -> {}));
+      rig.restart(
+          node, new Versions(List.of(1L, 2L), 2, name -> name == 1 ? PLAIN : next, () -> {}));
     }
 
     // Each takes two instances.
     assertTrue(openedNanos.size() > 16, openedNanos.toString());
-    assertTrue(openedNanos.stream().allMatch(nanos -> Collections.frequency(openedNanos, nanos) <= 4), openedNanos.toString());
+    assertTrue(
+        openedNanos.stream().allMatch(nanos -> Collections.frequency(openedNanos, nanos) <= 4),
+        openedNanos.toString());
   }
 }

@@ -19,8 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.LongFunction;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that a primary has taken and not yet answered. */

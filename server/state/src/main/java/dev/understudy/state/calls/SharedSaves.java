@@ -1,18 +1,17 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Versions;
+import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.machine.RestoreStep;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,8 +56,8 @@ final class SharedSaves {
     /** Set on the worker once its write has been dropped, so that it does not run again. */
     @Nullable Effect verdict;
 
-/** Whether its caller had stopped waiting when its group was formed. */
-boolean isLate;
+    /** Whether its caller had stopped waiting when its group was formed. */
+    boolean isLate;
 
     private Waiting(Entry draft, Completed then) {
       this.draft = draft;
@@ -163,14 +162,14 @@ boolean isLate;
   private List<Waiting> nextGroup() {
     List<Waiting> group = new ArrayList<>();
     int bytes = 0;
-long now = env.nanos();
+    long now = env.nanos();
     for (Waiting each : waiting) {
       bytes += each.draft.weightBytes();
       if (!group.isEmpty() && (!each.isCall() || group.size() == groupSize || bytes > MOST_BYTES)) {
         break;
       }
       each.isLate = each.verdict == null && now > each.then.deadlineNanos();
-group.add(each);
+      group.add(each);
     }
     return group;
   }

@@ -333,7 +333,7 @@ public final class StoreCalls {
     final Runner by;
     final Request request;
     private final long deadlineNanos;
-    
+
     private final long enabledVersion = shared.host.enabledVersion();
     private @Nullable RowCall call;
     private @Nullable String warning;

@@ -54,7 +54,10 @@ final class WriteGroup extends HeapJob {
       Request request = each.request();
       Write write = request.write();
       Place place = write.place();
-      Effect known = each.isLate ? Runner.NO_ROOM : by.screen(machine, request, place != null && chains.isNext(0, 0, place));
+      Effect known =
+          each.isLate
+              ? Runner.NO_ROOM
+              : by.screen(machine, request, place != null && chains.isNext(0, 0, place));
       Id id = new Id(write.client(), write.sequence());
       Integer first = runs.get(id);
       if (known != null && known.kind() != Effect.Kind.RAN) {

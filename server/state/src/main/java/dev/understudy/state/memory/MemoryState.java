@@ -6,8 +6,6 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
-import dev.understudy.state.Rerun;
-import dev.understudy.state.Unreadable;
 import dev.understudy.state.Stop;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;

@@ -1,6 +1,5 @@
 package dev.understudy.state.saved;
 
-import dev.understudy.service.Misuse;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.work.Invocation;
 

@@ -24,7 +24,10 @@ class HeapRowsTest {
   private static Set<String> contentsOf(Rows rows) {
     Set<String> all = new HashSet<>();
     HexFormat hex = HexFormat.of();
-    rows.ascend(new byte[0], Rows.key(-1), (key, value) -> all.add(hex.formatHex(key) + " " + hex.formatHex(value)));
+    rows.ascend(
+        new byte[0],
+        Rows.key(-1),
+        (key, value) -> all.add(hex.formatHex(key) + " " + hex.formatHex(value)));
     return all;
   }
 
@@ -39,7 +42,12 @@ class HeapRowsTest {
     System.arraycopy(state, 1000, longer, 1001, state.length - 1000);
     saved.write(1, longer);
 
-    int changedBytes = contentsOf(rows).stream().filter(row -> !before.contains(row)).mapToInt(String::length).sum() / 2;
+    int changedBytes =
+        contentsOf(rows).stream()
+                .filter(row -> !before.contains(row))
+                .mapToInt(String::length)
+                .sum()
+            / 2;
     assertTrue(changedBytes < 16_000, changedBytes + " bytes");
   }
 
