@@ -1,8 +1,8 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
+import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.state.machine.Position;

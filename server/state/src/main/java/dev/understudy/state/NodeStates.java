@@ -60,7 +60,7 @@ public final class NodeStates implements NodeState {
    * Finds the durable states and makes them agree with the log, without loading any.
    *
    * @param stores one for each worker. Null keeps rows in memory.
- */
+   */
   public static void open(
       Environment env,
       Switchboard switchboard,

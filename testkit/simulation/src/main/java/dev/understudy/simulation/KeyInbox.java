@@ -30,7 +30,8 @@ final class KeyInbox implements Inbox, KeyState<KeyInbox.State> {
 
   @Override
   public int markRead(String user, long upToId) {
-    newestFirst.replaceAll(each -> each.id() > upToId ? each : new Message(each.id(), each.body(), true));
+    newestFirst.replaceAll(
+        each -> each.id() > upToId ? each : new Message(each.id(), each.body(), true));
     return unread(user);
   }
 

@@ -17,20 +17,30 @@ final class PartitionInbox implements Inbox, HeapState<Map<String, KeyInbox.Stat
     this.keep = keep;
   }
 
-@Override
-public long append(String user, String body) { return toWrite(user).append(user, body); }
+  @Override
+  public long append(String user, String body) {
+    return toWrite(user).append(user, body);
+  }
 
-@Override
-public int markRead(String user, long upToId) { return toWrite(user).markRead(user, upToId); }
+  @Override
+  public int markRead(String user, long upToId) {
+    return toWrite(user).markRead(user, upToId);
+  }
 
-@Override
-public boolean delete(String user, long id) { return toWrite(user).delete(user, id); }
+  @Override
+  public boolean delete(String user, long id) {
+    return toWrite(user).delete(user, id);
+  }
 
-@Override
-public List<Message> list(String user, int limit) { return toRead(user).list(user, limit); }
+  @Override
+  public List<Message> list(String user, int limit) {
+    return toRead(user).list(user, limit);
+  }
 
-@Override
-public int unread(String user) { return toRead(user).unread(user); }
+  @Override
+  public int unread(String user) {
+    return toRead(user).unread(user);
+  }
 
   private KeyInbox toWrite(String user) {
     return inboxes.computeIfAbsent(user, absent -> new KeyInbox(keep));

@@ -21,7 +21,7 @@ public final class Subject {
   /** Binding uses reflection, which would otherwise be a good part of a short run. */
   private final Map<Choice, BoundService> bound = new ConcurrentHashMap<>();
 
-private record Choice(Class<?> type, Map<String, String> settings) {}
+  private record Choice(Class<?> type, Map<String, String> settings) {}
 
   private Subject(
       Class<?> implementation,

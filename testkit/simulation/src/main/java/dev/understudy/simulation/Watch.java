@@ -137,7 +137,6 @@ final class Watch {
     return Narrator.describe(service.description(), entry);
   }
 
-
   private void draw(Machine machine, BiConsumer<Timeline, Long> drawing) {
     long nanos = machine.trueNanos();
     machine.tell(() -> drawing.accept(Objects.requireNonNull(timeline), nanos));

@@ -137,7 +137,8 @@ final class Keys {
               Map.entry("pacing", FLAG),
               Map.entry("mixed_settings", FLAG),
               Map.entry("misbehaving", FLAG),
-Map.entry("inbox_state", choice("inbox_state", new String[] {"store", "key", "heap"})),
+              Map.entry(
+                  "inbox_state", choice("inbox_state", new String[] {"store", "key", "heap"})),
               Map.entry("call_time", time(100 * MILLISECOND)),
               Map.entry("call_memory", size(32 << 20, 1L << 40)),
               Map.entry("recover", FLAG),

@@ -108,8 +108,10 @@ final class ScenarioDraw {
     if (base == null && inbox && links.oneIn(40)) {
       draw.slowLinks(links);
     }
-    if (base == null && inbox) { draw.inboxState(new Dice(SeededRandom.mix(seed, 81))); }
-Scenario drawn = draw.scenario;
+    if (base == null && inbox) {
+      draw.inboxState(new Dice(SeededRandom.mix(seed, 81)));
+    }
+    Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
     faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());
     Dice images = new Dice(SeededRandom.mix(seed, 79));
@@ -229,7 +231,9 @@ Scenario drawn = draw.scenario;
 
   /** A state that is saved whole at each write must stay small. */
   private void inboxState(Dice kinds) {
-    if (scenario.workload().maxBodyBytes() <= 100 && scenario.workload().keep() <= 20 && kinds.oneIn(2)) {
+    if (scenario.workload().maxBodyBytes() <= 100
+        && scenario.workload().keep() <= 20
+        && kinds.oneIn(2)) {
       set("settings.inbox_state", kinds.pick("key", "heap", "heap"));
     }
   }
