@@ -52,11 +52,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls that block or fail badly, on real threads, which the emulator does not have. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@Isolated
 class SlowCallTest implements Host.Events {
   private static final Semaphore GO_ON = new Semaphore(0);
   private static final BlockingQueue<Error> CAUGHT = new LinkedBlockingQueue<>();

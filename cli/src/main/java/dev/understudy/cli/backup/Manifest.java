@@ -65,7 +65,7 @@ record Manifest(
     if (Arrays.equals(known, other)) {
       return known;
     }
-    return Schemas.objection(known, other) == null
+    return Schemas.objectionToData(known, other) == null
         ? Admissions.inheriting(known, other)
         : Admissions.inheriting(other, known);
   }

@@ -1,7 +1,7 @@
 package dev.understudy.service;
 
-import dev.understudy.api.KeyState;
 import dev.understudy.api.HeapState;
+import dev.understudy.api.KeyState;
 import dev.understudy.api.SameParameterOrder;
 import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
@@ -81,11 +81,13 @@ public final class BoundService implements Service {
     }
     description =
         new Schema(
-            contract.type().getSimpleName(),
-            contract.methods().stream().map(TypedMethod::signature).toList(),
-            state.shape(),
-            factory.choices(),
-            List.of(), List.copyOf(stored)).statingSameOrder(contract.type().isAnnotationPresent(SameParameterOrder.class));
+                contract.type().getSimpleName(),
+                contract.methods().stream().map(TypedMethod::signature).toList(),
+                state.shape(),
+                factory.choices(),
+                List.of(),
+                List.copyOf(stored))
+            .statingSameOrder(contract.type().isAnnotationPresent(SameParameterOrder.class));
   }
 
   /** This service with a check that may end a call, by an error, while its arguments are read. */

@@ -32,11 +32,6 @@ record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
     }
   }
 
-  @Override
-  public boolean takesChains() {
-    return true;
-  }
-
   /** Throws {@link MalformedException} if a command has anything that the schema lacks. */
   void requireKnown(byte[] bytes, int offset, int length) {
     Decoder in = new Decoder(bytes, offset, length);

@@ -34,6 +34,17 @@ public final class Schemas {
     }
   }
 
+  /**
+   * The same for data that was saved under a schema. It needs no particular version of the code.
+   */
+  public static @Nullable String objectionToData(byte[] nodeSchema, byte[] savedSchema) {
+    return objection(
+        nodeSchema,
+        savedSchema.length == 0
+            ? savedSchema
+            : Schema.decode(savedSchema).withVersions(List.of()).encode());
+  }
+
   private static @Nullable String objection(Schema node, Schema enabled) {
     if (!node.name().equals(enabled.name())) {
       return "the cluster hosts %s, but this node runs %s. Choose the service with --service."

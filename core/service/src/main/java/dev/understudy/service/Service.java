@@ -44,11 +44,6 @@ public interface Service {
     /** Why the command is not acceptable, or null if it is. */
     @Nullable String objection(byte[] command, boolean write, int partition);
 
-    /** Whether writes may come in chains, whose order only a primary that runs them can keep. */
-    default boolean takesChains() {
-      return false;
-    }
-
     /**
      * The same as {@link #objection(byte[], boolean, int)} for a command that is part of an array.
      */

@@ -27,7 +27,8 @@ public final class SystemGroups {
   /** Holds what the {@code KeyState} of a key, given in UTF-8, has saved. */
   public static byte[] keyState(byte[] key) {
     return start(OF_KEY, key.length + Long.BYTES)
-        .putInt(Integer.reverseBytes((int) (Partitioning.hashOf(key, 0, key.length) >>> Integer.SIZE)))
+        .putInt(
+            Integer.reverseBytes((int) (Partitioning.hashOf(key, 0, key.length) >>> Integer.SIZE)))
         .putBytes(key)
         .putByte(SAVED_STATE)
         .toBytes();

@@ -135,7 +135,6 @@ public class RealClockTest {
   }
 
   private static void assertUndecided(Result result) {
-    assertEquals("incomplete", result.firstRule());
-    assertTrue(result.report().number("undecided_keys") > 0);
+    assertEquals("undecided_keys", result.firstRule());
   }
 }

@@ -86,9 +86,6 @@ public final class Calls {
   private @Nullable String objectionTo(Request request) {
     byte[] command = commandOf(request);
     Write write = request instanceof CallMessage.WriteRequest sent ? sent.write() : null;
-    if (write != null && write.place() != null && !gate.takesChains()) {
-      return "only a service on a store takes calls in a chain";
-    }
     return command.length > Write.MAX_COMMAND_BYTES
         ? "a request may have at most " + Write.MAX_COMMAND_BYTES + " bytes"
         : gate.objection(command, write != null && !write.onlyReads(), request.partition());

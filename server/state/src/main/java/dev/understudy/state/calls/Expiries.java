@@ -60,14 +60,18 @@ final class Expiries {
 
   private long closedThroughMillis(PartitionMachine machine, long key) {
     long applied = machine.closedThroughMillis(key);
-    if (unapplied.isEmpty()) {
-      return applied;
-    }
-    Iterator<Logged> oldestFirst = unapplied.values().iterator();
-    while (oldestFirst.hasNext() && oldestFirst.next().index() <= machine.position().index()) {
-      oldestFirst.remove();
-    }
+
     Logged logged = unapplied.get(key);
     return logged == null ? applied : Math.max(applied, logged.throughMillis());
+  }
+
+  /** The outcomes of all writes through that index have been applied. */
+  void onApplied(long index) {
+    if (!unapplied.isEmpty()) {
+      Iterator<Logged> oldestFirst = unapplied.values().iterator();
+      while (oldestFirst.hasNext() && oldestFirst.next().index() <= index) {
+        oldestFirst.remove();
+      }
+    }
   }
 }

@@ -1,7 +1,6 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
-import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
@@ -201,7 +200,11 @@ final class Runner {
   /** An entry that was completed here has been applied. */
   void onApplied(Entry entry) {
     Effect effect = entry.effect();
-    if (effect != null && effect.kind() == Effect.Kind.RAN) {
+    if (effect == null) {
+      return;
+    }
+    expiries.onApplied(entry.index());
+    if (effect.kind() == Effect.Kind.RAN) {
       for (int i = 0; i < entry.carried().size(); i++) {
         onApplied(entry.carried().get(i));
       }

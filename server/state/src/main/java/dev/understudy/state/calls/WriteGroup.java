@@ -1,6 +1,5 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;

@@ -109,7 +109,8 @@ public final class PartitionMachine {
     if (write == null && entry.effect() != null) {
       Changes.apply(entry, groups.get());
     }
-    if (ids == null && write == null && entry.carried().isEmpty()) {
+    // Ids that came from a checkpoint count the time though there are none, so all must.
+    if (ids == null && entry.writes().isEmpty() && entry.elapsedMillis() <= 0) {
       return NOTHING;
     }
     if (ids == null) {
