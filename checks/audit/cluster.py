@@ -199,6 +199,20 @@ class Cluster:
     def managers_have_logged(self, words):
         return any(words in log.read_text() for log in (self.root / "logs").glob("manager-*.log"))
 
+    def times_nodes_logged(self, words):
+        return sum(log.read_text().count(words) for log in (self.root / "logs").glob("node-*.log"))
+
+    def is_on_heap(self):
+        return "OnHeap" in (self.root / "cluster.json").read_text()
+
+    def kept_versions(self):
+        return [file.parent.name for file in self.root.glob("node-0/versions/*/class.txt")]
+
+    def set(self, key, value):
+        """Each process has it from its next start."""
+        self.settings[key] = value
+        understudy("cluster", "up", "--dir", self.root, "--timeout", 0, *_as_options(self.settings))
+
     def await_whole(self, seconds=120):
         seen = {}
 

@@ -1,10 +1,11 @@
 """Episodes of faults. Each starts on a whole cluster, loses at most two disks, and undoes itself."""
 
+import contextlib
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from cluster import Broken, understudy
+from cluster import Broken, understudy, wait_until
 from injector import Injector
 from promises import LASTING_SECONDS, LONGEST_WAIT, MOST_DRIFT_PPM, SLOW_SYNC, Window, id_window_seconds
 from record import SECOND
@@ -387,7 +388,34 @@ class Faults(Injector):
         """All at once, as the changelog asks. The new build meets files that the old one left at a power loss."""
         self.tell_recorder("add ballast")
         self._note("upgrade", "all")
-        self.blackout()
+        names_its_code = bool(self.cluster.kept_versions())
+        everyone, nodes = self.cluster.everyone, self.cluster.nodes
+        self.cluster.impose(nodes, sync_nanos=50_000_000)
+        time.sleep(0.3)
+        with self._window("outage"):
+            self._cut_power(everyone)
+            self._bring_back(everyone)
+            if not names_its_code and (versions := self.cluster.kept_versions()):
+                self.cluster.set("logged_by", versions[0])
+                self._bring_back(nodes)
+            if self.cluster.is_on_heap():
+                self._interrupt_conversion()
+            self.cluster.impose(nodes, sync_nanos=None)
+
+    def _interrupt_conversion(self):
+        """A node dies once the first partitions are converted, and the power fails once a few more are."""
+        def converted():
+            return self.cluster.times_nodes_logged("is converted")
+
+        wait_until(converted, "a partition was converted", 90)
+        victim, before = self._nodes(), converted()
+        self._note("kill", victim)
+        self.cluster.kill(victim)
+        with contextlib.suppress(Broken):
+            wait_until(lambda: converted() > before, "another was converted", 2)
+        self._cut_power(self.cluster.everyone)
+        self._note("interrupted conversion", f"after {converted()} replicas")
+        self._bring_back(self.cluster.everyone)
 
     def during_handovers(self):
         leaving, other = self._nodes(2)

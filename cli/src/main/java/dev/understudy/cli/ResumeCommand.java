@@ -9,7 +9,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "resume",
-    description = "Lets a heap service's partition go on that has stopped on all of its replicas.")
+    description =
+        "Lets the conversion of a heap service's earlier data go on, though answers may change.")
 final class ResumeCommand extends OperatorCommands.Order {
   @Parameters(
       arity = "0..1",

@@ -21,7 +21,7 @@ public final class LaunchOptions {
   @Option(
       names = "--store",
       paramLabel = "memory|disk",
-      description = "Where a service's Store lives. Default: disk.")
+      description = "Where a service's state lives. Default: disk.")
   public @Nullable StoreKind store;
 
   @Option(
@@ -91,9 +91,7 @@ public final class LaunchOptions {
     if (loops != null || coresPerNode == null || coresPerNode <= 0) {
       return Objects.requireNonNullElse(loops, unpinned);
     }
-    boolean onDisk =
-        Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
-            && service.bind().usesStore();
+    boolean onDisk = Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK;
     return Math.min(onDisk ? (coresPerNode + 1) / 2 : coresPerNode, NodeIds.MAX_LOOPS);
   }
 

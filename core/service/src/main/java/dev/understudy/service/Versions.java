@@ -58,6 +58,11 @@ public final class Versions implements Service {
     onAdmitted.run();
   }
 
+  /** It starts with the {@link #first}. */
+  public List<Long> kept() {
+    return kept;
+  }
+
   /** The version for entries that were logged before any was named. */
   long first() {
     return kept.get(0);

@@ -1,5 +1,6 @@
 package dev.understudy.process;
 
+import dev.understudy.process.options.StoreKind;
 import dev.understudy.runtime.DurableFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -18,10 +19,7 @@ final class Nameplate {
 
   static void claim(Path directory, String identity) throws IOException {
     Path file = directory.resolve(FILE);
-    String owner =
-        DurableFiles.exists(file)
-            ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).trim()
-            : "";
+    String owner = read(directory);
     if (withAsciiDigits(owner).equals(identity)) {
       return;
     } else if (!owner.isEmpty()) {
@@ -32,6 +30,17 @@ final class Nameplate {
     // A power loss empties a file that was copied and never synced. The logs say what else it took.
     DurableFiles.createDirectories(directory);
     DurableFiles.replace(file, (identity + "\n").getBytes(StandardCharsets.UTF_8));
+  }
+
+  static boolean saysMemory(Path directory) throws IOException {
+    return read(directory).endsWith("--store " + StoreKind.MEMORY);
+  }
+
+  private static String read(Path directory) throws IOException {
+    Path file = directory.resolve(FILE);
+    return DurableFiles.exists(file)
+        ? new String(Files.readAllBytes(file), StandardCharsets.UTF_8).trim()
+        : "";
   }
 
   /** Earlier releases wrote the number of loops in the digits of their locale. */

@@ -16,6 +16,7 @@ import dev.understudy.runtime.Natives;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
+import dev.understudy.service.Versions;
 import dev.understudy.settings.Tuning;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.calls.CallLimits;
@@ -72,7 +73,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(
       names = "--store",
       paramLabel = "memory|disk",
-      description = "Where a service's Store lives. Default: disk.")
+      description = "Where a service's state lives. Default: disk.")
   private @Nullable StoreKind store;
 
   @Option(names = "--sharers", hidden = true, description = "Nodes that run on the same cores.")
@@ -88,12 +89,17 @@ public final class NodeCommand implements Callable<Integer> {
     Ranges.require("--sharers", sharers, 1, Integer.MAX_VALUE);
     BoundService bound = service.bindCopyIn(server.directory());
     Settings settings = server.settings();
+    // Earlier releases kept a heap service in memory whatever --store said.
     boolean onDisk =
         Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
-            && bound.usesStore();
+            && (bound.usesStore() || !Nameplate.saysMemory(server.directory()));
     int wanted = onDisk ? (int) settings.number("workers", usualWorkers()) : 1;
     int workers = StoreDirectories.in(server.directory().resolve("loop-0"), wanted).size();
-    StateSettings state = withRoomToWriteBack(Tuning.state(settings), workers);
+    // Only the inbox is known to do what it did in the first release.
+    String loggedBy =
+        settings.text("logged_by", service.isInbox() ? Versions.name(Versions.UNNAMED) : "");
+    StateSettings state =
+        withRoomToWriteBack(Tuning.state(settings), workers).withLoggedBy(loggedBy);
     long heapBytes = Runtime.getRuntime().maxMemory() / loops;
     CallLimits limits = state.calls().within(heapBytes / workers);
     List<NodeOptions> options =

@@ -21,6 +21,7 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
+import dev.understudy.state.released.Converter;
 import dev.understudy.state.work.Ailment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,7 +41,8 @@ public final class NodeStates implements NodeState {
   final Copies copies;
   final Environment env;
   final boolean usesStore;
-  private final long ownVersion;
+  final Converter converter;
+  final long ownVersion;
   private final int idWindowMillis;
   private final long mostIdBytes;
   private final AtomicLong idBytes = new AtomicLong();
@@ -51,8 +53,8 @@ public final class NodeStates implements NodeState {
   /** The cluster that the states found at the start name, or 0. */
   private long clusterOfStates;
 
-  /** The version of a store service that runs the calls in the first release's logs. */
-  long firstVersion = Versions.UNNAMED;
+  /** Whether this version of a store service is the one that wrote the first release's logs. */
+  final boolean mayRunLoggedCalls;
 
   private long enabledVersion = Versions.UNNAMED;
 
@@ -107,11 +109,13 @@ public final class NodeStates implements NodeState {
     this.log = log;
     usesStore = service.usesStore();
     ownVersion = service instanceof NamedService named ? named.version() : Versions.UNNAMED;
+    mayRunLoggedCalls = Versions.name(ownVersion).equals(settings.loggedBy());
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
     Host host = new Host(env, service, settings, observer, new EngineEvents());
     engine = diskStores == null ? new MemoryEngine(host) : new SpreadEngine(host, diskStores);
 
+    converter = new Converter(host, engine);
     copies =
         new Copies(
             env, switchboard, new Transfers(), settings.copy(), settings.ballastBytes(), observer);
@@ -195,14 +199,6 @@ public final class NodeStates implements NodeState {
     if (!usesStore) {
       enabledVersion = Schema.decode(enabledSchema).version();
     }
-    if (!mayRunLoggedCalls()) {
-      firstVersion = Schema.decode(enabledSchema).version();
-      new TreeMap<>(partitions).values().forEach(PartitionHandle::retryCall);
-    }
-  }
-
-  boolean mayRunLoggedCalls() {
-    return ownVersion == Versions.UNNAMED || ownVersion == firstVersion;
   }
 
   @Override

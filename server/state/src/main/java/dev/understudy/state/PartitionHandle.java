@@ -8,6 +8,7 @@ import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.released.Unconverted;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition's state across its lives: it exists, is dropped or shelved, and comes back by a copy.
  */
-final class PartitionHandle implements PartitionState {
+final class PartitionHandle implements PartitionState, Unconverted.Owner {
   private static final long RETRY_NANOS = 1_000_000_000;
 
   private final NodeStates node;
@@ -87,12 +88,14 @@ final class PartitionHandle implements PartitionState {
   @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     if (node.usesStore && entry.write() != null && entry.effect() == null) {
-      if (!node.mayRunLoggedCalls()) {
-        foreignCall = Stop.atForeignCall(entry.index(), node.firstVersion);
+      if (!node.mayRunLoggedCalls) {
+        foreignCall = Stop.atForeignCall(entry.index(), node.ownVersion);
         node.env.schedule(0, () -> node.onReady(partition));
         return;
       }
       lastCallIndex = entry.index();
+    } else if (!node.usesStore && Unconverted.isNeededFor(entry)) {
+      live = unconverted(live());
     }
     live().apply(entry, answer);
     if (entry.write() == null) {
@@ -105,12 +108,36 @@ final class PartitionHandle implements PartitionState {
     live().apply(run);
   }
 
-  /** The managers may only now have named the version that runs logged calls. */
-  void retryCall() {
-    if (foreignCall != null) {
-      foreignCall = null;
-      node.onReady(partition);
+  @Override
+  public @Nullable Entry convert(Entry draft) {
+    return exists() && live() instanceof Unconverted old ? old.convert(draft) : null;
+  }
+
+  @Override
+  public boolean resume() {
+    return live instanceof Unconverted old && old.resume();
+  }
+
+  private LiveState unconverted(LiveState state) {
+    return state instanceof Unconverted
+        ? state
+        : new Unconverted(node.converter, partition, state, this);
+  }
+
+  private void giveWayToCopy() {
+    if (live instanceof Unconverted old) {
+      old.giveWayToCopy();
     }
+  }
+
+  @Override
+  public boolean mayInstall() {
+    return exists() && !node.copies.isReceiving(partition);
+  }
+
+  @Override
+  public PartitionLog log() {
+    return currentLog;
   }
 
   /**
@@ -170,12 +197,14 @@ final class PartitionHandle implements PartitionState {
     if (!shelved && !keptDamaged) {
       drop();
     }
+    giveWayToCopy();
     node.copies.receive(partition, minIndex, sources, urgent, () -> node.onReady(partition));
   }
 
   @Override
   public void repair(Supplier<List<Address>> sources, Runnable done) {
     long minIndex = foreignCall == null ? appliedIndex() : appliedIndex() + 1;
+    giveWayToCopy();
     node.copies.receive(
         partition, Math.max(minIndex, currentLog.unreadIndex()), sources, false, done);
   }
@@ -202,6 +231,7 @@ final class PartitionHandle implements PartitionState {
 
   @Override
   public void shelve(long baseIndex, long baseTerm) {
+    giveWayToCopy();
     node.log.shelve(partition, baseIndex, baseTerm);
     shelved = true;
   }
@@ -355,7 +385,8 @@ final class PartitionHandle implements PartitionState {
     }
   }
 
-  void install(LiveState copied, Position position) {
+  @Override
+  public void install(LiveState copied, Position position) {
     close();
     live = copied;
     durable = position;
@@ -383,6 +414,9 @@ final class PartitionHandle implements PartitionState {
         throw new IllegalStateException("partition " + partition + " has no state here");
       }
       live = node.engine.attach(partition, durable);
+    }
+    if (!node.usesStore && live.releasedHeap() != null) {
+      live = unconverted(live);
     }
     return live;
   }

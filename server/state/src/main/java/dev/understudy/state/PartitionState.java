@@ -73,6 +73,18 @@ public interface PartitionState {
    */
   @Nullable Stop stop();
 
+  /**
+   * Completes the entry that a primary would log next with a part of the conversion of released
+   * heap data. It is null if none is due. The primary must have applied its opening.
+   */
+  @Nullable Entry convert(Entry draft);
+
+  /**
+   * An operator accepts that answers may change, and it returns whether that ends a conversion's
+   * stop.
+   */
+  boolean resume();
+
   /** Makes the state durable soon, and then tells the log. */
   void checkpoint();
 

@@ -1,5 +1,6 @@
 package dev.understudy.state;
 
+import dev.understudy.service.Versions;
 import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.copy.CopySettings;
 
@@ -13,6 +14,8 @@ import dev.understudy.state.copy.CopySettings;
  * @param idBytes beyond this weight of request ids in all partitions, the window is shortened
  * @param writeBackBytes how much of the heap the disk store's changed rows may take. Rows that were
  *     read take up to half as much again.
+ * @param loggedBy the version of the service that ran the calls in the first release's logs, or
+ *     empty
  */
 public record StateSettings(
     long ballastBytes,
@@ -20,9 +23,17 @@ public record StateSettings(
     long idBytes,
     long writeBackBytes,
     CopySettings copy,
-    CallLimits calls) {
+    CallLimits calls,
+    String loggedBy) {
   public static final StateSettings DEFAULTS =
-      new StateSettings(0, 300_000, 64 << 20, 48 << 20, CopySettings.DEFAULTS, CallLimits.DEFAULTS);
+      new StateSettings(
+          0,
+          300_000,
+          64 << 20,
+          48 << 20,
+          CopySettings.DEFAULTS,
+          CallLimits.DEFAULTS,
+          Versions.name(Versions.UNNAMED));
 
   private static final int LONGEST_WINDOW_MILLIS = 86_400_000;
 
@@ -36,27 +47,34 @@ public record StateSettings(
   }
 
   public StateSettings withBallastBytes(long bytes) {
-    return new StateSettings(bytes, idWindowMillis, idBytes, writeBackBytes, copy, calls);
+    return new StateSettings(bytes, idWindowMillis, idBytes, writeBackBytes, copy, calls, loggedBy);
   }
 
   public StateSettings withIdWindowMillis(int millis) {
-    return new StateSettings(ballastBytes, millis, idBytes, writeBackBytes, copy, calls);
+    return new StateSettings(ballastBytes, millis, idBytes, writeBackBytes, copy, calls, loggedBy);
   }
 
   public StateSettings withIdBytes(long bytes) {
-    return new StateSettings(ballastBytes, idWindowMillis, bytes, writeBackBytes, copy, calls);
+    return new StateSettings(
+        ballastBytes, idWindowMillis, bytes, writeBackBytes, copy, calls, loggedBy);
   }
 
   public StateSettings withWriteBackBytes(long bytes) {
-    return new StateSettings(ballastBytes, idWindowMillis, idBytes, bytes, copy, calls);
+    return new StateSettings(ballastBytes, idWindowMillis, idBytes, bytes, copy, calls, loggedBy);
   }
 
   public StateSettings withCopy(CopySettings settings) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, settings, calls);
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, settings, calls, loggedBy);
   }
 
   public StateSettings withCalls(CallLimits limits) {
-    return new StateSettings(ballastBytes, idWindowMillis, idBytes, writeBackBytes, copy, limits);
+    return new StateSettings(
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, copy, limits, loggedBy);
+  }
+
+  public StateSettings withLoggedBy(String version) {
+    return new StateSettings(
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, copy, calls, version);
   }
 }

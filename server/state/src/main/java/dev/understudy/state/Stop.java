@@ -14,16 +14,12 @@ public record Stop(String reason) {
     return new Stop(what + ". If every replica has stopped, mend one's disk");
   }
 
-  /**
-   * The first release logged a call that other code than this node's must run.
-   *
-   * @param version of the code that the cluster was upgraded with
-   */
-  static Stop atForeignCall(long index, long version) {
+  /** The first release logged that call, and neither its result nor which code ran it. */
+  public static Stop atForeignCall(long index, long ownVersion) {
     return new Stop(
-        ("entry %d is a call from before Understudy was upgraded, which only version %s of the"
-                + " service may run. If every replica has stopped, restart"
-                + " one with the jars that the cluster had at that upgrade")
-            .formatted(index, Versions.name(version)));
+        ("entry %d is a call that 6bfe78a or 0.1.0 logged, which only the code that first ran it"
+                + " may run. If those are the jars that this node has, restart the nodes with --set"
+                + " logged_by=%s. Otherwise restart them with those jars first")
+            .formatted(index, Versions.name(ownVersion)));
   }
 }

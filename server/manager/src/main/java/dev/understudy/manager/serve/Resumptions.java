@@ -10,21 +10,21 @@ import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Tells an operator of a heap service's stopped replicas, and passes on the word to resume. */
+/** Tells an operator of stopped replicas, and passes on the word to resume. */
 final class Resumptions {
   private static final int MOST_SHOWN = 50;
   private static final String STAKES =
       """
-      Nothing has changed. With --yes, a call that failed is skipped, and a state that differs \
-      becomes the true one. Either may change what clients were told. A restart loses nothing, and \
-      may be enough: with the earlier JDK, or a larger stack, heap or time for a call.""";
+      Nothing has changed. With --yes, `resume` does what is said of it above, which may change what \
+      clients were told. A restart loses nothing, and may be enough: with every node up, with the \
+      earlier JDK, or with a larger stack, heap or time for a call.""";
 
   private Resumptions() {}
 
   static String warning(int node, StoppedReplica stopped) {
     String state =
         stopped.blocksPartition()
-            ? "partition %d is out of service, as no replica can go on (see `resume %<d`). On %s, %s"
+            ? "partition %d is out of service, as no replica can go on. On %s, %s"
             : "partition %d has a replica that cannot lead until it is repaired. On %s, %s";
     return state.formatted(stopped.partition(), NodeIds.processName(node), stopped.reason());
   }

@@ -53,5 +53,10 @@ final class Impasse {
   }
 
   /** An operator accepts that answers may change. */
-  void resume() {}
+  void resume() {
+    if (reached != null && primary.isServing() && replica.state.resume()) {
+      replica.node.alarm(replica.partition, "is resumed by an operator after: " + reached.reason());
+      replica.onReady();
+    }
+  }
 }

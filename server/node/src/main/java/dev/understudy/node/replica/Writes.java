@@ -29,6 +29,9 @@ final class Writes {
    */
   private static final int STUCK_PATIENCES = 3;
 
+  /** Of a conversion, which makes about 1 MB. */
+  private static final int UNCOMMITTED_PARTS = 5;
+
   /** Sooner than a client sends a write again. */
   private static final long SLOW_NANOS = 50_000_000L;
 
@@ -257,8 +260,25 @@ final class Writes {
       // A restored state may have been saved by another version.
       askedVersion = taken.isRestoreStep ? Versions.UNNAMED : askedVersion;
     }
+    if (lastNumberedIndex == 0 && primary.isServing() && index >= primary.firstIndex()) {
+      convert();
+    }
     upgradeIfDue();
     runWaiting();
+  }
+
+  /** Logs the parts of a released heap state's conversion that are due. No write runs meanwhile. */
+  private void convert() {
+    long next = replica.log.lastIndex() + (ran == null ? 0 : ran.size()) + 1;
+    for (; next <= replica.commitIndex() + UNCOMMITTED_PARTS; next++) {
+      long wallMillis = replica.node.parts.clock().wallMillis();
+      Entry part = replica.state.convert(new Entry(primary.term, next, wallMillis, 0, null));
+      if (part == null) {
+        return;
+      }
+      onRan(part);
+      replica.node.watch(primary);
+    }
   }
 
   /** Sends everyone elsewhere. The next primary may still commit a write that was logged. */

@@ -141,6 +141,7 @@ final class Keys {
                   "inbox_state", choice("inbox_state", new String[] {"store", "key", "heap"})),
               Map.entry("call_time", time(100 * MILLISECOND)),
               Map.entry("call_memory", size(32 << 20, 1L << 40)),
+              Map.entry("logged_by", Form.TEXT),
               Map.entry("recover", FLAG),
               Map.entry("backup", FLAG),
               Map.entry("max_events", whole(1, 1L << 50)),

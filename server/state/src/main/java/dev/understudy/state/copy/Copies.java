@@ -141,6 +141,10 @@ public final class Copies {
     return transfers.values().stream().map(Transfer::progress).toList();
   }
 
+  public boolean isReceiving(int partition) {
+    return transfers.containsKey(partition);
+  }
+
   /** How many copies have been completed here. */
   public long copiesReceived() {
     return copiesReceived;

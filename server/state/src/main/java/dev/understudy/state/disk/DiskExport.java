@@ -4,7 +4,6 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.rows.RowSource;
-import dev.understudy.state.snapshot.HeapImage;
 import dev.understudy.state.snapshot.Identity;
 import dev.understudy.state.snapshot.SnapshotWriter;
 import java.util.Arrays;
@@ -72,7 +71,7 @@ final class DiskExport implements Snapshots.Export {
     byte[] ids = stored.machine().encodeIds();
     view = engine.store.view(Keys.beforeRows(area), Keys.beforeRows(area + 1));
     Identity identity = engine.host.identity(Keys.partitionOf(area), stored.written());
-    snapshot = new SnapshotWriter(identity, ids, new HeapImage(), this::giveRows);
+    snapshot = new SnapshotWriter(identity, ids, this::giveRows);
     estimatedBytes = ids.length + view.estimatedBytes();
   }
 

@@ -6,6 +6,7 @@ import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.snapshot.HeapImage;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,11 @@ public interface LiveState {
   void read(byte[] command, Answer answer);
 
   default @Nullable Stop stop() {
+    return null;
+  }
+
+  /** Null unless it has loaded that. It must then be given no work. */
+  default @Nullable HeapImage releasedHeap() {
     return null;
   }
 

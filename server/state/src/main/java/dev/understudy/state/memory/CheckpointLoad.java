@@ -7,6 +7,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.engine.Attempt;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.snapshot.Frames;
+import dev.understudy.state.snapshot.HeapImage;
 import java.io.IOException;
 import java.util.Objects;
 
@@ -31,6 +32,8 @@ final class CheckpointLoad {
   interface Outcome {
     void onLoaded(Contents contents, long fileBytes);
 
+    void onReleasedHeap(HeapImage image, long fileBytes);
+
     void onDamaged(String reason);
 
     /** Reads keep failing, which shows nothing about what is stored. */
@@ -47,6 +50,9 @@ final class CheckpointLoad {
     this.outcome = outcome;
     env = host.env();
     builder = new ContentsBuilder(host, checkpoint.partition, checkpoint.position);
+    if (!host.service().usesStore()) {
+      builder.takeReleasedHeap();
+    }
     file = env.disk().open(pack.name, Disk.Lane.BULK);
   }
 
@@ -112,7 +118,12 @@ final class CheckpointLoad {
 
   private void onBuilt(Contents contents) {
     close();
-    outcome.onLoaded(contents, offset);
+    HeapImage image = builder.releasedHeap();
+    if (image == null) {
+      outcome.onLoaded(contents, offset);
+    } else {
+      outcome.onReleasedHeap(image, offset);
+    }
   }
 
   private void onRefused(RuntimeException failure) {

@@ -3,7 +3,9 @@ package dev.understudy.state.memory;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.GroupTable;
+import dev.understudy.state.snapshot.HeapImage;
 import dev.understudy.state.snapshot.SnapshotReader;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a partition's state from the blocks of a checkpoint or copy, on the worker. */
 final class ContentsBuilder {
@@ -29,6 +31,15 @@ final class ContentsBuilder {
           group.reserve(count, rowBytes);
           return group::put;
         });
+  }
+
+  /** Only a checkpoint can hold one. */
+  void takeReleasedHeap() {
+    reader.takeReleasedHeap();
+  }
+
+  @Nullable HeapImage releasedHeap() {
+    return reader.releasedHeap();
   }
 
   Contents build() {

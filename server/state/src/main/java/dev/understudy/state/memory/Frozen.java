@@ -3,7 +3,6 @@ package dev.understudy.state.memory;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.RowSource;
-import dev.understudy.state.snapshot.HeapImage;
 import dev.understudy.state.snapshot.Identity;
 import dev.understudy.state.snapshot.SnapshotWriter;
 
@@ -15,7 +14,7 @@ record Frozen(SnapshotWriter snapshot, long estimatedBytes, Runnable release) {
     byte[] ids = contents.machine.encodeIds();
     GroupTable table = contents.get();
     RowSource rows = table.freeze();
-    SnapshotWriter snapshot = new SnapshotWriter(identity, ids, new HeapImage(), rows);
+    SnapshotWriter snapshot = new SnapshotWriter(identity, ids, rows);
     return new Frozen(snapshot, ids.length + table.memoryBytes(), () -> table.thaw(rows));
   }
 }

@@ -11,6 +11,7 @@ import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.snapshot.HeapImage;
 import dev.understudy.state.work.Track;
 import dev.understudy.state.work.Turns;
 import java.io.IOException;
@@ -41,6 +42,9 @@ final class MemoryState implements LiveState {
 
   /** Set while the checkpoint fails to load. */
   private @Nullable Stop unreadable;
+
+  /** What was loaded in place of contents, if anything. */
+  private @Nullable HeapImage releasedHeap;
 
   private boolean checkpointing;
   private boolean closed;
@@ -156,6 +160,11 @@ final class MemoryState implements LiveState {
   @Override
   public @Nullable Stop stop() {
     return unreadable;
+  }
+
+  @Override
+  public @Nullable HeapImage releasedHeap() {
+    return releasedHeap;
   }
 
   @Override
@@ -323,10 +332,19 @@ final class MemoryState implements LiveState {
         new CheckpointLoad.Outcome() {
           @Override
           public void onLoaded(Contents loaded, long fileBytes) {
+            take(() -> keep(loaded), fileBytes);
+          }
+
+          @Override
+          public void onReleasedHeap(HeapImage image, long fileBytes) {
+            take(() -> releasedHeap = image, fileBytes);
+          }
+
+          private void take(Runnable keeping, long fileBytes) {
             engine.loads.release();
             if (!closed) {
               unreadable = null;
-              keep(loaded);
+              keeping.run();
               checkpointBytes = fileBytes;
               engine.host.events().onDurable(partition, durable, fileBytes);
               resume();

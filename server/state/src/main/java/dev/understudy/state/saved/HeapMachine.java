@@ -85,7 +85,7 @@ public final class HeapMachine implements StateMachine {
 
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
-    byte[] refusal = refusalOf(command);
+    byte[] refusal = refusalOf(command, schema, version);
     return refusal != null
         ? refusal
         : Objects.requireNonNull(instance).write(command, wallMillis, seed);
@@ -93,12 +93,12 @@ public final class HeapMachine implements StateMachine {
 
   @Override
   public byte[] read(byte[] command) {
-    byte[] refusal = refusalOf(command);
+    byte[] refusal = refusalOf(command, schema, version);
     return refusal != null ? refusal : Objects.requireNonNull(instance).read(command);
   }
 
   /** The cluster admits the calls of a new version even if this partition could not pass to it. */
-  private byte @Nullable [] refusalOf(byte[] command) {
+  public static byte @Nullable [] refusalOf(byte[] command, @Nullable Schema schema, long version) {
     String unknown = schema == null ? null : schema.unknownIn(command);
     return unknown == null
         ? null

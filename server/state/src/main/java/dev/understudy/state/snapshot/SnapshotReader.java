@@ -5,8 +5,8 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.state.rows.GuardedStore;
-import java.util.Arrays;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes the blocks of a snapshot in order. Bad input throws {@link MalformedException}, and never
@@ -17,7 +17,9 @@ public final class SnapshotReader {
 
   private final Identity expected;
   private final Encoder ids = new Encoder(0);
-  private final HeapImage heap = new HeapImage();
+  private final Encoder heap = new Encoder(0);
+  private boolean takesHeap;
+  private boolean isOfHeap;
   private BlockKind lastKind = BlockKind.HEAD;
   private long blocks;
 
@@ -50,7 +52,7 @@ public final class SnapshotReader {
     switch (kind) {
       case HEAD -> readHead(in);
       case IDS -> ids.putRaw(bytes, in.position(), in.remaining());
-      case HEAP -> heap.pieces.add(Arrays.copyOfRange(bytes, in.position(), offset + length));
+      case HEAP -> heap.putRaw(bytes, in.position(), in.remaining());
       case ROWS -> readRows(in, sink);
       case END -> {
         if (in.getVar() != blocks) {
@@ -74,8 +76,14 @@ public final class SnapshotReader {
     return ids.toBytes();
   }
 
-  public HeapImage heap() {
-    return heap;
+  /** Lets it read a {@link HeapImage} too. */
+  public void takeReleasedHeap() {
+    takesHeap = true;
+  }
+
+  /** Null for a snapshot of rows. */
+  public @Nullable HeapImage releasedHeap() {
+    return isOfHeap ? new HeapImage(expected.position(), ids(), heap.toBytes()) : null;
   }
 
   private void readHead(Decoder in) {
@@ -85,12 +93,12 @@ public final class SnapshotReader {
           "it has format " + version + ", and this build reads formats up to " + BlockKind.VERSION);
     }
     Identity found = Identity.decode(in);
-    if (found.usesStore() != expected.usesStore()) {
-      throw new Unsupported(
-          "it was saved by a service that keeps its state "
-              + (found.usesStore() ? "in a Store" : "on the heap"));
+    isOfHeap = !found.usesStore();
+    if (isOfHeap && !takesHeap) {
+      throw new Unsupported("it was saved by a service that keeps its state on the heap");
     }
-    if (!found.equals(expected)) {
+    if (found.partition() != expected.partition()
+        || !found.position().equals(expected.position())) {
       throw new MalformedException("it holds " + found + ", not " + expected);
     }
   }

@@ -12,16 +12,14 @@ public final class SnapshotWriter {
 
   private final Identity identity;
   private final byte[] ids;
-  private final HeapImage heap;
   private @Nullable RowSource rows;
   private int idsWritten;
   private long blocks;
   private boolean ended;
 
-  public SnapshotWriter(Identity identity, byte[] ids, HeapImage heap, @Nullable RowSource rows) {
+  public SnapshotWriter(Identity identity, byte[] ids, @Nullable RowSource rows) {
     this.identity = identity;
     this.ids = ids;
-    this.heap = heap;
     this.rows = rows;
   }
 
@@ -52,12 +50,6 @@ public final class SnapshotWriter {
       int length = Math.min(BLOCK_BYTES, ids.length - idsWritten);
       out.putByte(BlockKind.IDS.tag()).putRaw(ids, idsWritten, length);
       idsWritten += length;
-    } else if (!heap.pieces.isEmpty()) {
-      out.putByte(BlockKind.HEAP.tag());
-      while (!heap.pieces.isEmpty() && out.length() < full) {
-        byte[] piece = heap.pieces.remove();
-        out.putRaw(piece, 0, piece.length);
-      }
     } else if (rows != null) {
       if (!rows.giveTo(new Runs(out.putByte(BlockKind.ROWS.tag()), full))) {
         rows = null;
