@@ -34,7 +34,7 @@ public final class Admissions {
 
   /** Why a cluster cannot read the rows that were saved under a schema, or null if it can. */
   public static @Nullable String objectionToRestore(byte[] enabledSchema, byte[] savedSchema) {
-    String objection = Schemas.objection(enabledSchema, savedSchema);
+    String objection = Schemas.objectionToData(enabledSchema, savedSchema);
     return objection != null || savedSchema.length == 0
         ? objection
         : replacedCodec(Schema.decode(enabledSchema), Schema.decode(savedSchema));
