@@ -1,8 +1,9 @@
 package dev.understudy.api;
 
 /**
- * Implemented by a service that keeps its state in ordinary objects. The framework encodes the
- * state for checkpoints and copies.
+ * Implemented by a service that keeps its state in ordinary objects. There is one instance for each partition. After each write, or several that waited together, the framework saves the whole state, and goes on with a new instance that has loaded it.
+ *
+ * <p>So a write costs more the larger the partition is. {@link KeyState} is faster, unless keys must share something.
  *
  * @param <S> any type that a method could return
  */
@@ -10,14 +11,13 @@ public interface HeapState<S> {
   /**
    * All of the state. It is encoded before the next call, so it need not be a copy.
    *
-   * <p>Replicas call it at different moments, so a call must not change what a later one returns.
+   * <p>A call must not change what a later one returns.
    */
   S save();
 
   /**
    * Gives a new instance what {@link #save} returned. Its collections are mutable and its own.
-   * Spare instances may be loaded as a check, also with lists in another order, so it must change
-   * nothing but its instance.
+   * A write is dropped unless this instance then saves the same content.
    */
   void load(S state);
 }

@@ -8,8 +8,7 @@ import java.lang.annotation.Target;
 
 /**
  * Marks a method that changes nothing. It runs on the primary, and sees every write that was
- * acknowledged before it was called. With a {@link HeapState} it may also run on the backups, as a
- * check, and more than once.
+ * acknowledged before it was called. 
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
