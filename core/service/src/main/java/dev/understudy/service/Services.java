@@ -47,7 +47,7 @@ public final class Services {
       throw new IllegalArgumentException(
           implementation.getName()
               + " must keep its state in exactly one way: either take a Store in its constructor,"
-              + " or implement KeyState or HeapState to save and load its fields.");
+              + " or implement HeapState or KeyState to save and load its fields.");
     }
     StateCodec codec =
         savings.isEmpty() ? null : stateOf(implementation, savings.get(0), StateCodec::of);

@@ -86,9 +86,8 @@ public final class Versions implements Service {
     return false;
   }
 
-  @Override
-  public StateMachine open(Store store) {
-    return own.open(store);
+  /** In the version for what names none. */
+@Override public StateMachine open(Store store) { return code.apply(first()).open(store);
   }
 
   @Override
