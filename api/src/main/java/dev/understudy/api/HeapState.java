@@ -1,9 +1,12 @@
 package dev.understudy.api;
 
 /**
- * Implemented by a service that keeps its state in ordinary objects. There is one instance for each partition. After each write, or several that waited together, the framework saves the whole state, and goes on with a new instance that has loaded it.
+ * Implemented by a service that keeps its state in ordinary objects. There is one instance for each
+ * partition. After each write, or several that waited together, the framework saves the whole
+ * state, and goes on with a new instance that has loaded it.
  *
- * <p>So a write costs more the larger the partition is. {@link KeyState} is faster, unless keys must share something.
+ * <p>So a write costs more the larger the partition is. {@link KeyState} is faster, unless keys
+ * must share something.
  *
  * @param <S> any type that a method could return
  */
@@ -16,8 +19,8 @@ public interface HeapState<S> {
   S save();
 
   /**
-   * Gives a new instance what {@link #save} returned. Its collections are mutable and its own.
-   * A write is dropped unless this instance then saves the same content.
+   * Gives a new instance what {@link #save} returned. Its collections are mutable and its own. A
+   * write is dropped unless this instance then saves the same content.
    */
   void load(S state);
 }

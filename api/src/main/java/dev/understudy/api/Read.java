@@ -8,7 +8,7 @@ import java.lang.annotation.Target;
 
 /**
  * Marks a method that changes nothing. It runs on the primary, and sees every write that was
- * acknowledged before it was called. 
+ * acknowledged before it was called.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

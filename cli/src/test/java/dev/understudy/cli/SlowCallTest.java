@@ -491,6 +491,7 @@ class SlowCallTest implements Host.Events {
       while (!Thread.currentThread().isInterrupted()) {
         litter = new byte[10_000];
       }
+      throw new IllegalStateException("interrupted");
     }
   }
 

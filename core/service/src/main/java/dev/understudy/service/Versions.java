@@ -87,7 +87,9 @@ public final class Versions implements Service {
   }
 
   /** In the version for what names none. */
-@Override public StateMachine open(Store store) { return code.apply(first()).open(store);
+  @Override
+  public StateMachine open(Store store) {
+    return code.apply(first()).open(store);
   }
 
   @Override
