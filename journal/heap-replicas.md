@@ -1,5 +1,7 @@
 # Keeping a heap service's replicas alike
 
+This design has been replaced by [one write path](one-write-path.md).
+
 ## The problem
 
 A heap service keeps its state in fields, so its writes cannot be logged as changes, and every replica runs them. In release

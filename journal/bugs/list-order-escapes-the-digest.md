@@ -19,6 +19,8 @@ Two items of a hash table share a bucket one time in 16, and then pass for a que
 
 **Cost:** each load is followed by a save, and a sample's check grows by about 5 bytes for each list in the type.
 
-**Still open:** if the primary dies and every other replica is in doubt, the partition goes on from one, with an alarm. [Reads](read-of-a-dead-primary-contradicted.md) now leave less doubt.
+**Left open then:** if the primary dies and every other replica is in doubt, the partition goes on from one, with an alarm. [Reads](read-of-a-dead-primary-contradicted.md) now leave less doubt.
 
 **Tests:** `HeapOrderTest`. It replaces `listsInAnotherOrderRaiseNoAlarm`, whose "hash table" was a queue saved backwards.
+
+**Ended** by [one write path](../one-write-path.md). Replicas now hold the same rows, so there is no digest to escape.

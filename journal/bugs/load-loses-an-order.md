@@ -26,6 +26,8 @@
 | The same, loaded backwards | 17, now 197 | 276, now 331 | the same |
 | 300,000 objects that share an array, so that the walk gives up | 8, now 341 | 18, now 31 | 891, the same |
 
-**Still open.** A new version gets no layout, since its `load` may sort on purpose and its code depend on that. Nor does an instance whose fields `load` does not make equal, as with a counter that is not saved, or that holds an object of the JDK whose fields are closed, such as a lock. A tree is not replaced inside a record, or if anything else refers to it.
+**Left open then.** A new version gets no layout, since its `load` may sort on purpose and its code depend on that. Nor does an instance whose fields `load` does not make equal, as with a counter that is not saved, or that holds an object of the JDK whose fields are closed, such as a lock. A tree is not replaced inside a record, or if anything else refers to it.
 
 **Tests.** `LayoutTest`, `HeapOrderTest.copiesWhoseLoadSortsAQueueDoNotAnswerFromIt`, `HeapValuesTest.aLoadedSetKeepsApartTheDecimalsThatTheSavedOneWould` and `soDoesEachLoadedMap`. Expected to fail: `HeapOrderTest.norDoesANewVersionWhoseLoadSortsIt` and `HeapValuesTest.alsoInANewVersion`.
+
+**Ended** by [one write path](../one-write-path.md). A linked collection now keeps its order, and a `load` that sorts does so from the first write. `HeapOrderTest` compares the answers before and after each fault.

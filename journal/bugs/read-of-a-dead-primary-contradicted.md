@@ -11,6 +11,8 @@ Such samples do not make a replica forget which methods are erratic, or a read t
 
 **Cost.** Up to 4 MB of sampling a second for each loop that leads, on every replica. A service that is not deterministic now stops where it went on.
 
-**Still open.** A state of over 1 MiB, or a read beyond the budget, gets no sample: [one for every read](../heap-replicas.md) made all calls take 1.8 s. Without it, a correct service whose read looks at the hour and a service whose states differ leave the same logs, and the first must not wait for an operator.
+**Left open then.** A state of over 1 MiB, or a read beyond the budget, gets no sample: [one for every read](../heap-replicas.md) made all calls take 1.8 s. Without it, a correct service whose read looks at the hour and a service whose states differ leave the same logs, and the first must not wait for an operator.
 
 **Tests.** `HeapReplicasTest.whatWasReadFromTheDeadPrimaryAloneIsNeverContradicted`. `norIsWhatWasReadFromALargeState` is expected to fail.
+
+**Ended** by [one write path](../one-write-path.md). The successor now has the rows that the read saw: `HeapReplicasTest.whatWasReadFromADeadPrimaryStaysThoughNoOtherCodeWouldHaveGivenIt`.

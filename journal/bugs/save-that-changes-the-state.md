@@ -10,6 +10,8 @@ A checkpoint or a copy still saves at a moment of the replica's own, as in 6434e
 
 **Cost.** Backups and replays repeat those saves: up to 4 MB a second for each loop that leads.
 
-**Still open.** A `save` that changes something at every call, or one that tidies in a partition too large or busy for a save after each write, makes replicas differ at a checkpoint or a copy. They stop, so no answer is wrong. The cure would be to make checkpoints and copies only from logged saves, which a backup cannot ask for. The manual has the rule.
+**Left open then.** A `save` that changes something at every call, or one that tidies in a partition too large or busy for a save after each write, makes replicas differ at a checkpoint or a copy. They stop, so no answer is wrong. The cure would be to make checkpoints and copies only from logged saves, which a backup cannot ask for. The manual has the rule.
 
 **Tests.** `HeapValuesTest.aSaveThatTidiesItsFieldsStopsNoReplica` and `norDoesItAfterAFailoverACopyOrARestart`. `norDoesASaveThatChangesItsFieldsEveryTime` is expected to fail.
+
+**Ended** by [one write path](../one-write-path.md). Only the primary saves now, and all three tests pass.

@@ -9,3 +9,5 @@
 **Fix.** It is the first job of the partition's pass (`LoadCheck`). The state does it at its first use in any case, since a copy is checkpointed before its pass begins, and that checkpoint must not hold [a reversed queue](load-reverses-a-queue.md).
 
 **Tests.** `LoadedOrderTest.theLoadItselfSavesNothing` and `soHasTheCheckpointThatIsMadeOfACopyAtOnce`.
+
+**Ended** by [one write path](../one-write-path.md). A restart now runs no write again, and only a primary loads a state.

@@ -19,6 +19,8 @@
 
 **Cost.** Up to 4 MB of saving a second on each loop, and twice that while only some writes are checked.
 
-**Still open.** In a state of over 1 MiB, or beyond the budget, the write is acknowledged, with the alarm. Only running `save` shows whether it throws, and that takes as long as the state is large. The log is kept meanwhile, so nothing is lost unless every disk is.
+**Left open then.** In a state of over 1 MiB, or beyond the budget, the write is acknowledged, with the alarm. Only running `save` shows whether it throws, and that takes as long as the state is large. The log is kept meanwhile, so nothing is lost unless every disk is.
 
 **Tests.** `HeapValuesTest`, in which the large state is expected to fail, and `SaveBudgetTest`.
+
+**Ended** by [one write path](../one-write-path.md). Every write is now saved before it is acknowledged, and the large case of `HeapValuesTest` passes.
