@@ -16,11 +16,12 @@ public final class Neighbours {
   private static final int PARTITIONS = 225;
   private static final int PER_SECOND = 2000;
   private static final int SECONDS = 6;
+
+  /** Both sides compile again when the calls change, so a phase's first second is left out. */
+  private static final int LEAD_IN = PER_SECOND;
+
   private static final String[] USERS =
-      IntStream.range(0, 8000)
-          .mapToObj(user -> "u" + user)
-          .filter(user -> partitionOf(user) != partitionOf(HOT))
-          .toArray(String[]::new);
+      IntStream.range(0, 8000).mapToObj(user -> "u" + user).toArray(String[]::new);
 
   private final Remote<Inbox> steady;
   private volatile long hotAnswers;
@@ -75,10 +76,20 @@ public final class Neighbours {
     }
     CompletableFuture.allOf(open).join();
     ended.acquireUninterruptibly(inFlight);
-    Arrays.sort(waits);
+    long[] nearest =
+        IntStream.range(LEAD_IN, waits.length)
+            .filter(number -> partitionOf(USERS[number % USERS.length]) == partitionOf(HOT))
+            .mapToLong(number -> waits[number])
+            .sorted()
+            .toArray();
+    long[] all = Arrays.stream(waits).skip(LEAD_IN).sorted().toArray();
     System.out.printf(
-        "%-32s others p50 %.1f, p99 %.1f ms; hot %d/s%n",
-        name, waits[waits.length / 2] / 1e6, waits[waits.length * 99 / 100] / 1e6, hotAnswers / SECONDS);
+        "%-32s others p50 %.1f, p99 %.1f ms; in its partition p50 %.1f; hot %d/s%n",
+        name,
+        all[all.length / 2] / 1e6,
+        all[all.length * 99 / 100] / 1e6,
+        nearest[nearest.length / 2] / 1e6,
+        hotAnswers / SECONDS);
   }
 
   private void repeat(

@@ -6,6 +6,7 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.process.support.Json;
+import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.AskKey;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
@@ -112,6 +113,7 @@ final class StatusCommand implements Callable<Integer> {
     fields.put("nodes_up", status.nodesUp());
     fields.put("reconfigurations", status.reconfigurations());
     fields.put("requests_per_s", status.requestsPerSecond());
+    fields.put("hot_keys", hotKeys(status));
     fields.put("copies_running", status.copiesRunning());
     fields.put("copies_waiting", status.copiesWaiting());
     fields.put("repair_s", status.repairSeconds() < 0 ? null : status.repairSeconds());
@@ -155,6 +157,11 @@ final class StatusCommand implements Callable<Integer> {
             each ->
                 System.out.printf(
                     "  partition %d is unavailable: %s%n", each.partition(), each.note()));
+    for (KeyLoad hot : hotKeys(status).stream().limit(SHOWN).toList()) {
+      System.out.printf(
+          "  hot key %s in partition %d: %d requests/s%n",
+          Json.escaped(hot.key()), hot.partition(), hot.requestsPerSecond());
+    }
     if (status.copiesRunning() + status.copiesWaiting() > 0) {
       System.out.printf(
           "%d copies running, %d waiting%s%n",
@@ -189,6 +196,13 @@ final class StatusCommand implements Callable<Integer> {
         node.replicas(),
         node.primaries(),
         node.requestsPerSecond());
+  }
+
+  private static List<KeyLoad> hotKeys(Status status) {
+    return status.hotPartitions().stream()
+        .flatMap(partition -> partition.hotKeys().stream())
+        .sorted(Comparator.comparingLong(KeyLoad::requestsPerSecond).reversed())
+        .toList();
   }
 
   private static String timeLeft(long seconds) {

@@ -3,12 +3,16 @@ package dev.understudy.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.understudy.cli.cluster.ClusterFile;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.cli.cluster.Linux;
+import dev.understudy.inbox.Inbox;
+import dev.understudy.remote.CallFailedException;
+import dev.understudy.remote.Cluster;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -19,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,6 +111,7 @@ class ClusterTest {
     assertTrue(get(port + 10, "/metrics").contains("understudy_partitions_serving 6"));
     assertTrue(get(port + 11, "/metrics").contains("understudy_node_replicas{loop=\"0\"} 6"));
     assertEquals("ready\n", get(port + 11, "/ready"));
+    assertAHotKeyIsNamed(address, port + 11);
 
     long before = ClusterFile.read(directory()).processes().get(1).pid();
     run("cluster", "restart", "--dir", directory(), "--by-rack", "node:0").exits(0);
@@ -126,6 +132,35 @@ class ClusterTest {
     status = run("status", "--cluster", address, "--key", "alice", "--json").json();
     assertEquals(3, status.get("nodes").asInt());
     assertFalse((status.get("primary") + " " + status.get("backups")).contains("node:0"));
+  }
+
+  private void assertAHotKeyIsNamed(String address, int firstNodesPort) throws Exception {
+    String key = "a\"b\n\u001b[2J";
+    try (Cluster cluster = Cluster.connect(address)) {
+      Inbox inbox = cluster.service(Inbox.class).blocking();
+      Thread caller = new Thread(() -> callUntilClosed(inbox, key));
+      caller.start();
+      long giveUpNanos = System.nanoTime() + TimeUnit.MINUTES.toNanos(2);
+      while (!run("status", "--cluster", address)
+          .exits(0)
+          .contains("hot key \"a\\\"b\\n\\u001B[2J\"")) {
+        assertTrue(System.nanoTime() < giveUpNanos, "the key was never named");
+      }
+      JsonNode status = run("status", "--cluster", address, "--key", key, "--json").json();
+      assertEquals(key, status.get("hot_keys").get(0).get("key").asText());
+      int primary = Integer.parseInt(status.get("primary").asText().substring("node:".length()));
+      assertTrue(get(firstNodesPort + primary, "/metrics").contains("per_second{key=\"a\\\"b\\n"));
+    }
+  }
+
+  private static void callUntilClosed(Inbox inbox, String key) {
+    assertThrows(
+        CallFailedException.class,
+        () -> {
+          while (true) {
+            inbox.unread(key);
+          }
+        });
   }
 
   private static String get(int port, String path) throws Exception {

@@ -72,6 +72,8 @@ const HOT = {
   "Requests/s": (each) => count(each.requests_per_second),
 };
 
+const HOT_KEY = { Key: (each) => JSON.stringify(each.key), ...HOT };
+
 function subjectOf(event) {
   if (event.subject < 0) return "";
   if (event.kind === "MANAGER_ELECTED") return `manager:${event.subject}`;
@@ -124,6 +126,7 @@ function showStatus(status, rack) {
   showTable("under-replicated", "Under-replicated partitions", PARTITION, status.under_replicated_partitions, status.under_replicated);
   showTable("troubled", "Nodes in trouble", NODE, status.troubled_nodes, status.nodes - status.nodes_up);
   showTable("copies", "Copies in progress", COPY, status.copies, status.copies_running);
+  showTable("hot-keys", "Hot keys", HOT_KEY, status.hot_partitions.flatMap((each) => each.hot_keys));
   showTable("hot", "Hot partitions", HOT, status.hot_partitions);
   showTable("managers", "Managers", MANAGER(status.leader), status.managers);
 }

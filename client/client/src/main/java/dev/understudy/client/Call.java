@@ -23,6 +23,8 @@ final class Call {
   /** After this it is not sent, and no node begins it. */
   long deadlineNanos;
 
+  int keyHash;
+
   /** Null for a read. */
   @Nullable RequestId id;
 

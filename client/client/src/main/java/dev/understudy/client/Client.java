@@ -110,7 +110,17 @@ public final class Client {
 
   /** Lets each call wait for all its time in an overload, for a caller that pushes back itself. */
   public void neverShed() {
-    dispatcher.overload.ignore();
+    dispatcher.shedder.stop();
+  }
+
+  /** While calls wait longer than this for the loop, further ones should be refused. */
+  public long patienceNanos() {
+    return dispatcher.shedder.patienceNanos(env.nanos());
+  }
+
+  /** Replaces that of the settings, between the phases of a load. */
+  public void setTimeoutNanos(long nanos) {
+    dispatcher.shedder.setTimeoutNanos(nanos);
   }
 
   /** An id that can be written down, and retried from any process until it expires. */
@@ -202,7 +212,10 @@ public final class Client {
     checkReady();
     long serial = nextSerial++;
     int partition = Partitioning.partitionOf(key, routes.partitions());
-    String objection = dispatcher.objection(partition, command.length, chained, madeNanos, now);
+    String objection = dispatcher.objection(command.length, chained, madeNanos, now);
+    if (objection == null && dispatcher.shedder.refuses(partition, key.hashCode(), now)) {
+      objection = Shedder.REASON;
+    }
     if (objection != null) {
       if (chained != null) {
         chained.onDone(Outcome.REFUSED);
@@ -212,6 +225,7 @@ public final class Client {
     }
     Lane lane = dispatcher.lane(partition);
     Call call = new Call(serial, lane, command, callback, madeNanos, now);
+    call.keyHash = key.hashCode();
     call.id = id;
     call.explicit = explicit;
     call.chained = chained;

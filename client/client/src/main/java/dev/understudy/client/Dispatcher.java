@@ -33,20 +33,11 @@ final class Dispatcher implements NodeConnection.Listener {
   /** Each tick scans the table of lanes, so it shrinks to this after a burst. */
   private static final int KEPT_LANE_SLOTS = 4096;
 
-  private static final long MOST_MARGIN_NANOS = 250_000_000;
-  private static final long ENDLESS_NANOS = Long.MAX_VALUE / 4;
-
-  /** What came before an overload was known is cut back to so many round trips' worth. */
-  private static final int KEPT_ROUNDS = 3;
-
-  private static final int MOST_CUT_IN_A_TICK = 32_768;
-
   private static final String BEHIND_FAILURE = "an earlier call on this key failed";
-  private static final String OVERLOADED = "overloaded: calls come faster than they are answered";
 
   final TimeSurvey survey;
   final Endings endings;
-  final Overload overload;
+  final Shedder shedder;
   LongConsumer overloadListener = nanos -> {};
 
   private final Environment env;
@@ -75,15 +66,15 @@ final class Dispatcher implements NodeConnection.Listener {
     this.directory = directory;
     this.clock = clock;
     endings = new Endings(env);
-    overload = new Overload(settings.timeoutNanos());
     links = new NodeConnections(env, switchboard, routes, settings.maxConnections(), this);
+    shedder = new Shedder(settings, routes, links, lanes::get, call -> drop(call, Shedder.REASON));
     navigator = new Navigator(routes, links, directory);
     survey = new TimeSurvey(env, routes, links, directory);
   }
 
   /** Why a call cannot start, or null if it can. */
   @Nullable String objection(
-      int partition, int commandBytes, Chain.@Nullable Member chained, long madeNanos, long now) {
+      int commandBytes, Chain.@Nullable Member chained, long madeNanos, long now) {
     if (closed) {
       return "the client is closed";
     } else if (commandBytes > Write.MAX_COMMAND_BYTES) {
@@ -92,23 +83,10 @@ final class Dispatcher implements NodeConnection.Listener {
       return BEHIND_FAILURE;
     } else if (calls.size() >= settings.maxOpenCalls() || openBytes >= settings.maxOpenBytes()) {
       return "the client has too many open calls";
-    } else if (now > deadlineOf(madeNanos)) {
+    } else if (now > shedder.deadlineOf(madeNanos)) {
       return "timed out in the client, which is overloaded";
     }
-    Lane lane = overload.holds(now) ? lanes.get(partition) : null;
-    if (lane != null && lane.hasBacklogOf(1) && lane.waitsForTurn(now)) {
-      overload.onRefused(now);
-      return OVERLOADED;
-    }
     return null;
-  }
-
-  /** It leaves time for an answer, so that a call which a node drops is known to be refused. */
-  private long deadlineOf(long madeNanos) {
-    long timeoutNanos = settings.timeoutNanos();
-    return timeoutNanos >= ENDLESS_NANOS
-        ? Long.MAX_VALUE
-        : madeNanos + timeoutNanos - Math.min(MOST_MARGIN_NANOS, timeoutNanos / 8);
   }
 
   Lane lane(int partition) {
@@ -120,7 +98,7 @@ final class Dispatcher implements NodeConnection.Listener {
     Lane lane = call.lane;
     links.recentNanos = now;
     links.pace.onCall();
-    call.deadlineNanos = deadlineOf(call.madeNanos);
+    call.deadlineNanos = shedder.deadlineOf(call.madeNanos);
     calls.add(call);
     openBytes += call.command.length;
     lane.add(call);
@@ -128,7 +106,8 @@ final class Dispatcher implements NodeConnection.Listener {
     if (link != null && clock.takeTurnToSample(now)) {
       link.send(new CallMessage.Ping());
     }
-    if (link != null && call.id == null && lane.letsReadsPass()) {
+    boolean passes = (call.id == null && lane.letsReadsPass()) || lane.letsPass(call.keyHash);
+    if (link != null && passes) {
       lane.send(call, link, now);
     } else if (link != null) {
       offer(lane, link, now);
@@ -174,9 +153,6 @@ final class Dispatcher implements NodeConnection.Listener {
     long stalledIfQuietNanos = now - links.pace.beyondUsual(STALLED_AFTER_NANOS);
     List<Lane> troubled = new ArrayList<>();
     List<Lane> idle = new ArrayList<>();
-    List<Lane> overlong = new ArrayList<>();
-    boolean clear = true;
-    long waitNanos = 0;
     for (Lane lane : lanes.values()) {
       if (!lane.isWaiting(now)) {
         idle.add(lane);
@@ -190,18 +166,9 @@ final class Dispatcher implements NodeConnection.Listener {
           || isOutOfTime(lane, now)) {
         troubled.add(lane);
       }
-      clear &= !lane.isHeldBack(now);
-      if (lane.waitsForTurn(now)) {
-        waitNanos = Math.max(waitNanos, now - lane.firstUnsent().madeNanos);
-        if (lane.hasBacklogOf(KEPT_ROUNDS)) {
-          overlong.add(lane);
-        }
-      }
+      shedder.look(lane, now);
     }
-    overload.onTick(clear, waitNanos, calls.size(), isNearlyFull(), now);
-    if (overload.holds(now)) {
-      cutBack(overlong, now);
-    }
+    shedder.onTick(calls.size(), openBytes, now);
     idle.forEach(lane -> lanes.remove(lane.partition));
     if (lanes.capacity() > Math.max(KEPT_LANE_SLOTS, 16 * lanes.size())) {
       lanes.compact();
@@ -209,31 +176,12 @@ final class Dispatcher implements NodeConnection.Listener {
     return troubled;
   }
 
-  private boolean isNearlyFull() {
-    return calls.size() > settings.maxOpenCalls() - settings.maxOpenCalls() / 16
-        || openBytes > settings.maxOpenBytes() - settings.maxOpenBytes() / 16;
-  }
-
-  /**
-   * The newest go, so that the calls which stay are a beginning of each key's. One that may have
-   * run stays too.
-   */
-  private void cutBack(List<Lane> overlong, long now) {
-    int left = MOST_CUT_IN_A_TICK;
-    for (Lane lane : overlong) {
-      for (; left > 0 && lane.hasBacklogOf(KEPT_ROUNDS) && lane.lastUnsent().doubts == 0; left--) {
-        drop(lane.lastUnsent(), OVERLOADED);
-        overload.onRefused(now);
-      }
-    }
-  }
-
   private boolean needsSearch(Lane lane, long now) {
     return lane.doubtsRoute || lane.isLate(now - links.pace.beyondUsual(SEEK_AFTER_NANOS), now);
   }
 
   private boolean isOutOfTime(Lane lane, long now) {
-    return !lane.isEmpty() && now - lane.oldest().madeNanos >= settings.timeoutNanos();
+    return !lane.isEmpty() && now - lane.oldest().madeNanos >= shedder.timeoutNanos();
   }
 
   private void offer(Lane lane, NodeConnection link, long now) {
@@ -335,7 +283,7 @@ final class Dispatcher implements NodeConnection.Listener {
     Lane lane = call.lane;
     lane.trouble = "its node is overloaded";
     lane.hold(call);
-    link.outbox.onCrowded(links.recentNanos);
+    link.outbox.onCrowded(link.openCalls, links.recentNanos);
     offer(lane, link, links.recentNanos);
   }
 
@@ -442,8 +390,7 @@ final class Dispatcher implements NodeConnection.Listener {
   public boolean isWorthSending(Call call, long now) {
     Lane lane = call.lane;
     if (now > call.deadlineNanos && lane.waitsForTurn(now)) {
-      overload.onRefused(now);
-      drop(call, OVERLOADED);
+      shedder.shed(call, now);
     } else if (now > call.deadlineNanos) {
       drop(call, onTimeout(lane));
     } else if (call.chained != null && call.chained.isBehindFailure()) {

@@ -20,8 +20,10 @@ final class Lane {
   /** Long enough to have asked the replicas, a relay and a manager, each more than once. */
   private static final long SEARCH_NANOS = 5_000_000_000L;
 
-  /** With no answer for longer, a backlog may be due to a failure. */
-  private static final long MOVING_NANOS = 250_000_000;
+  /** A partition that has refused every call for longer may be stuck, and not merely overloaded. */
+  private static final long STUCK_NANOS = 2_000_000_000;
+
+  private static final int MOST_KEY_LEAD = 256;
 
   private static final long NEVER = Long.MAX_VALUE;
 
@@ -61,6 +63,11 @@ final class Lane {
 
   /** Reads pass a stalled lane's writes, and must not use up the room that those need to end it. */
   private int writesInFlight;
+
+  /** The key with most of the recent calls, if one has, and by how many it leads all others. */
+  private int leadingKeyHash;
+
+  private int keyLead;
 
   private long progressNanos;
   private long answeredNanos;
@@ -127,6 +134,8 @@ final class Lane {
 
   /** Takes a new call, which waits to be sent. */
   void add(Call call) {
+    leadingKeyHash = keyLead == 0 ? call.keyHash : leadingKeyHash;
+    keyLead = Math.min(MOST_KEY_LEAD, keyLead + (call.keyHash == leadingKeyHash ? 1 : -1));
     call.older = newest;
     if (newest == null) {
       oldest = call;
@@ -181,9 +190,18 @@ final class Lane {
     return call;
   }
 
-  /** Whether the calls that wait would take so many round trips, at the number now in flight. */
-  boolean hasBacklogOf(int rounds) {
-    return unsent >= rounds * Math.max(SMALLEST_WINDOW, inFlight);
+  /** Whether as many calls wait for their turn as are in flight. */
+  boolean hasRoundWaiting(long now) {
+    return unsent >= Math.max(SMALLEST_WINDOW, inFlight) && waitsForTurn(now);
+  }
+
+  /** Whether a call should pass those that wait, since nearly all are for another, hot key. */
+  boolean letsPass(int keyHash) {
+    return keyLead > MOST_KEY_LEAD / 2
+        && keyHash != leadingKeyHash
+        && !doubtsRoute
+        && target != null
+        && target.outbox.hasSpareRoom();
   }
 
   /** Whether it has calls that will not leave with this turn. */
@@ -198,7 +216,9 @@ final class Lane {
         && !stalled
         && !doubtsRoute
         && target != null
-        && now - (overloaded ? answeredNanos : target.outbox.answeredNanos) < MOVING_NANOS;
+        && (overloaded
+            ? answeredNanos != 0 && now - answeredNanos < STUCK_NANOS
+            : target.outbox.moves(now));
   }
 
   /**

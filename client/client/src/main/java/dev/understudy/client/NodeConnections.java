@@ -76,6 +76,10 @@ final class NodeConnections {
     return link;
   }
 
+  @Nullable NodeConnection existing(int node) {
+    return leastRecentFirst.get(node);
+  }
+
   private boolean hasRoom() {
     return waitingNodes.isEmpty() && (leastRecentFirst.size() < limit || evict());
   }

@@ -13,6 +13,9 @@ final class Outbox {
   /** A lane may run this many serials ahead of the next, since a node works faster on runs. */
   private static final int RUN_SERIALS = 512;
 
+  /** With no answer for longer, a backlog may be due to a failure. */
+  private static final long MOVING_NANOS = 250_000_000;
+
   /** The calls at the node, less those of stalled lanes, which must not hold up the others. */
   int movingCalls;
 
@@ -20,10 +23,10 @@ final class Outbox {
   boolean hasBacklog;
 
   boolean isDue;
-  long answeredNanos;
 
   private final PriorityQueue<Turn> turns = new PriorityQueue<>(1);
   private final Window window = new Window();
+  private long answeredNanos;
 
   /**
    * How many were moving when the link last sent. Answers come in batches, so it is less between.
@@ -51,8 +54,22 @@ final class Outbox {
     window.onAnswered(tookNanos, inUse, now);
   }
 
-  void onCrowded(long now) {
-    window.onCrowded(movingCalls, now);
+  void onCrowded(int kept, long now) {
+    window.onCrowded(kept, now);
+  }
+
+  boolean moves(long now) {
+    return now - answeredNanos < MOVING_NANOS;
+  }
+
+  /** Whether more lanes wait for their turn than the window has places. */
+  boolean hasRoundWaiting(long now) {
+    return hasBacklog && turns.size() >= window.calls() && moves(now);
+  }
+
+  /** Half of what a single lane leaves free. */
+  boolean hasSpareRoom() {
+    return movingCalls < window.calls() - window.calls() / 16;
   }
 
   boolean isEmpty() {

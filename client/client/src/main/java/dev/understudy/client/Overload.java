@@ -28,7 +28,6 @@ final class Overload {
   private int mostOpenCalls;
   private long grownNanos;
   private long untilNanos;
-  private boolean ignored;
   private long clearSinceNanos = Long.MAX_VALUE;
 
   Overload(long timeoutNanos) {
@@ -36,12 +35,17 @@ final class Overload {
         Math.max(timeoutNanos / GROWTH_SHARE, Math.min(LEAST_GROWTH_NANOS, timeoutNanos / 4));
   }
 
-  void ignore() {
-    ignored = true;
+  long longWaitNanos() {
+    return Math.min(growthNanos, LONG_WAIT_NANOS);
+  }
+
+  /** How long calls may queue before they reach the client's loop. */
+  long patienceNanos(long now) {
+    return holds(now) ? Math.min(growthNanos, 2 * PERIOD_NANOS) : growthNanos;
   }
 
   boolean holds(long now) {
-    return !ignored && now < untilNanos && now - clearSinceNanos < CLEAR_NANOS;
+    return now < untilNanos && now - clearSinceNanos < CLEAR_NANOS;
   }
 
   /**
@@ -65,7 +69,7 @@ final class Overload {
     periodEndNanos = now + PERIOD_NANOS;
     if (waitNanos > 0 && (full || openCalls > mostOpenCalls)) {
       grownNanos += passedNanos;
-      if (grownNanos >= growthNanos && waitNanos >= Math.min(growthNanos, LONG_WAIT_NANOS)) {
+      if (grownNanos >= growthNanos && waitNanos >= longWaitNanos()) {
         onRefused(now);
       }
     }

@@ -58,7 +58,7 @@ final class Window {
    * Shrinks to what a node has kept, which refused a call because it has too many clients' calls.
    */
   void onCrowded(int kept, long now) {
-    calls = Math.max(LEAST_CROWDED_CALLS, Math.min(calls, kept));
+    calls = Math.max(LEAST_CROWDED_CALLS, Math.min(calls - 1, kept));
     crowdedUntilNanos = now + PERIOD_NANOS;
   }
 }

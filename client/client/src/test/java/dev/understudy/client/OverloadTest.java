@@ -21,10 +21,11 @@ class OverloadTest {
   private static final byte[] COMMAND = {1};
   private static final int PEAK = 10;
 
-  private final ScriptedCluster cluster = new ScriptedCluster(50);
+  private final ScriptedCluster cluster = new ScriptedCluster(30_000);
   private final World world = cluster.world;
   private final Map<Outcome, Integer> outcomes = new EnumMap<>(Outcome.class);
   private Client client = cluster.connect(ClientSettings.DEFAULTS);
+  private int keys = 50;
   private int made;
   private int ended;
   private int refusedAtOnce;
@@ -41,8 +42,10 @@ class OverloadTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1000, 2", "1000, 10", "30000, 2", "30000, 10"})
-  void aLastingOverloadIsRefusedAtOnceCostsNoGoodputAndEndsWithTheLoad(int timeout, int times) {
+  @CsvSource({"1000, 2, 50", "1000, 10, 50", "30000, 2, 50", "30000, 10, 50", "30000, 2, 100000"})
+  void aLastingOverloadIsRefusedAtOnceCostsNoGoodputAndEndsWithTheLoad(
+      int timeout, int times, int keyCount) {
+    keys = keyCount;
     client = cluster.connect(ClientSettings.DEFAULTS.withTimeoutNanos(timeout * 1_000_000L));
     writeFor(timeout / 10 + 1000, times * PEAK);
 
@@ -154,7 +157,9 @@ class OverloadTest {
       long start = world.nanos();
       for (int call = 0; call < perMilli; call++) {
         client.write(
-            "key" + made++, COMMAND, (outcome, body) -> onEnded(outcome, world.nanos() - start));
+            "key" + made++ % keys,
+            COMMAND,
+            (outcome, body) -> onEnded(outcome, world.nanos() - start));
       }
       world.runFor(ofMillis(1));
     }

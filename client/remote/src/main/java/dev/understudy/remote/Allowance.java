@@ -29,11 +29,10 @@ final class Allowance {
   }
 
   /**
-   * Takes the wait of the next call for the loop. Many threads can make calls faster than one loop
-   * can even refuse them, and all would then reach it too late.
+   * Many threads can make calls faster than one loop can even refuse them, and all would then reach
+   * it too late.
    */
-  void onLoopWait(long nanos) {
-    boolean behind = nanos > settings.timeoutNanos() / 4;
+  void setLoopBehind(boolean behind) {
     if (behind != loopIsBehind) {
       loopIsBehind = behind;
     }

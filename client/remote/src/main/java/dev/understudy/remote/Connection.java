@@ -223,7 +223,8 @@ public final class Connection implements AutoCloseable {
       call.startOn(client);
     }
     Submission<?> next = submitted.peek();
-    allowance.onLoopWait(next == null ? 0 : env.nanos() - next.madeNanos());
+    allowance.setLoopBehind(
+        next != null && env.nanos() - next.madeNanos() > client.patienceNanos());
     startDue.set(false);
     if (!submitted.isEmpty() && startDue.compareAndSet(false, true)) {
       env.schedule(0, startSubmitted);

@@ -1,4 +1,18 @@
 package dev.understudy.protocol;
 
+import java.util.List;
+
 /** How busy a partition is at its primary. */
-public record PartitionLoad(int partition, long requestsPerSecond) {}
+public record PartitionLoad(int partition, long requestsPerSecond, List<KeyLoad> hotKeys) {
+  public PartitionLoad(int partition, long requestsPerSecond) {
+    this(partition, requestsPerSecond, List.of());
+  }
+
+  /** Adds those of a node's hot keys that are in this partition. */
+  public PartitionLoad naming(List<KeyLoad> keys) {
+    return new PartitionLoad(
+        partition,
+        requestsPerSecond,
+        keys.stream().filter(key -> key.partition() == partition).toList());
+  }
+}

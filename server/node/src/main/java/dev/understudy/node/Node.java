@@ -15,6 +15,7 @@ import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
 import dev.understudy.node.session.StartNotice;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.report.ReportMessage;
@@ -142,6 +143,10 @@ public final class Node {
   /** Sets what operators are told of how it was started. It too is for the first turn. */
   public void describeAs(String text) {
     description = text;
+  }
+
+  public List<KeyLoad> hotKeys() {
+    return running == null || running.calls == null ? List.of() : running.calls.hotKeys();
   }
 
   public NodeStats stats() {
@@ -284,7 +289,14 @@ public final class Node {
       partitions = partitionCount;
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
-      calls = new Calls(parts, replicas, service.schema(), service.gate(schema, partitions));
+      Schema own = service.description();
+      calls =
+          new Calls(
+              parts,
+              replicas,
+              service.schema(),
+              service.gate(schema, partitions),
+              command -> own.methodOf(command).key(command));
       LogCalls.accept(parts, replicas, service, description, () -> schema);
       RestoreCalls.accept(parts.switchboard(), replicas);
       if (service instanceof Versions versions) {
@@ -310,7 +322,7 @@ public final class Node {
     public Managers.Vitals vitals() {
       return replicas == null
           ? new Managers.Vitals(false, Strain.NONE, List.of(), 0, List.of(), List.of(), List.of())
-          : replicas.vitals();
+          : replicas.vitals().naming(hotKeys());
     }
 
     private void onTick() {

@@ -6,6 +6,7 @@ import dev.understudy.node.NodeOptions;
 import dev.understudy.node.NodeStats;
 import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.service.Schema;
@@ -101,5 +102,13 @@ public final class NodeRole implements Role, Observer {
         .gauge("node_copies_running", "Full copies being received.", stats.copies())
         .counter("node_copies", "Full copies received.", copies)
         .counter("node_copied_bytes", "Size of the full copies received.", copiedBytes);
+    for (KeyLoad hot : node.hotKeys()) {
+      metrics
+          .labelled("loop", loop, "partition", String.valueOf(hot.partition()), "key", hot.key())
+          .gauge(
+              "node_hot_key_requests_per_second",
+              "Requests to a key that takes a tenth of the loop's or more.",
+              hot.requestsPerSecond());
+    }
   }
 }

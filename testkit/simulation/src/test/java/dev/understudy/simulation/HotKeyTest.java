@@ -1,15 +1,21 @@
 package dev.understudy.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.protocol.KeyLoad;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A call does not wait for the backlog of another partition on the same node. */
+/** A call does not wait for the backlog of another key on the same node. */
 class HotKeyTest {
+  private int answers;
+
   @ParameterizedTest
   @ValueSource(ints = {900, 5000})
   void aCallOvertakesMostOfAHotKeysBacklog(int backlog) {
@@ -29,5 +35,72 @@ class HotKeyTest {
       assertTrue(ahead < 300, ahead + " calls of the hot key were answered first");
       hot.forEach(StoryClient.Pending::result);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFloodLeavesItsOwnPartitionsOtherKeysQuick(boolean sameClient) {
+    try (Story story = new Story(1)) {
+      StoryClient other = sameClient ? story.client : new StoryClient(story);
+      longestOfSome(story, other);
+      long usualNanos = longestOfSome(story, other);
+
+      flood(story, 4096);
+      longestOfSome(story, other);
+
+      long nanos = longestOfSome(story, other);
+      assertTrue(nanos < 2 * usualNanos, nanos + " ns, against " + usualNanos);
+    }
+  }
+
+  @Test
+  void aKeyThatHasTheNodeToItselfIsNotHeldBack() {
+    try (Story story = new Story(1)) {
+      flood(story, 1000);
+      story.run(Duration.ofMillis(200));
+      assertTrue(answers > 10_000, answers + " answers");
+    }
+  }
+
+  @Test
+  void aHotKeyIsNamedWithItsRateWhileItIsHot() {
+    try (Story story = new Story(1)) {
+      String hot = "\uD83D\uDD25".repeat(200);
+      for (int call = 0; call < 2500; call++) {
+        story.client.send("unread", hot);
+        story.client.send("unread", "u" + call);
+        story.run(Duration.ofMillis(4));
+      }
+      StoryOperator operator = new StoryOperator(story);
+      List<KeyLoad> named = operator.status().hotPartitions().get(0).hotKeys();
+      assertEquals(1, named.size());
+      assertTrue(named.get(0).key().startsWith(hot.substring(0, 200) + "..."));
+      assertEquals(250, (double) named.get(0).requestsPerSecond(), 125);
+      story.run(Duration.ofSeconds(10));
+      assertEquals(List.of(), operator.status().hotPartitions());
+    }
+  }
+
+  private void flood(Story story, int calls) {
+    byte[] append = story.inbox.contract().method("append").encode("hot", "m".repeat(200));
+    for (int call = 0; call < calls; call++) {
+      story.client.client.write(
+          "hot",
+          append,
+          (outcome, body) -> {
+            answers++;
+            flood(story, 1);
+          });
+    }
+  }
+
+  private static long longestOfSome(Story story, StoryClient client) {
+    long longest = 0;
+    for (int call = 0; call < 30; call++) {
+      long start = story.world.nanos();
+      client.append("hello");
+      longest = Math.max(longest, story.world.nanos() - start);
+    }
+    return longest;
   }
 }

@@ -8,6 +8,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.Schema;
@@ -16,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Takes clients' connections, checks their requests, and passes them to the right replica. */
@@ -23,6 +25,8 @@ public final class Calls {
   final NodeParts parts;
   final Replicas replicas;
   final Locator locator;
+  final HotKeys hotKeys;
+  final FloodGate floodGate;
   final ResultSizes readSizes = new ResultSizes();
 
   /** The connections that wait for their clients to take answers. */
@@ -33,11 +37,18 @@ public final class Calls {
   private final byte[] ownSchema;
   private Service.Gate gate;
 
-  public Calls(NodeParts parts, Replicas replicas, byte[] ownSchema, Service.Gate gate) {
+  public Calls(
+      NodeParts parts,
+      Replicas replicas,
+      byte[] ownSchema,
+      Service.Gate gate,
+      Function<byte[], String> keyOf) {
     this.ownSchema = ownSchema;
     this.parts = parts;
     this.replicas = replicas;
     this.gate = gate;
+    hotKeys = new HotKeys(keyOf, parts.env().nanos());
+    floodGate = new FloodGate(parts.env(), parts.clock());
     locator = new Locator(parts.clock(), replicas);
     relay = new Relay(parts, replicas::onNotGreetedBy);
     parts
@@ -60,6 +71,7 @@ public final class Calls {
   public void onTick() {
     locator.onTick();
     relay.onTick();
+    hotKeys.onTick(parts.env().nanos());
     if (!behind.isEmpty()) {
       List<ClientConnection> due = List.copyOf(behind);
       behind.clear();
@@ -67,15 +79,25 @@ public final class Calls {
     }
   }
 
-  void onRequest(Caller caller, Request request) {
+  public List<KeyLoad> hotKeys() {
+    return hotKeys.named();
+  }
+
+  /** Answers a request that is for no replica, if it is one. */
+  boolean answersItself(Caller caller, Request request) {
     if (request instanceof CallMessage.ReadRequest read && Schema.isQuestion(read.command())) {
       caller.answer(request.tag(), Status.OK, ownSchema);
-      return;
+      return true;
     }
     String objection = objectionTo(request);
     if (objection != null) {
       caller.answer(request.tag(), Status.INVALID, objection.getBytes(StandardCharsets.UTF_8));
-    } else if (!replicas.offer(caller, request)) {
+    }
+    return objection != null;
+  }
+
+  void route(Caller caller, Request request) {
+    if (!replicas.offer(caller, request)) {
       Config config = replicas.configOf(request.partition());
       if (config == null || !request.relay() || !relay.pass(caller, request, config.primary())) {
         caller.redirect(request.tag(), request.partition(), Status.NOT_PRIMARY);

@@ -26,8 +26,8 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   /** What a request takes on the wire, beyond its command. */
   private static final int REQUEST_BYTES = 32;
 
-  /** The same in memory. */
-  private static final int HELD_BYTES = 256;
+  /** A call costs 1, and 1 more for so many bytes, as at the worker. */
+  private static final int CHEAP_CALL_BYTES = 2048;
 
   /** How often a client that sends deadlines is told the connection's time, as clocks drift. */
   private static final long AGE_NANOS = 1_000_000_000;
@@ -115,9 +115,10 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     if (!hasRoomFor(request)) {
       calls.replicas.countRefusal();
       attempt.refuseAsCrowded(request.tag());
-    } else if (attempt.isLate() || !attempt.tryStart(request)) {
-      calls.replicas.countRefusal();
-      attempt.refuseForNow(request.tag());
+    } else if (attempt.isLate()) {
+      attempt.refuse(request);
+    } else if (!calls.answersItself(attempt, request)) {
+      attempt.pace(request);
     }
   }
 
@@ -189,20 +190,51 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       return parts.clock().turnNanos() > deadlineNanos;
     }
 
-    boolean tryStart(Request request) {
-      int expectedBytes = reads ? calls.readSizes.expectedBytes(method) : 0;
+    void refuse(Request request) {
+      calls.replicas.countRefusal();
+      refuseForNow(request.tag());
+    }
+
+    /** Starts it, or has it wait if its key floods the node. */
+    void pace(Request request) {
+      byte[] command = Calls.commandOf(request);
+      int cost = 1 + (command.length + expectedBytes()) / CHEAP_CALL_BYTES;
+      FloodGate gate = calls.floodGate;
+      if (!calls.hotKeys.floods(request.partition(), command)) {
+        gate.onOtherCall();
+        start(request);
+      } else if (gate.isOpen()) {
+        start(request);
+      } else if (gate.isFull()) {
+        refuse(request);
+        return;
+      } else {
+        gate.add(new Deferred(command.length, cost, () -> start(request)));
+      }
+      if (calls.hotKeys.onCall(request.partition(), command, cost)) {
+        gate.releaseAll();
+      }
+    }
+
+    private int expectedBytes() {
+      return reads ? calls.readSizes.expectedBytes(method) : 0;
+    }
+
+    private void start(Request request) {
+      int expectedBytes = expectedBytes();
       if (expectedBytes <= LargeReads.LARGE_BYTES) {
-        calls.onRequest(this, request);
-        return true;
+        calls.route(this, request);
+        return;
       }
       calls.behind.add(ClientConnection.this);
-      Runnable start =
+      Runnable route =
           () -> {
             keptBytes = expectedBytes;
-            calls.onRequest(this, request);
+            calls.route(this, request);
           };
-      return largeReads.offer(
-          new LargeReads.Read(HELD_BYTES + Calls.commandOf(request).length, expectedBytes, start));
+      if (!largeReads.offer(new Deferred(Calls.commandOf(request).length, expectedBytes, route))) {
+        refuse(request);
+      }
     }
 
     @Override

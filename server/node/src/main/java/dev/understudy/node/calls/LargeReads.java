@@ -16,29 +16,25 @@ final class LargeReads {
   private static final long MOST_WAITING_BYTES = 1 << 20;
 
   private final LongSupplier unsentBytes;
-  private final ArrayDeque<Read> waiting = new ArrayDeque<>(0);
+  private final ArrayDeque<Deferred> waiting = new ArrayDeque<>(0);
   private long waitingBytes;
   private long expectedBytes;
   private boolean starting;
-
-  /**
-   * A read that has yet to run.
-   *
-   * @param weightBytes the memory that it takes while it waits
-   */
-  record Read(int weightBytes, int resultBytes, Runnable start) {}
 
   LargeReads(LongSupplier unsentBytes) {
     this.unsentBytes = unsentBytes;
   }
 
-  /** Returns false if too many wait. Otherwise {@link #onEnded} must follow its start. */
-  boolean offer(Read read) {
+  /**
+   * Takes a read with the size of its result. Returns false if too many wait. Otherwise {@link
+   * #onEnded} must follow its start.
+   */
+  boolean offer(Deferred read) {
     if (waitingBytes > MOST_WAITING_BYTES) {
       return false;
     }
     waiting.add(read);
-    waitingBytes += read.weightBytes;
+    waitingBytes += read.heldBytes();
     startThoseThatFit();
     return true;
   }
@@ -52,10 +48,10 @@ final class LargeReads {
     if (!starting) {
       starting = true;
       while (!waiting.isEmpty() && expectedBytes + unsentBytes.getAsLong() <= ROOM_BYTES) {
-        Read read = waiting.remove();
-        waitingBytes -= read.weightBytes;
-        expectedBytes += read.resultBytes;
-        read.start.run();
+        Deferred read = waiting.remove();
+        waitingBytes -= read.heldBytes();
+        expectedBytes += read.size();
+        read.start().run();
       }
       starting = false;
     }

@@ -3,6 +3,7 @@ package dev.understudy.node.session;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Era;
+import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
@@ -158,5 +159,10 @@ public interface Managers {
       long requests,
       List<PartitionLoad> busiest,
       List<Integer> diverged,
-      List<StoppedReplica> stopped) {}
+      List<StoppedReplica> stopped) {
+    public Vitals naming(List<KeyLoad> hotKeys) {
+      List<PartitionLoad> named = busiest.stream().map(load -> load.naming(hotKeys)).toList();
+      return new Vitals(diskStopped, strain, notServing, requests, named, diverged, stopped);
+    }
+  }
 }

@@ -65,7 +65,8 @@ class CallsTest {
         parts,
         new Replicas(parts, 1, 1, List.of(), partition -> {}),
         OWN_SCHEMA,
-        (command, write, home) -> null);
+        (command, write, home) -> null,
+        command -> "key");
     channel =
         new Switchboard(clientEnv, 0, Member.NOBODY)
             .connect(node.address(), Hello.Purpose.CALLS, CallMessage.CODEC, new Answers());

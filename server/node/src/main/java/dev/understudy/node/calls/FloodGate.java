@@ -1,0 +1,97 @@
+package dev.understudy.node.calls;
+
+import dev.understudy.env.Environment;
+import dev.understudy.node.link.NodeClock;
+import java.util.ArrayDeque;
+
+/**
+ * Lets the calls of flooding keys in a few at a time, while other keys are called too. They share
+ * every turn, frame and sync with the others, so no order of work could keep those quick.
+ */
+final class FloodGate {
+  private static final long STEP_NANOS = 1_000_000;
+
+  /** A fraction of what a worker does in a step. See journal/hot-keys.md. */
+  private static final int STEP_COST = 16;
+
+  /** Flooding keys may also have so many calls for each other one, since load is often uneven. */
+  private static final int COST_FOR_EACH_OTHER = 2;
+
+  /** What has not been used is kept only so far, unless calls are waiting for it. */
+  private static final int MOST_SAVED_COST = 2 * STEP_COST;
+
+  private static final long ALONE_AFTER_NANOS = 100_000_000;
+  private static final long MOST_WAITING_BYTES = 4 << 20;
+
+  private final Environment env;
+  private final NodeClock clock;
+  private final ArrayDeque<Deferred> waiting = new ArrayDeque<>(0);
+  private long waitingBytes;
+  private long aloneFromNanos;
+  private long steppedNanos;
+  private long credit;
+  private boolean stepping;
+
+  FloodGate(Environment env, NodeClock clock) {
+    this.env = env;
+    this.clock = clock;
+  }
+
+  void onOtherCall() {
+    aloneFromNanos = clock.turnNanos() + ALONE_AFTER_NANOS;
+    credit += COST_FOR_EACH_OTHER;
+  }
+
+  /** Whether a flooding key has the node to itself. */
+  boolean isOpen() {
+    return waiting.isEmpty() && clock.turnNanos() >= aloneFromNanos;
+  }
+
+  boolean isFull() {
+    return waitingBytes > MOST_WAITING_BYTES;
+  }
+
+  /** Takes a call whose size is its cost. */
+  void add(Deferred call) {
+    waiting.add(call);
+    waitingBytes += call.heldBytes();
+    if (!stepping) {
+      credit = Math.min(credit + earned(), MOST_SAVED_COST);
+      step();
+    }
+  }
+
+  private long earned() {
+    long steps = (clock.turnNanos() - steppedNanos) / STEP_NANOS;
+    steppedNanos += steps * STEP_NANOS;
+    return steps * STEP_COST;
+  }
+
+  private void step() {
+    credit += earned();
+    if (clock.turnNanos() >= aloneFromNanos) {
+      releaseAll();
+    }
+    while (credit > 0 && !waiting.isEmpty()) {
+      credit -= waiting.element().size();
+      release();
+    }
+    stepping = !waiting.isEmpty();
+    if (stepping) {
+      env.reached("a flooding key's calls are paced");
+      env.schedule(STEP_NANOS, this::step);
+    }
+  }
+
+  void releaseAll() {
+    while (!waiting.isEmpty()) {
+      release();
+    }
+  }
+
+  private void release() {
+    Deferred call = waiting.remove();
+    waitingBytes -= call.heldBytes();
+    call.start().run();
+  }
+}
