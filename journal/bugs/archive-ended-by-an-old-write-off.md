@@ -13,3 +13,5 @@
 **Cost.** A list in two messages, which is nearly always empty.
 
 **Tests.** `ArchiveTest.aWriteOffFromBeforeItBeganDoesNotEndItAtALaterReboot` and `CheckersTest.aWriteOffExcusesTheEndOfAnArchiveOnlyUntilItHasCaughtUpInALaterTerm`.
+
+**Since** the [one rule for witnesses](../one-rule-for-witnesses.md), a write-off loses nothing, and archives ignore it.

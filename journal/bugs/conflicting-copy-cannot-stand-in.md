@@ -6,4 +6,4 @@
 
 **Not fixed.** It would need two logs of one partition on one node, or giving up saved writes unasked. The partition counts that machine as absent, and goes on alone once a write has waited 8 s.
 
-**Test.** `OpenScenariosTest.aNodeWithAConflictingCopyStandsIn` is expected to fail.
+**Test.** `RebuildMemoryTest.aNodeWithAConflictingCopyStandsIn` is expected to fail. The scenario of the seed stopped showing it when the rules of recovery changed.

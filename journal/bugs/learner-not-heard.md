@@ -13,3 +13,5 @@ such blackout under the exception to P4. One that comes later keeps its writes, 
 **Cost.** Up to 3 s more after a blackout from which a learner or former does not return.
 
 **Tests.** `OldDiskTest.aLearnerMendsMembersThatWereAllRolledBack`, `aLearnerThatRanThroughoutMendsMembersThatWereAllRolledBack` and `aLearnerThatReturnsLateKeepsTheWritesThatEveryMemberHasLost`.
+
+**Since** the [one rule for witnesses](../one-rule-for-witnesses.md), a learner is awaited with no time limit.

@@ -28,3 +28,5 @@ Each file takes two syncs before the node can stand in. With syncs of 0.8 s, exp
 
 **Tests.** In `OldDiskTest`: `anOldImageBesideAWrittenOffNodeLosesNothingOnceThatReturns`, `aPartitionOnOneMachineGoesBackToo`, `aWrittenOffNodeKeepsAlsoTheLostWriteOfItsLastMoment`,
 `theLastMomentsWriteIsKeptAndItsNodeGoesOn`, `nodesThatAreWrittenOffAfterABlackoutRejoinWithTailsThatNobodyWasPromised` and `anOperatorCanChooseTheWrittenOffHistory`.
+
+**Ended** by the [one rule for witnesses](../one-rule-for-witnesses.md). A write-off is no answer, so the image never serves unasked. The kept tails, the going back and their tests are gone. `WitnessTest.noWriteOffLetsAnOldImageGoOn` guards it.

@@ -12,3 +12,5 @@ Whoever leads next and cannot reach it confesses too. The partition is then unav
 
 **What remains.** The commit point is kept in memory, so a member that restarts again in that moment forgets it, and a node of release 0.1.0 is not told.
 Both fall under the promises' one case that cannot be seen.
+
+**Ended** by the [one rule for witnesses](../one-rule-for-witnesses.md). What was left of it: two rolled-back members went on after 3 s without the learner that had their writes. The managers now store that the learner must be heard, so no term or restart forgets it (`OldDiskTest.membersThatWereAllRolledBackWaitForALearner`).

@@ -15,3 +15,5 @@ In seed 62501925 only the wiped manager knew of the recovery; no acknowledged wr
 **Cost.** Stored configurations are at format 2 and the managers' commands at format 3. A configuration grows by about 20 bytes with each of the last 16 rebuilds.
 
 **Test.** `RebuildMemoryTest.aForgottenRecovery...`, both cases.
+
+**Ended** by the [one rule for witnesses](../one-rule-for-witnesses.md). With no manager left every partition waits for `recover`, and the marked test passes.

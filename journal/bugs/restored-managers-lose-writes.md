@@ -20,3 +20,5 @@ The new draw found that naming a returned node for its old copy gave a held part
 A clean stop of the managers spares the wait. The price is that a cold image is believed if no node that is up has heard the managers since it was taken; a later node then raises the alarm.
 
 **Test.** `RestoredManagersTest`, and the model `images`, whose first version had no learners and failed for that. Exploration now restores all managers, and has blackouts with a late manager and old images of nodes. The check of P4 has learnt the new wait from the faults themselves (`Circumstances.isUnheard`).
+
+**Ended** by the [one rule for witnesses](../one-rule-for-witnesses.md), also for images of a clean stop, a manager's write-off and an emptied member. `WitnessTest` has the stories.

@@ -26,3 +26,5 @@ Only the seed guards this: our story for it in `WitnessTest` attaches the former
 and needs a rollback that no witness saw. The replica should hold the doubt.
 
 If the old image has committed on its branch, that is the [loss that nobody could detect](undetectable-losses.md) in time.
+
+**It can no longer occur** under the [one rule for witnesses](../one-rule-for-witnesses.md). An old image opens no term while a witness is away, so it has no later term to be preferred for (`WitnessTest.noWriteOffLetsAnOldImageGoOn`, also with `min_copies = 2`). The doubt is in the configuration, and does not end with a term.

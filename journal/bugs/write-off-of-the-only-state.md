@@ -7,3 +7,5 @@
 **Fix.** It says so when the remaining members all lack the state.
 
 **Test.** `WriteOffTest.aStandInThatIsStillCopyingIsNotPassedOffAsACopy`.
+
+**Since** the [one rule for witnesses](../one-rule-for-witnesses.md), such a write-off is refused.

@@ -50,13 +50,6 @@ class OpenScenariosTest {
   }
 
   @Test
-  void aNodeWithAConflictingCopyStandsIn() throws IOException {
-    for (long seed = 1; seed <= 60; seed++) {
-      assertHolds("conflicting-copy-beside-a-cut", seed);
-    }
-  }
-
-  @Test
   @ExpectedToFail(
       value = "the check of P4 expects service though no whole copy is in reach",
       withExceptions = AssertionError.class)

@@ -14,8 +14,6 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.protocol.operations.Event;
-import dev.understudy.protocol.operations.OperatorMessage.Recover;
-import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.protocol.wire.Checksums;
@@ -32,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rebuild of the managers forgets nothing that a node or a manager still knows. */
 class RebuildMemoryTest {
@@ -160,8 +159,7 @@ class RebuildMemoryTest {
       }
 
       story.config().nodes().forEach(node -> story.stop(node, Machine::powerLoss));
-      story.run(ofSeconds(10));
-      recover(new StoryOperator(story));
+      new StoryOperator(story).recover();
       assertEquals(List.of("new history"), story.client.bodies());
     }
   }
@@ -172,6 +170,24 @@ class RebuildMemoryTest {
       forgetARecovery(story);
 
       story.assertWaits(ofSeconds(5));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a node keeps its copy of another history, and so cannot stand in",
+      withExceptions = AssertionError.class)
+  void aNodeWithAConflictingCopyStandsIn() {
+    try (Story story = new Story(1, "fleet.nodes", 6)) {
+      List<Integer> late = forgetARecovery(story);
+      new StoryOperator(story).recover();
+      story.awaitWhole(3);
+      late.forEach(story::start);
+      story.run(ofSeconds(5));
+
+      story.backups().forEach(node -> story.stop(node, Machine::kill));
+      story.client.append("on two machines");
+      assertTrue(story.config().members().size() > 1, "it went on alone");
     }
   }
 
@@ -230,8 +246,7 @@ class RebuildMemoryTest {
     story.run(ofSeconds(3));
     first.forEach(node -> story.stop(node, Machine::powerLoss));
     late.forEach(story::start);
-    story.run(ofSeconds(10));
-    recover(operator);
+    operator.recover();
     story.awaitWhole(3);
     story.client.append("new history");
     late.forEach(node -> story.stop(node, Machine::powerLoss));
@@ -239,11 +254,6 @@ class RebuildMemoryTest {
     rebuild(story, 3, first);
     story.run(ofSeconds(3));
     return late;
-  }
-
-  private static void recover(StoryOperator operator) {
-    Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
-    assertTrue(operator.ask(new Recover(0, offer.version()), Recovery.class).done());
   }
 
   /** With no manager wiped, they reboot and one stays away, so that the rest rebuild unasked. */

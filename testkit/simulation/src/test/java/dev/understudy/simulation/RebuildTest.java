@@ -25,8 +25,6 @@ import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
-import dev.understudy.protocol.operations.OperatorMessage.Recover;
-import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveManager;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
@@ -146,8 +144,7 @@ class RebuildTest {
   private static void recover(StoryOperator operator) {
     String status = operator.status().toString();
     assertTrue(status.contains("the managers were rebuilt"), status);
-    Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
-    assertTrue(operator.ask(new Recover(0, offer.version()), Recovery.class).done());
+    operator.recover();
   }
 
   @Test
