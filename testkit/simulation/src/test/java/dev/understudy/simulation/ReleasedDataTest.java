@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Machine;
 import dev.understudy.inbox.Message;
 import dev.understudy.inbox.StoredInbox;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Service;
@@ -51,7 +52,6 @@ class ReleasedDataTest {
         "stopped-together",
         "alone",
         "stand-in",
-        "stand-in-with-last-member-wiped",
         "heir",
         "shelved",
         "copying",
@@ -64,6 +64,17 @@ class ReleasedDataTest {
       checkEachInboxAndAppend();
       rig.blackOut();
     }
+  }
+
+  /** A witness is empty, and no member has a proof. */
+  @Test
+  void inboxesBesideAWipedMemberAreRecoveredWhole() {
+    unpack("stand-in-with-last-member-wiped");
+    rig.startAll(FIRST_INBOX);
+    rig.settle();
+    var offer = rig.ask(new OperatorMessage.RecoverAll(0), OperatorMessage.RecoveryOfAll.class);
+    rig.ask(new OperatorMessage.RecoverAll(offer.version()), OperatorMessage.Reply.class);
+    checkEachInboxAndAppend();
   }
 
   private void checkEachInboxAndAppend() {
