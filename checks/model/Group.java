@@ -2,12 +2,17 @@ import java.util.Arrays;
 
 /** One state of the managers' Raft group. */
 final class Group {
-  /** One manager: its disk, and its candidacy if it stands. */
+  /** One process: its disk, and its candidacy if it stands. */
   static final class Manager implements Cloneable {
     int term;
     boolean hasVoted;
     int end;
-    boolean isSure;
+
+    /** The entry that confirmed it, or 0 if it is doubted. */
+    int incarnation;
+
+    /** The entries that name this boot. */
+    int namedBy;
 
     /** Who has voted for it, who of them was sure, and who is still in the boot that voted. */
     int votes;
@@ -20,9 +25,6 @@ final class Group {
 
     /** For the judge: the committed entries that this disk acknowledged since its last fault. */
     int owed;
-
-    /** For each term, how many of its entries were logged before this boot, in two bits. */
-    int entriesBeforeBoot;
 
     /** How many entries of each term its leader counts as acknowledged here, in two bits. */
     int acks;
@@ -45,8 +47,16 @@ final class Group {
     int length;
     int committed;
 
-    /** The doubted managers that count, being in the boot that voted when everybody did. */
+    /** For each place, the seats that its entry gives to new incarnations, in eight bits. */
+    int namings;
+
+    /** If everybody elected it: their seats, and the processes still in the boot that voted. */
+    int everybody;
+
     int admitted;
+
+    /** Those of them that have stored its opening. */
+    int opened;
 
     /** For the judge: who elected it, less those with a fault since. */
     int electors;
@@ -63,15 +73,21 @@ final class Group {
     }
   }
 
+  /** One for each seat, and a last one that runs only once a directory has been copied. */
   final Manager[] managers;
+
   final Term[] terms;
+
+  /** The seat whose directory was copied, as a set of one. */
+  int copied;
+
   int writtenOff;
   int decisions;
   int faults;
   String brokenPromise = "";
 
   Group(int managers, int terms) {
-    this.managers = new Manager[managers];
+    this.managers = new Manager[managers + 1];
     this.terms = new Term[terms];
   }
 
@@ -92,10 +108,26 @@ final class Group {
     return log(Entries.entry(term, terms[term].length));
   }
 
+  /** The seats of these processes. */
+  int seatsOf(int processes) {
+    int twin = managers.length - 1;
+    return Sets.without(processes, twin) | (Sets.has(processes, twin) ? copied : 0);
+  }
+
+  /** The last entry of that log which names an incarnation for the process's seat. */
+  int lastNaming(int log, int process) {
+    int entry = Sets.last(log);
+    int named = terms[Entries.termOf(entry)].namings >> 8 * Entries.placeOf(entry);
+    return (named & seatsOf(Sets.only(process))) != 0
+        ? entry
+        : lastNaming(Sets.without(log, entry), process);
+  }
+
   Group copy() {
-    Group copy = new Group(managers.length, terms.length);
+    Group copy = new Group(managers.length - 1, terms.length);
     Arrays.setAll(copy.managers, manager -> managers[manager].copy());
     Arrays.setAll(copy.terms, term -> terms[term].copy());
+    copy.copied = copied;
     copy.writtenOff = writtenOff;
     copy.decisions = decisions;
     copy.faults = faults;
@@ -104,15 +136,15 @@ final class Group {
 
   /** Managers are told apart by number, since their votes refer to each other. */
   long fingerprint() {
-    long hash = Model.hash(0, writtenOff, decisions, faults, brokenPromise.length());
+    long hash = Model.hash(0, copied << 8 | writtenOff, decisions, faults, brokenPromise.length());
     for (Manager m : managers) {
-      int flags = (m.hasVoted ? 2 : 0) + (m.isSure ? 1 : 0);
-      hash = Model.hash(hash, m.term * 4 + flags, m.end, m.entriesBeforeBoot, m.acks);
+      int term = m.term * 2 + (m.hasVoted ? 1 : 0);
+      hash = Model.hash(hash, term << 8 | m.incarnation, m.end, m.namedBy, m.acks);
       hash = Model.hash(hash, m.votes << 8 | m.knownBoots, m.sureVotes, m.votingBoots, m.owed);
     }
     for (Term t : terms) {
       hash = Model.hash(hash, t.leader, t.parent, t.length, t.committed);
-      hash = Model.hash(hash, t.admitted, t.electors, t.spoiled, 0);
+      hash = Model.hash(hash, t.everybody << 8 | t.admitted, t.electors << 8 | t.opened, t.spoiled, t.namings);
     }
     return hash;
   }

@@ -1,7 +1,10 @@
 import java.util.Arrays;
 import java.util.Set;
 
-/** Raft among managers whose disks may be restored from images. The seats never change. */
+/**
+ * Raft among managers whose disks may be restored from images, or copied while they run. The seats
+ * never change.
+ */
 final class GroupRules implements Model<Group> {
   /** The rules that a search can go without, to show that each is needed. */
   enum Rule {
@@ -18,7 +21,15 @@ final class GroupRules implements Model<Group> {
     /** A doubted manager becomes sure by holding an entry that was logged after its boot. */
     ENTRY_AFTER_BOOT,
     /** That entry must have been committed. */
-    ENTRY_COMMITTED
+    ENTRY_COMMITTED,
+    /** A vote counts only from the incarnation that the candidate's log names for that seat. */
+    NAMED_VOTES,
+    /** The same for an acknowledgement, by the leader's log. */
+    NAMED_ACKS,
+    /** A term that sure voters cannot open begins only once everybody has stored its opening. */
+    EVERYBODY_OPENS,
+    /** Not a rule but an assumption: those that run on, copied or written off, are no majority. */
+    FEW_RUN_ON
   }
 
   /** How far to search. Decisions are the entries other than those that open a term. */
@@ -27,11 +38,13 @@ final class GroupRules implements Model<Group> {
   private final Bounds bounds;
   private final Set<Rule> rules;
   private final int everybody;
+  private final int twin;
 
   GroupRules(Bounds bounds, Set<Rule> rules) {
     this.bounds = bounds;
     this.rules = rules;
     this.everybody = Sets.only(bounds.managers()) - 1;
+    this.twin = bounds.managers();
   }
 
   @Override
@@ -39,10 +52,12 @@ final class GroupRules implements Model<Group> {
     Group state = new Group(bounds.managers(), bounds.terms());
     Arrays.setAll(state.managers, manager -> new Group.Manager());
     Arrays.setAll(state.terms, term -> new Group.Term());
-    for (Group.Manager manager : state.managers) {
-      manager.isSure = manager.hasVoted = true;
-      manager.end = Entries.entry(0, 1);
+    for (Group.Manager manager : Arrays.copyOf(state.managers, twin)) {
+      manager.hasVoted = true;
+      manager.end = manager.incarnation = Entries.entry(0, 1);
+      manager.namedBy = Sets.only(manager.end);
     }
+    state.terms[0].namings = everybody << 8;
     state.terms[0].leader = Sets.only(0);
     state.terms[0].length = state.terms[0].committed = 1;
     return state;
@@ -51,7 +66,7 @@ final class GroupRules implements Model<Group> {
   @Override
   public void steps(Group state, Steps<Group> taken) {
     Steps<Group> steps = (next, text, a, b) -> taken.take(tidy(next), text, a, b);
-    for (int manager = 0; manager < bounds.managers(); manager++) {
+    for (int manager = 0; manager < running(state); manager++) {
       diskFails(state, manager, steps);
       stand(state, manager, steps);
       if (state.managers[manager].votes != 0) {
@@ -63,7 +78,7 @@ final class GroupRules implements Model<Group> {
     for (int term = 0; term + 1 < bounds.terms(); term++) {
       if (state.terms[term].length > 0) {
         lead(state, term, steps);
-        for (int manager = 0; manager < bounds.managers(); manager++) {
+        for (int manager = 0; manager < running(state); manager++) {
           follow(state, manager, term, steps);
           becomeSure(state, manager, term, steps);
         }
@@ -77,15 +92,52 @@ final class GroupRules implements Model<Group> {
       return;
     }
     Group writtenOff = fault(state, manager);
-    writtenOff.writtenOff |= Sets.only(manager);
-    steps.take(writtenOff, "N is written off, but keeps running", manager);
+    writtenOff.writtenOff |= state.seatsOf(Sets.only(manager));
+    if (mayRunOn(writtenOff)) {
+      steps.take(writtenOff, "N is written off, but keeps running", manager);
+    }
     for (int term = 0; term + 1 < bounds.terms(); term++) {
       for (int place = 1; place <= state.terms[term].length; place++) {
         int end = Entries.entry(term, place);
         Group next = restore(fault(state, manager), manager, end);
         steps.take(next, "N is restored from an image that ends at E", manager, end);
+        if (state.copied == 0) {
+          startCopy(state, manager, end, steps);
+        }
       }
     }
+  }
+
+  private void startCopy(Group state, int manager, int end, Steps<Group> steps) {
+    Group next = fault(state, manager);
+    next.copied = Sets.only(manager);
+    if (mayRunOn(next)) {
+      String text = "the last process starts on a copy of N that ends at E";
+      steps.take(restore(next, twin, end), text, manager, end);
+    }
+  }
+
+  private boolean mayRunOn(Group state) {
+    return state.copied == 0
+        || !isMajority(state.copied | state.writtenOff)
+        || !rules.contains(Rule.FEW_RUN_ON);
+  }
+
+  private int running(Group state) {
+    return state.copied == 0 ? twin : twin + 1;
+  }
+
+  /** Whether the process is sure, in the eyes of one that has that log. */
+  private boolean counts(Group state, int process, int log, Rule naming) {
+    int incarnation = state.managers[process].incarnation;
+    return rules.contains(naming) ? incarnation == state.lastNaming(log, process) : incarnation != 0;
+  }
+
+  /** Has the term's last entry name that process. */
+  private static void name(Group state, int term, int process) {
+    Group.Term led = state.terms[term];
+    led.namings |= state.seatsOf(Sets.only(process)) << 8 * led.length;
+    state.managers[process].namedBy |= Sets.only(Entries.entry(term, led.length));
   }
 
   private Group fault(Group state, int manager) {
@@ -103,16 +155,15 @@ final class GroupRules implements Model<Group> {
     Group.Manager restored = state.managers[manager];
     enter(state, manager, Entries.termOf(end));
     restored.end = end;
-    restored.isSure = false;
-    int otherBoots = rules.contains(Rule.BOOT_THAT_VOTED) ? ~Sets.only(manager) : everybody;
+    restored.incarnation = 0;
+    restored.namedBy &= rules.contains(Rule.ENTRY_AFTER_BOOT) ? 0 : ~0;
+    int otherBoots = rules.contains(Rule.BOOT_THAT_VOTED) ? ~Sets.only(manager) : ~0;
     for (Group.Manager candidate : state.managers) {
       candidate.votingBoots &= otherBoots;
       candidate.knownBoots &= rules.contains(Rule.BOOTS_KNOWN_FIRST) ? ~Sets.only(manager) : ~0;
     }
     for (int term = 0; term < bounds.terms(); term++) {
       state.terms[term].admitted &= otherBoots;
-      int before = rules.contains(Rule.ENTRY_AFTER_BOOT) ? state.terms[term].length : 0;
-      restored.entriesBeforeBoot = Group.withCount(restored.entriesBeforeBoot, term, before);
     }
     return state;
   }
@@ -132,17 +183,19 @@ final class GroupRules implements Model<Group> {
     for (int term = state.managers[manager].term + 1; term < bounds.terms(); term++) {
       Group next = state.copy();
       enter(next, manager, term);
-      next.managers[manager].knownBoots = everybody;
+      next.managers[manager].knownBoots = Sets.only(running(state)) - 1;
       steps.take(vote(next, manager, manager), "N stands in term T", manager, term);
     }
   }
 
   private void gatherVotes(Group state, int candidate, Steps<Group> steps) {
     Group.Manager asking = state.managers[candidate];
-    for (int voter = 0; voter < bounds.managers(); voter++) {
+    for (int voter = 0; voter < running(state); voter++) {
       Group.Manager asked = state.managers[voter];
       boolean isFree = asked.term < asking.term || (asked.term == asking.term && !asked.hasVoted);
-      boolean counts = asked.isSure || Sets.has(asking.knownBoots, voter);
+      boolean counts =
+          (state.seatsOf(asking.votes) & state.seatsOf(Sets.only(voter) & ~asking.votes)) == 0
+              && (asked.incarnation != 0 || Sets.has(asking.knownBoots, voter));
       if (isFree && counts && asked.end <= asking.end) {
         Group next = state.copy();
         enter(next, voter, asking.term);
@@ -152,7 +205,8 @@ final class GroupRules implements Model<Group> {
   }
 
   private Group vote(Group state, int voter, int candidate) {
-    boolean isSure = state.managers[voter].isSure || !rules.contains(Rule.SURE_VOTES);
+    int log = state.log(state.managers[candidate].end);
+    boolean isSure = counts(state, voter, log, Rule.NAMED_VOTES) || !rules.contains(Rule.SURE_VOTES);
     state.managers[voter].hasVoted = true;
     state.managers[candidate].votes |= Sets.only(voter);
     state.managers[candidate].votingBoots |= Sets.only(voter);
@@ -164,13 +218,14 @@ final class GroupRules implements Model<Group> {
   private void win(Group state, int candidate, Steps<Group> steps) {
     Group.Manager winner = state.managers[candidate];
     int remaining = everybody & ~state.writtenOff;
-    boolean isByEverybody = Sets.hasAll(winner.votes, remaining) && isMajority(remaining);
+    boolean isByEverybody =
+        Sets.hasAll(state.seatsOf(winner.votes), remaining) && isMajority(remaining);
     if (!isByEverybody && !isMajority(winner.sureVotes)) {
       return;
     }
     Group next = state.copy();
     Group.Term term = next.terms[winner.term];
-    int electors = winner.votingBoots & ~state.writtenOff;
+    int electors = winner.votingBoots & remaining & ~state.copied;
     if (rules.contains(Rule.TERMS_ARE_REMEMBERED)
         && isAnElectionForgotten(state, winner, electors)) {
       return;
@@ -182,7 +237,16 @@ final class GroupRules implements Model<Group> {
     term.parent = winner.end;
     term.length = 1;
     term.admitted = isByEverybody ? winner.votingBoots : 0;
+    term.everybody = isByEverybody ? remaining : 0;
     term.electors = electors;
+    for (int voter = 0; voter < running(state); voter++) {
+      if ((voter == candidate || Sets.has(isByEverybody ? winner.votes : 0, voter))
+          && !Sets.has(winner.sureVotes, voter)) {
+        name(next, winner.term, voter);
+        next.managers[voter].namedBy &=
+            Sets.has(winner.votingBoots, voter) ? ~0 : state.managers[voter].namedBy;
+      }
+    }
     Group.Manager leader = next.managers[candidate];
     leader.votes = leader.sureVotes = leader.votingBoots = leader.knownBoots = 0;
     steps.take(next, "N wins term T", candidate, winner.term);
@@ -204,18 +268,32 @@ final class GroupRules implements Model<Group> {
       Group next = state.copy();
       next.decisions++;
       steps.take(next, "the leader logs E", Entries.entry(term, ++next.terms[term].length));
+      for (int manager = 0; manager < running(state); manager++) {
+        if (!counts(state, manager, state.logOfTerm(term), Rule.NAMED_ACKS)) {
+          Group naming = next.copy();
+          name(naming, term, manager);
+          int entry = Entries.entry(term, led.length + 1);
+          steps.take(naming, "the leader logs E, which names N", entry, manager);
+        }
+      }
     }
     int place = led.committed + 1;
     int holders = 0;
-    for (int manager = 0; manager < bounds.managers(); manager++) {
+    for (int manager = 0; manager < running(state); manager++) {
       boolean holds = Group.countOf(state.managers[manager].acks, term) >= place;
       holders |= holds ? Sets.only(manager) : 0;
     }
-    if (isMajority(holders)) {
+    int opened = state.seatsOf(led.opened);
+    boolean opens =
+        rules.contains(Rule.EVERYBODY_OPENS)
+            ? opened != 0 && Sets.hasAll(opened, led.everybody)
+            : isMajority(opened);
+    if (opens || isMajority(state.seatsOf(holders))) {
+      int intact = everybody & ~led.spoiled & ~state.writtenOff & ~state.copied;
       Group next = state.copy();
       next.terms[term].committed = place;
-      for (int manager = 0; manager < bounds.managers(); manager++) {
-        if (Sets.has(holders & ~led.spoiled & ~state.writtenOff, manager)) {
+      for (int manager = 0; manager < running(state); manager++) {
+        if (Sets.has((holders | led.opened) & intact, manager)) {
           next.managers[manager].owed |= Sets.only(Entries.entry(term, place));
         }
       }
@@ -239,12 +317,16 @@ final class GroupRules implements Model<Group> {
       }
       follower.end = end;
       boolean counts =
-          follower.isSure
-              || Sets.has(state.terms[term].admitted, manager)
+          counts(state, manager, log, Rule.NAMED_ACKS)
               || !rules.contains(Rule.SURE_ACKS);
       int ack = counts && Entries.termOf(end) == term ? Entries.placeOf(end) : 0;
       follower.acks = Group.withCount(follower.acks, term, ack);
-      next.terms[term].spoiled = Sets.without(next.terms[term].spoiled, manager);
+      if (Entries.termOf(end) == term) {
+        next.terms[term].opened |= state.terms[term].admitted & Sets.only(manager);
+      }
+      if (!Sets.has(state.terms[term].opened, manager)) {
+        next.terms[term].spoiled = Sets.without(next.terms[term].spoiled, manager);
+      }
       steps.take(next, "N syncs and acknowledges through E", manager, end);
     }
   }
@@ -252,14 +334,12 @@ final class GroupRules implements Model<Group> {
   private void becomeSure(Group state, int manager, int term, Steps<Group> steps) {
     Group.Manager doubted = state.managers[manager];
     Group.Term led = state.terms[term];
-    int place = Group.countOf(doubted.entriesBeforeBoot, term) + 1;
-    int entry = Entries.entry(term, place);
-    if (!doubted.isSure
-        && place <= (rules.contains(Rule.ENTRY_COMMITTED) ? led.committed : led.length)
-        && Sets.has(state.log(doubted.end), entry)) {
+    int last = rules.contains(Rule.ENTRY_COMMITTED) ? led.committed : led.length;
+    int entry = state.lastNaming(state.log(doubted.end), manager);
+    if (doubted.incarnation != entry
+        && Sets.has(doubted.namedBy & Entries.first(term, last), entry)) {
       Group next = state.copy();
-      next.managers[manager].isSure = true;
-      next.managers[manager].entriesBeforeBoot = 0;
+      next.managers[manager].incarnation = entry;
       steps.take(next, "N becomes sure by E", manager, entry);
     }
   }
@@ -272,12 +352,14 @@ final class GroupRules implements Model<Group> {
   private Group tidy(Group state) {
     for (int term = 0; term < bounds.terms(); term++) {
       Group.Term led = state.terms[term];
-      led.admitted = led.leader == 0 ? 0 : led.admitted;
-      for (int manager = 0; manager < bounds.managers(); manager++) {
+      if (led.leader == 0 || led.committed > 0) {
+        led.everybody = led.admitted = led.opened = 0;
+      }
+      for (int manager = 0; manager < running(state); manager++) {
         Group.Manager follower = state.managers[manager];
         if (led.leader == 0 || Group.countOf(follower.acks, term) <= led.committed) {
           follower.acks = Group.withCount(follower.acks, term, 0);
-          led.spoiled = Sets.without(led.spoiled, manager);
+          led.spoiled &= led.opened | ~Sets.only(manager);
         }
       }
     }

@@ -3,9 +3,7 @@ package dev.understudy.raft;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,13 +60,11 @@ final class Ballot {
         .toList();
   }
 
-  /** The runs whose acknowledgements count in this term even while they are doubted. */
-  Set<Long> electors(Membership membership, List<Long> writtenOff) {
-    Set<Long> boots = new TreeSet<>();
-    if (isUnanimous(membership, writtenOff)) {
-      votes.values().forEach(cast -> boots.add(cast.from.mark().boot()));
-    }
-    return boots;
+  /** The runs that have voted, if that is everyone. Together they can open the term. */
+  List<Envelope.Sender> electors(Membership membership, List<Long> writtenOff) {
+    return isUnanimous(membership, writtenOff)
+        ? votes.values().stream().map(Cast::from).toList()
+        : List.of();
   }
 
   private boolean isUnanimous(Membership membership, List<Long> writtenOff) {
@@ -91,6 +87,6 @@ final class Ballot {
     return cast != null
         && !cast.waived
         && cast.from.disk() == seat.disk()
-        && (cast.from.sure() || !mustBeSure);
+        && (cast.from.countsFor(seat) || !mustBeSure);
   }
 }

@@ -18,15 +18,25 @@ record Envelope(Sender from, RaftMessage message) implements Restricted {
    * Who speaks.
    *
    * @param cluster 0 if it has joined none
-   * @param sure see {@link Trust}
+   * @param incarnation 0 if it is doubted: see {@link Trust}
    */
-  record Sender(long cluster, long epoch, int id, Address address, DiskMark mark, boolean sure) {
+  record Sender(
+      long cluster, long epoch, int id, Address address, DiskMark mark, long incarnation) {
+    boolean sure() {
+      return incarnation != 0;
+    }
+
     long disk() {
       return mark.disk();
     }
 
     boolean holds(Seat seat) {
       return seat.id() == id && seat.disk() == disk() && seat.address().equals(address);
+    }
+
+    /** Whether it is the sure holder of that seat. */
+    boolean countsFor(Seat seat) {
+      return holds(seat) && incarnation == seat.incarnation();
     }
   }
 
@@ -36,7 +46,7 @@ record Envelope(Sender from, RaftMessage message) implements Restricted {
   }
 
   private void encode(Encoder out) {
-    out.putLong(from.cluster).putVar(from.epoch).putVar(from.id).putBoolean(from.sure);
+    out.putLong(from.cluster).putVar(from.epoch).putVar(from.id).putLong(from.incarnation);
     out.putLong(from.mark.disk()).putLong(from.mark.boot()).putVar(from.mark.sequence());
     ADDRESS.encode(from.address, out);
     RaftMessage.CODEC.encode(message, out);
@@ -46,10 +56,10 @@ record Envelope(Sender from, RaftMessage message) implements Restricted {
     long cluster = in.getLong();
     long epoch = in.getVar();
     int id = in.getVarInt();
-    boolean sure = in.getBoolean();
+    long incarnation = in.getLong();
 
     DiskMark mark = new DiskMark(in.getLong(), in.getLong(), in.getVar());
-    Sender from = new Sender(cluster, epoch, id, ADDRESS.decode(in), mark, sure);
+    Sender from = new Sender(cluster, epoch, id, ADDRESS.decode(in), mark, incarnation);
     return new Envelope(from, RaftMessage.CODEC.decode(in));
   }
 

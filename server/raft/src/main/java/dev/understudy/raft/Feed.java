@@ -25,11 +25,15 @@ final class Feed {
   private boolean diskHealthy = true;
   private long claimedDisk;
   private long boot;
-  private boolean sure;
-  private boolean counts;
+  private long incarnation;
+
+  /** The run that voted when everyone did, or 0. */
+  private long electorBoot;
+
+  private int unwritableTicks;
   private int uncountedTicks;
 
-  /** An entry that was made during that run, or 0. */
+  /** The entry that names that run, or 0. */
   private long confirmingIndex;
 
   private @Nullable Transfer transfer;
@@ -58,7 +62,7 @@ final class Feed {
 
   /** The same as {@link #matchIndex}, if it may count towards a commit. */
   long countedIndex() {
-    return counts ? matchIndex : 0;
+    return counts() ? matchIndex : 0;
   }
 
   /** How long it is since the last answer that could count. */
@@ -66,8 +70,31 @@ final class Feed {
     return uncountedTicks;
   }
 
+  private boolean counts() {
+    return incarnation != 0 && incarnation == seat.incarnation();
+  }
+
+  void setElector(Envelope.Sender voter) {
+    boot = voter.mark().boot();
+    electorBoot = boot;
+    incarnation = voter.incarnation();
+  }
+
+  boolean hasVoted() {
+    return electorBoot != 0;
+  }
+
+  boolean isElector() {
+    return hasVoted() && boot == electorBoot;
+  }
+
+  /** How long it is since it answered with a disk that works. */
+  int unwritableTicks() {
+    return unwritableTicks;
+  }
+
   boolean needsConfirmingEntry() {
-    return !sure && confirmingIndex == 0;
+    return !counts() && confirmingIndex == 0;
   }
 
   void setConfirmingIndex(long index) {
@@ -76,10 +103,10 @@ final class Feed {
 
   /** Tells a doubted manager once it holds all that it can have acknowledged in earlier runs. */
   void confirmIfDue() {
-    if (!sure
+    if (!counts()
         && confirmingIndex != 0
         && Math.min(matchIndex, log.commitIndex()) >= confirmingIndex) {
-      replica.links.send(seat.address(), new RaftMessage.Confirm(boot));
+      replica.links.send(seat.address(), new RaftMessage.Confirm(boot, seat.incarnation()));
     }
   }
 
@@ -89,7 +116,7 @@ final class Feed {
 
   /** Whether it has answered, but as one that an election must confirm first. */
   boolean isKnownNotToCount() {
-    return answered && !counts;
+    return answered && !counts() && !isElector();
   }
 
   boolean isResponsive() {
@@ -98,7 +125,7 @@ final class Feed {
 
   /** Whether it can be counted on to store an entry now. */
   boolean isWorking() {
-    return counts && canStore();
+    return counts() && canStore();
   }
 
   private boolean canStore() {
@@ -115,7 +142,7 @@ final class Feed {
   }
 
   /** Whether an answer counts: only the seat's own disk can speak for it. */
-  boolean accepts(Envelope.Sender from, boolean elector) {
+  boolean accepts(Envelope.Sender from) {
     if (from.address().equals(seat.address())) {
       claimedDisk = from.disk();
     }
@@ -126,12 +153,11 @@ final class Feed {
       boot = from.mark().boot();
       matchIndex = 0;
       confirmingIndex = 0;
-    } else {
+    } else if (answered) {
       replica.noise.onHeardAfter(silentTicks * Replica.TICK_NANOS);
     }
-    sure = from.sure();
-    counts = sure || elector;
-    uncountedTicks = counts ? 0 : uncountedTicks;
+    incarnation = from.incarnation();
+    uncountedTicks = counts() || isElector() ? 0 : uncountedTicks;
     silentTicks = 0;
     answered = true;
     return true;
@@ -139,6 +165,7 @@ final class Feed {
 
   void onAppended(RaftMessage.Appended appended) {
     diskHealthy = appended.diskHealthy();
+    unwritableTicks = diskHealthy ? 0 : unwritableTicks;
     long index = Math.min(appended.index(), log.lastIndex());
     if (appended.accepted()) {
       matchIndex = Math.max(matchIndex, index);
@@ -165,6 +192,7 @@ final class Feed {
   void tick() {
     silentTicks++;
     uncountedTicks++;
+    unwritableTicks++;
     if (transfer != null) {
       transfer.tick();
     }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The checksum also covers the frame's position, so a frame is valid only where it was written.
  */
 final class Frame {
-  static final int FORMAT_VERSION = 2;
+  static final int FORMAT_VERSION = 3;
 
   /** Format 1 ends before the {@link Lineage}, and this many zeros encode an empty one. */
   private static final int LINEAGE_BYTES = 3;

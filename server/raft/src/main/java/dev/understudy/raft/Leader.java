@@ -4,8 +4,9 @@ import dev.understudy.env.Environment;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One term of leadership: appends, commits, and gives way when it cannot do either. */
@@ -28,7 +29,7 @@ final class Leader {
   private final Map<Integer, Feed> feeds = new TreeMap<>();
   private final long firstIndex;
   private final long quorumTicks;
-  private final Set<Long> electors;
+  private final boolean electedByEveryone;
   private @Nullable Feed successor;
   private int handoverTicks;
   private int stoppedTicks;
@@ -43,17 +44,31 @@ final class Leader {
    * @param electors see {@link Ballot#electors}
    * @param doubt a command without which nothing of this term may commit, and so confirm anyone
    */
-  Leader(Replica replica, long electionNanos, Set<Long> electors, byte @Nullable [] doubt) {
-    this.electors = electors;
+  Leader(
+      Replica replica,
+      long electionNanos,
+      List<Envelope.Sender> electors,
+      byte @Nullable [] doubt) {
+    this.electedByEveryone = !electors.isEmpty();
     this.replica = replica;
     this.log = replica.log;
 
     this.quorumTicks = QUORUM_TICKS + Math.min(electionNanos / Replica.TICK_NANOS, QUORUM_TICKS);
     matchFeedsToSeats();
     // No limit applies to these entries, since a full backlog can commit only behind them.
-    appendEmpty();
+    append(new LogEntry(replica.term(), LogEntry.Kind.TERM_START, new byte[0]));
     if (doubt != null) {
       LogEntry.cut(replica.term(), doubt, replica.limits.pieceBytes()).forEach(this::append);
+    }
+    if (!replica.counts()) {
+      reincarnate(ownSeat());
+    }
+    for (Envelope.Sender elector : electors) {
+      Feed feed = feeds.get(elector.id());
+      if (feed != null && elector.holds(feed.seat())) {
+        feed.setElector(elector);
+        nameIfDoubted(feed);
+      }
     }
     this.firstIndex = log.lastIndex();
   }
@@ -131,10 +146,10 @@ final class Leader {
 
   void onAppended(Envelope.Sender from, RaftMessage.Appended appended) {
     Feed feed = feeds.get(from.id());
-    if (feed != null && feed.accepts(from, isElector(from))) {
+    if (feed != null && feed.accepts(from)) {
       feed.onAppended(appended);
-      if (feed.needsConfirmingEntry() && !isHandingOver()) {
-        feed.setConfirmingIndex(isElector(from) ? firstIndex : appendEmpty());
+      if (!isHandingOver()) {
+        nameIfDoubted(feed);
       }
       advanceCommit();
       inviteSuccessor();
@@ -143,7 +158,7 @@ final class Leader {
 
   void onInstalled(Envelope.Sender from, RaftMessage.Installed installed) {
     Feed feed = feeds.get(from.id());
-    if (feed != null && feed.accepts(from, isElector(from))) {
+    if (feed != null && feed.accepts(from)) {
       feed.onInstalled(installed);
     }
   }
@@ -155,6 +170,12 @@ final class Leader {
     if (!membership.isMajority(seat -> isInTouch(seat, replaceable))) {
       replica.noise.onSilenceGivenUpOn();
       replica.stepDown("a majority of the managers has stopped answering, or has been rebooted");
+      return;
+    }
+    if (log.commitIndex() < firstIndex
+        && electedByEveryone
+        && !isEveryElector(feed -> feed.unwritableTicks() <= IRREPLACEABLE_TICKS)) {
+      replica.stepDown("a manager that elected it has stopped before the term began");
       return;
     }
     stoppedTicks = replica.storage.isHealthy() ? 0 : stoppedTicks + 1;
@@ -176,6 +197,12 @@ final class Leader {
    */
   void advanceCommit() {
     long best = log.commitIndex();
+    // One that missed the opening could make a majority with a process whose copy it names.
+    if (best < firstIndex
+        && replica.storage.durableIndex() >= firstIndex
+        && isEveryElector(feed -> feed.matchIndex() >= firstIndex)) {
+      best = firstIndex;
+    }
     for (Seat seat : log.membership().seats()) {
       long index = durableAt(seat);
       if (index > best
@@ -187,7 +214,7 @@ final class Leader {
     replica.commitThrough(best);
     feeds.values().forEach(Feed::confirmIfDue);
     if (Math.min(best, replica.storage.durableIndex()) >= firstIndex) {
-      replica.trust.onConfirmed();
+      replica.trust.onConfirmed(ownSeat().incarnation());
     }
   }
 
@@ -207,7 +234,7 @@ final class Leader {
   private boolean isInTouch(Seat seat, boolean replaceable) {
     Feed feed = feeds.get(seat.id());
     if (feed == null) {
-      return countsItself();
+      return replica.counts() || electedByEveryone;
     }
     boolean waits = !replaceable && !feed.isKnownNotToCount();
     return feed.uncountedTicks()
@@ -219,20 +246,35 @@ final class Leader {
     if (feed != null) {
       return feed.countedIndex();
     }
-    return countsItself() ? replica.storage.durableIndex() : 0;
+    return replica.counts() ? replica.storage.durableIndex() : 0;
   }
 
-  private boolean countsItself() {
-    return replica.trust.isSure() || electors.contains(replica.boot);
+  private boolean isEveryElector(Predicate<Feed> test) {
+    return electedByEveryone
+        && feeds.values().stream()
+            .filter(Feed::hasVoted)
+            .allMatch(feed -> feed.isElector() && test.test(feed));
   }
 
-  private boolean isElector(Envelope.Sender from) {
-    return electors.contains(from.mark().boot());
+  private Seat ownSeat() {
+    return Objects.requireNonNull(log.membership().seat(replica.id()));
   }
 
-  private long appendEmpty() {
-    append(new LogEntry(replica.term(), LogEntry.Kind.TERM_START, new byte[0]));
-    return log.lastIndex();
+  private void nameIfDoubted(Feed feed) {
+    if (feed.needsConfirmingEntry()) {
+      reincarnate(feed.seat());
+      feed.setConfirmingIndex(log.lastIndex());
+    }
+  }
+
+  /**
+   * Nobody counts for the seat until this has committed, so quorums only shrink, and it need not
+   * wait for another change.
+   */
+  private void reincarnate(Seat seat) {
+    append(
+        log.membership().with(seat.givenTo(Recovery.newId(replica.env))).toEntry(replica.term()));
+    matchFeedsToSeats();
   }
 
   private void inviteSuccessor() {

@@ -9,10 +9,7 @@ record LogEntry(long term, Kind kind, byte[] bytes) {
   private static final long OVERHEAD_BYTES = 64;
 
   enum Kind {
-    /**
-     * A leader's first entry, which voids the parts of any command left unfinished before it. Also
-     * logged between commands, to confirm a doubted manager.
-     */
+    /** A leader's first entry, which voids the parts of any command left unfinished before it. */
     TERM_START,
     MEMBERSHIP,
     /** Part of a long command, which the next entry continues. */

@@ -11,7 +11,11 @@ import org.jspecify.annotations.Nullable;
 /** The seats of the group, in order of id. It takes effect when logged, not when committed. */
 record Membership(List<Seat> seats) {
   static final Membership NONE = new Membership(List.of());
-  static final Codec<Membership> CODEC = Records.codec(Membership.class);
+  private static final Codec<List<Seat>> SEATS = Records.listOf(Seat.CODEC);
+  static final Codec<Membership> CODEC =
+      Codec.of(
+          (membership, out) -> SEATS.encode(membership.seats, out),
+          in -> new Membership(SEATS.decode(in)));
 
   Membership {
     seats = seats.stream().sorted(Comparator.comparingInt(Seat::id)).toList();

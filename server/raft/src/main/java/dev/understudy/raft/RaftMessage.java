@@ -18,7 +18,12 @@ sealed interface RaftMessage {
           .with(TakeOver.class)
           .with(Append.class)
           .with(Appended.class)
-          .with(Install.class)
+          .with(
+              Install.class,
+              (install, out) ->
+                  install.block.encode(
+                      out.putVar(install.term).putVar(install.attempt).putVar(install.position)),
+              in -> new Install(in.getVar(), in.getVarInt(), in.getVar(), SnapshotBlock.decode(in)))
           .with(Installed.class)
           .with(Confirm.class)
           .with(Offer.class);
@@ -69,8 +74,8 @@ sealed interface RaftMessage {
    */
   record Vote(long term, boolean trial, boolean granted, boolean waived) implements RaftMessage {}
 
-  /** Makes that run of a doubted manager sure. */
-  record Confirm(long boot) implements RaftMessage {}
+  /** Makes that run of a doubted manager sure, as that incarnation. */
+  record Confirm(long boot, long incarnation) implements RaftMessage {}
 
   /** See {@link Raft#offerToLead}. */
   record Offer(long term, long weight) implements RaftMessage {}

@@ -91,7 +91,7 @@ final class RaftNode implements Raft {
     }
     return replica.roll.awaitsOthersToStart()
         || (isUpToDate()
-            && replica.trust.isSure()
+            && replica.counts()
             && new Membership(seats()).isVoter(replica.id(), replica.disk()));
   }
 
@@ -197,7 +197,7 @@ final class RaftNode implements Raft {
 
   /** The disk id that it is sure of, or 0. */
   long sureOfDisk() {
-    return replica != null && replica.trust.isSure() ? replica.disk() : 0;
+    return replica != null && replica.counts() ? replica.disk() : 0;
   }
 
   private String changeSeats(Function<Seating, String> change) {

@@ -5,7 +5,6 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -93,6 +92,12 @@ final class Replica implements Links.Listener {
     return storage.promises().term();
   }
 
+  /** Whether it is sure, and its own log has given its seat to no other incarnation. */
+  boolean counts() {
+    Seat seat = log.membership().seat(id());
+    return seat != null && self().countsFor(seat);
+  }
+
   boolean leads() {
     return leader != null;
   }
@@ -155,7 +160,7 @@ final class Replica implements Links.Listener {
     }
   }
 
-  void lead(long electionNanos, Set<Long> electors, boolean bySureVoters) {
+  void lead(long electionNanos, List<Envelope.Sender> electors, boolean bySureVoters) {
     env.log(Environment.Level.INFO, "manager " + id() + " leads term " + term());
     leader = new Leader(this, electionNanos, electors, bySureVoters ? null : state.doubt());
   }
@@ -260,7 +265,8 @@ final class Replica implements Links.Listener {
   @Override
   public Envelope.Sender self() {
     DiskMark mark = new DiskMark(disk(), boot, storage.syncedSequence());
-    return new Envelope.Sender(cluster(), epoch(), id(), options.address(), mark, trust.isSure());
+    return new Envelope.Sender(
+        cluster(), epoch(), id(), options.address(), mark, trust.incarnation());
   }
 
   @Override
@@ -368,7 +374,7 @@ final class Replica implements Links.Listener {
     } else if (message instanceof RaftMessage.TakeOver takeOver && takeOver.term() == term()) {
       election.onTakeOver();
     } else if (message instanceof RaftMessage.Confirm confirm && confirm.boot() == boot) {
-      trust.onConfirmed();
+      trust.onConfirmed(confirm.incarnation());
     } else if (message instanceof RaftMessage.Offer offer && offer.term() == term() && leads()) {
       state.onOffer(from.id(), offer.weight());
     }

@@ -79,7 +79,8 @@ final class Roll {
     } else if (!membership.isMajority(intact)) {
       return new Wait(Wait.Kind.MAJORITY, awaited);
     }
-    return awaited.isEmpty() || membership.isMajority(seat -> holds(seat, Envelope.Sender::sure))
+    return awaited.isEmpty()
+            || membership.isMajority(seat -> holds(seat, from -> from.countsFor(seat)))
         ? null
         : new Wait(Wait.Kind.EVIDENCE, awaited);
   }

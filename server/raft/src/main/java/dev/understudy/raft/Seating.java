@@ -84,8 +84,7 @@ final class Seating {
       } else if (!seat.voter() && hasCaughtUp(feed)) {
         replica.env.reached("raft: learner promoted");
         leader.changeMembership(
-            membership.with(new Seat(seat.id(), seat.address(), seat.disk(), true)),
-            "manager " + seat.id() + " has caught up, and votes");
+            membership.with(seat.promoted()), "manager " + seat.id() + " has caught up, and votes");
         return;
       }
     }

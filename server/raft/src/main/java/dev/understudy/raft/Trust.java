@@ -1,6 +1,8 @@
 package dev.understudy.raft;
 
 import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Records;
 import java.util.Set;
 import java.util.TreeSet;
@@ -12,6 +14,10 @@ import java.util.TreeSet;
  * one that a leader has confirmed. It is <i>lost</i>, and takes a new id, if its log is behind the
  * proof or behind a mark that another manager holds. Otherwise it is <i>doubted</i>: it takes part,
  * but counts only in an election in which every manager does. No time-out changes any of this.
+ *
+ * <p>Each confirmation begins an <i>incarnation</i>, which the log names and the proof hands on.
+ * Only the last one counts, so a process is shut out once a copy of its directory has been
+ * confirmed.
  */
 final class Trust {
   private static final int MAX_WITNESSES = 1000;
@@ -23,8 +29,11 @@ final class Trust {
   /** The disk id that it is sure of, or 0. */
   private long sureOfDisk;
 
+  private long incarnation;
+
   /**
-   * What a run leaves in memory that a reboot clears, and that no image of the disk carries.
+   * What a run leaves in memory that a reboot clears, and that no image of the disk carries. The
+   * incarnation follows it.
    *
    * @param synced nothing beyond it has been acknowledged
    * @param nextBoot a run that has acknowledged nothing yet, but may have written the log afresh
@@ -38,6 +47,7 @@ final class Trust {
     this.recovered =
         new DiskMark(recovered.promises().disk(), recovered.lineage().boot(), recovered.sequence());
     this.sureOfDisk = recovered.newDisk() ? this.recovered.disk() : 0;
+    this.incarnation = sureOfDisk;
   }
 
   /** Weighs what the last run left. It must come before this run writes anything. */
@@ -46,7 +56,8 @@ final class Trust {
     if (left.length == 0) {
       return;
     }
-    Proof proof = Proof.CODEC.fromBytes(left);
+    Decoder in = new Decoder(left);
+    Proof proof = Proof.CODEC.decode(in);
     DiskMark synced = proof.synced();
     if (synced.disk() != recovered.disk()) {
       return;
@@ -57,6 +68,8 @@ final class Trust {
         && (recovered.boot() == synced.boot() || recovered.boot() == proof.nextBoot())) {
       replica.env.reached("raft: restart with proof");
       sureOfDisk = recovered.disk();
+      // The proofs of earlier releases end here, and their logs name only first incarnations.
+      incarnation = in.remaining() == 0 ? sureOfDisk : in.getLong();
       store(new DiskMark(sureOfDisk, recovered.boot(), synced.sequence()));
     }
   }
@@ -65,14 +78,24 @@ final class Trust {
     return sureOfDisk == replica.disk();
   }
 
+  /** 0 while it is doubted. */
+  long incarnation() {
+    return isSure() ? incarnation : 0;
+  }
+
   /** Comes after each sync, and before anything that rests on it is acknowledged. */
   void onSynced() {
     store(replica.storage.syncedMark());
   }
 
-  /** A quorum has committed an entry that was made during this run, and it is durable here. */
-  void onConfirmed() {
-    if (!isSure()) {
+  /** An entry that names this run is committed, and durable here. A later one may have come too. */
+  void onConfirmed(long named) {
+    Seat seat = replica.log.membership().seat(replica.id());
+    if (named != incarnation()
+        && seat != null
+        && seat.disk() == replica.disk()
+        && seat.incarnation() == named) {
+      incarnation = named;
       replica.env.reached("raft: a doubted manager is confirmed");
       sureOfDisk = replica.disk();
       onSynced();
@@ -82,6 +105,7 @@ final class Trust {
   /** No promise was made under a disk id that dates from this run. */
   void onNewDisk() {
     sureOfDisk = replica.disk();
+    incarnation = sureOfDisk;
   }
 
   /** Marks only accuse. */
@@ -108,8 +132,9 @@ final class Trust {
   }
 
   private void store(DiskMark synced) {
-    byte[] bytes =
-        Proof.CODEC.toBytes(new Proof(synced, replica.boot, synced.disk() == sureOfDisk));
-    replica.env.bootMemory().store(bytes, bytes.length);
+    Encoder out = new Encoder(64);
+    Proof.CODEC.encode(new Proof(synced, replica.boot, synced.disk() == sureOfDisk), out);
+    out.putLong(incarnation);
+    replica.env.bootMemory().store(out.array(), out.length());
   }
 }

@@ -49,6 +49,7 @@ class BallotTest {
 
   private static Envelope.Sender sender(Seat seat, char answer, long boot) {
     DiskMark mark = new DiskMark(answer == 'N' ? 99 : seat.disk(), boot, 1);
-    return new Envelope.Sender(1, 0, seat.id(), seat.address(), mark, "SNW".indexOf(answer) >= 0);
+    return new Envelope.Sender(
+        1, 0, seat.id(), seat.address(), mark, "SNW".indexOf(answer) >= 0 ? mark.disk() : 0);
   }
 }

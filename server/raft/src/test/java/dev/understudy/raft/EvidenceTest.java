@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a restarted manager counts, and what the group waits for when too few do. */
 class EvidenceTest {
@@ -159,9 +158,6 @@ class EvidenceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a confirmed copy and its original are both sure",
-      withExceptions = AssertionError.class)
   void aManagerAndACopyOfItsDirectoryDoNotEachMakeAMajority() {
     for (long seed = 1; seed <= 5; seed++) {
       Group group = Group.running(seed, 3);
@@ -181,6 +177,42 @@ class EvidenceTest {
       copy.machine.rejoin();
       group.world.runFor(ofSeconds(10));
       assertFalse(copy.leads() && leader.leads(), "both sides have a leader");
+    }
+  }
+
+  /** The third votes in the election of everyone, and is cut off before it stores any entry. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoTheyAfterAnElectionOfEveryone(boolean thirdRebootsToo) {
+    for (long seed = 1; seed <= 5; seed++) {
+      Group group = Group.running(seed, 3);
+      Group.Manager first = group.awaitLeader();
+      Group.Manager copy = group.followers().get(0);
+      Group.Manager third = group.followers().get(1);
+      third.machine.kill();
+      group.commit();
+      first.machine.powerLoss();
+      Group.Manager original = copy.moveAside();
+      copy.machine.loseBootMemory();
+      if (thirdRebootsToo) {
+        third.machine.loseBootMemory();
+      }
+      group.managers.forEach(Group.Manager::start);
+      group.world.await(
+          () -> first.raft.leader() != null || copy.raft.leader() != null, Group.PATIENCE);
+
+      third.machine.kill();
+      Runnable heal = group.world.cut(Group.machines(first, copy), Group.machines(third, original));
+      third.start();
+      original.machine.rejoin();
+      group.world.runFor(ofSeconds(10));
+
+      assertFalse(first.leads() || copy.leads());
+      assertEquals(!thirdRebootsToo, original.leads());
+      assertEquals(new Wait(Wait.Kind.EVIDENCE, List.of(third.id)), first.raft.waiting());
+      original.machine.kill();
+      heal.run();
+      group.commit();
     }
   }
 

@@ -23,9 +23,10 @@ public final class Records {
     return (Codec<T>) forType(type);
   }
 
+  @SuppressWarnings("unchecked")
   private static Codec<Object> forType(Type type) {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
-      return forList(forType(list.getActualTypeArguments()[0]));
+      return (Codec<Object>) (Codec<?>) listOf(forType(list.getActualTypeArguments()[0]));
     } else if (type == int.class || type == Integer.class) {
       return Codec.of((value, out) -> out.putSigned((int) value), in -> (int) in.getSigned());
     } else if (type == long.class || type == Long.class) {
@@ -55,15 +56,14 @@ public final class Records {
     return choices[position];
   }
 
-  private static Codec<Object> forList(Codec<Object> item) {
+  public static <T> Codec<List<T>> listOf(Codec<T> item) {
     return Codec.of(
-        (value, out) -> {
-          List<?> items = (List<?>) value;
+        (items, out) -> {
           out.putVar(items.size());
           items.forEach(each -> item.encode(each, out));
         },
         in -> {
-          List<Object> items = new ArrayList<>();
+          List<T> items = new ArrayList<>();
           for (int left = in.getCount(); left > 0; left--) {
             items.add(item.decode(in));
           }
