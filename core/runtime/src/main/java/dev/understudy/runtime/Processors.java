@@ -1,5 +1,8 @@
 package dev.understudy.runtime;
 
+import java.util.function.DoubleSupplier;
+import com.sun.management.OperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
 import dev.understudy.env.Stopwatch;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -8,29 +11,38 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * How busy a loop and its whole machine are. Time that a hypervisor took away counts as busy. Work
+ * How busy a loop and its machine or container are. Time that a hypervisor took away counts as busy. Work
  * of a low priority, such as a compaction, does not, since it yields.
  */
 final class Processors {
-  private static final Path STAT = Path.of("/proc/stat");
+  
   private static final int NICE = 2;
   private static final int IDLE = 4;
   private static final int IO_WAIT = 5;
   private static final int STEAL = 8;
 
   private final Stopwatch loop;
-  private long sampledNanos;
+  private final Path hostTicks;
+ private final DoubleSupplier containerShare;
+ private long sampledNanos;
   private long loopNanos;
   private long allTicks;
   private long idleTicks;
 
   Processors(Stopwatch loop) {
+    this(loop, Path.of("/proc/stat"), ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())::getCpuLoad);
+  }
+
+  Processors(Stopwatch loop, Path hostTicks, DoubleSupplier containerShare) {
     this.loop = loop;
+    this.hostTicks = hostTicks;
+    this.containerShare = containerShare;
   }
 
   /** The larger of the two shares since the last call, from 0 to 1. */
   double busyShare() {
-    return Math.max(loopShare(), machineShare());
+    // The host's share includes the neighbours, and the container's includes work of a low priority.
+    return Math.max(loopShare(), Math.min(hostShare(), containerShare.getAsDouble()));
   }
 
   private double loopShare() {
@@ -42,12 +54,12 @@ final class Processors {
     return share;
   }
 
-  private double machineShare() {
+  private double hostShare() {
     String[] fields;
-    try (BufferedReader in = Files.newBufferedReader(STAT)) {
+    try (BufferedReader in = Files.newBufferedReader(hostTicks)) {
       fields = in.readLine().split(" +", -1);
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+    } catch (IOException hidden) {
+ return 1;
     }
     long all = 0;
     for (int i = 1; i <= STEAL; i++) {

@@ -6,12 +6,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /**
- * Tells whether the machine really reads from its disks. Where processors are scarce, lookups are
+ * Tells whether this process really reads from a disk. Where processors are scarce, lookups are
  * slow without that, and threads that read ahead would only make them scarcer.
  */
 final class DiskReads {
-  private static final Path COUNTERS = Path.of("/proc/vmstat");
-  private static final String READ_KILOBYTES = "pgpgin ";
+  private static final Path COUNTERS = Path.of("/proc/self/io");
+  private static final String READ_BYTES = "read_bytes:";
   private static final long LOOK_NANOS = 100_000_000;
 
   private String count = "";
@@ -30,9 +30,10 @@ final class DiskReads {
 
   private static String read() {
     try (var lines = Files.lines(COUNTERS)) {
-      return lines.filter(line -> line.startsWith(READ_KILOBYTES)).findFirst().orElse("");
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
+      return lines.filter(line -> line.startsWith(READ_BYTES)).findFirst().orElse("");
+    } catch (IOException uncounted) {
+ // A kernel need not count this, and reading ahead is only for speed.
+ return "";
     }
   }
 }

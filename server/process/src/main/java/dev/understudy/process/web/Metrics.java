@@ -87,13 +87,15 @@ public final class Metrics {
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
     long gcMillis =
         ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .mapToLong(each -> each.getCollectionTime())
+            // Shenandoah and ZGC also report their concurrent cycles.
+.filter(each -> !each.getName().endsWith("Cycles"))
+.mapToLong(each -> each.getCollectionTime())
             .sum();
     labelled()
         .gauge("heap_used_bytes", "Heap in use.", jvm.totalMemory() - jvm.freeMemory())
         .gauge("heap_limit_bytes", "The most heap that may be used.", jvm.maxMemory())
         .counter("cpu_seconds", "CPU time of the process.", cpuNanos / 1e9)
-        .counter("gc_seconds", "Time spent collecting garbage.", gcMillis / 1e3);
+        .counter("gc_seconds", "Time paused to collect garbage.", gcMillis / 1e3);
     return this;
   }
 
