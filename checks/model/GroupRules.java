@@ -8,7 +8,7 @@ import java.util.Set;
 final class GroupRules implements Model<Group> {
   /** The rules that a search can go without, to show that each is needed. */
   enum Rule {
-    /** Not a rule but an assumption: of those who elected a leader, one disk stays intact. */
+    /** Not a rule but an assumption: of those who elected a leader, one has no fault. */
     TERMS_ARE_REMEMBERED,
     /** A majority elects only if its voters are sure. Otherwise everybody must vote. */
     SURE_VOTES,
@@ -27,9 +27,7 @@ final class GroupRules implements Model<Group> {
     /** The same for an acknowledgement, by the leader's log. */
     NAMED_ACKS,
     /** A term that sure voters cannot open begins only once everybody has stored its opening. */
-    EVERYBODY_OPENS,
-    /** Not a rule but an assumption: those that run on, copied or written off, are no majority. */
-    FEW_RUN_ON
+    EVERYBODY_OPENS
   }
 
   /** How far to search. Decisions are the entries other than those that open a term. */
@@ -93,9 +91,7 @@ final class GroupRules implements Model<Group> {
     }
     Group writtenOff = fault(state, manager);
     writtenOff.writtenOff |= state.seatsOf(Sets.only(manager));
-    if (mayRunOn(writtenOff)) {
-      steps.take(writtenOff, "N is written off, but keeps running", manager);
-    }
+    steps.take(writtenOff, "N is written off, but keeps running", manager);
     for (int term = 0; term + 1 < bounds.terms(); term++) {
       for (int place = 1; place <= state.terms[term].length; place++) {
         int end = Entries.entry(term, place);
@@ -111,16 +107,8 @@ final class GroupRules implements Model<Group> {
   private void startCopy(Group state, int manager, int end, Steps<Group> steps) {
     Group next = fault(state, manager);
     next.copied = Sets.only(manager);
-    if (mayRunOn(next)) {
-      String text = "the last process starts on a copy of N that ends at E";
-      steps.take(restore(next, twin, end), text, manager, end);
-    }
-  }
-
-  private boolean mayRunOn(Group state) {
-    return state.copied == 0
-        || !isMajority(state.copied | state.writtenOff)
-        || !rules.contains(Rule.FEW_RUN_ON);
+    String text = "the last process starts on a copy of N that ends at E";
+    steps.take(restore(next, twin, end), text, manager, end);
   }
 
   private int running(Group state) {
