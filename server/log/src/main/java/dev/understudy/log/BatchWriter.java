@@ -136,6 +136,16 @@ final class BatchWriter {
     wake();
   }
 
+  /** Calls back once one more batch is durable. */
+  void afterNextBatch(Runnable done) {
+    if (writing == null) {
+      waiting.whenDurable.add(done);
+      wake();
+    } else {
+      writing.whenDurable.add(done);
+    }
+  }
+
   void saveWitnessed() {
     waiting.witnessed = true;
     wake();

@@ -46,6 +46,10 @@ final class Partition implements PartitionLog {
   /** Counts truncations and resets, which overtake work on the entries they drop. */
   int cuts;
 
+  private long sealedIndex;
+  private int cutsWhenSealed;
+ private boolean sealing;
+
   /** Whether the next batch must store the shape, because more than appends happened. */
   private boolean reshaped;
 
@@ -114,6 +118,23 @@ final class Partition implements PartitionLog {
   @Override
   public long durableIndex() {
     return resetWaiting || resetWriting ? -1 : storedIndex;
+  }
+
+  @Override
+  public long sealedIndex() {
+    long durable = durableIndex();
+    long sealed = Math.min(durable, cuts == cutsWhenSealed ? sealedIndex : 0);
+    if (sealed < durable && !sealing) {
+      sealing = true;
+      int cutsNow = cuts;
+      log.writer.afterNextBatch(() -> {
+        sealing = false;
+        sealedIndex = durable;
+        cutsWhenSealed = cutsNow;
+        log.listener.onDurable(number);
+      });
+    }
+    return sealed;
   }
 
   @Override

@@ -28,6 +28,12 @@ public interface PartitionLog {
    */
   long durableIndex();
 
+  /**
+   * As {@link #durableIndex}, but a later batch is durable too, so that damage to these entries
+   * cannot pass for a torn write. It rises only when asked for, and the listener hears of that.
+   */
+  long sealedIndex();
+
   /** Adds the entries that follow the last. */
   void append(Entries entries);
 

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import java.time.Duration;
 import static dev.understudy.simulation.Seen.event;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -118,6 +119,20 @@ class LastDiskTest {
           story.count(
                   event(Step.Configured.class, step -> step.config().solo() == Config.Solo.TAKEN))
               > 0);
+    }
+  }
+
+  @Test
+  void damageToALoneNodesLastWriteDoesNotPassForATornOne() {
+    try (Story story = new Story(1, "fleet.replicas", 1)) {
+      int lone = story.primary();
+      story.client.append("head and tail");
+      story.stop(lone, Machine::powerLoss);
+      story.damage(lone, "head");
+      story.damage(lone, "tail");
+      story.start(lone);
+
+      story.assertWaits(ofSeconds(10));
     }
   }
 

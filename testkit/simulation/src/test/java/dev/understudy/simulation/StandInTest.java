@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import dev.understudy.protocol.NodeIds;
+import java.time.Duration;
 import static dev.understudy.simulation.Seen.became;
 import static dev.understudy.simulation.Seen.copyReceived;
 import static dev.understudy.simulation.Seen.sent;
@@ -162,7 +164,29 @@ class StandInTest {
     }
   }
 
-  /** It would owe no grace of its own, so a successor could take over through it too soon. */
+  
+  @Test
+  void aFormerDoesNotRejoinBesideAnotherLoopOfItsMachine() {
+    try (Story story = new Story(1, "fleet.loops", 2)) {
+      List<Integer> backups = story.backups();
+      int former = backups.get(0);
+      story.cluster.machine(former).pause();
+      story.cluster.node(backups.get(1)).hold(Machine::kill);
+      story.client.append("a");
+      int sibling = NodeIds.of(NodeIds.machine(former), 1 - NodeIds.loop(former));
+      story.await(() -> story.config().isComplete(sibling));
+
+      story.cluster.machine(former).resume();
+      story.run(ofSeconds(5));
+      assertEquals(List.of(sibling), story.backups());
+
+      story.cluster.node(backups.get(1)).release();
+      story.await(() -> story.config().isComplete(backups.get(1)));
+    }
+  }
+
+/** It would owe no grace of its own, so a successor could take over through it too soon. */
+
   @Test
   void itIsNotProposedWhileADeposedPrimaryHoldsALease() {
     try (Story story = withLongLeases(3)) {

@@ -63,7 +63,7 @@ final class Dismissals {
             && (StandIns.isNamed(draft)
                 || (facts.hasJustFailedToFollow(draft, node)
                     && !facts.hasPassed(facts.mayFollowAtNanos(draft, node), draft)));
-    return beingReplaced
+    return beingReplaced || Siblings.isBesideABetterLoop(node, draft)
         || facts.silence.isGone(facts.view(member), draft.partition, draft.members())
         || (facts.isCutFromPrimary(draft, node)
             && !facts.hasPassed(facts.cuts.untilNanos(draft.primary().node(), node), draft));
