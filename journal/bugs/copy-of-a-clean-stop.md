@@ -15,4 +15,4 @@
 
 **Cost.** Four syncs at a manager's start. If most managers' files get another owner or mode during a planned reboot, as some volume drivers do, a node that is away then holds its partitions up.
 
-**Test.** `CopyCheckTest`.
+**Later.** The record and this check were deleted. Managers now wait for their nodes after every reboot, which also ends what remained. Files that an earlier release left are ignored.

@@ -13,4 +13,13 @@ rejoins with a new disk id.
 **With no other damage** (seed 1046660) there is no such hint. Refusing every bad tail would make an ordinary power loss of a sole survivor an outage, against P4. A stamp in each
 sector would tell a stale sector from a damaged one, at the price of a new format and another pass over every batch, and would still not give the write back. The checksum that is
 already there can: CRC32C locates a single wrong bit. Recovery now puts such a bit right, if the sections' own checksums then agree, and writes the entries again.
-`RecoveryTest` flips a bit in each byte of a last batch in turn. Wider damage to nothing but the last batch, with no witness in reach, still looks torn and remains a stated limit.
+`RecoveryTest` flips a bit in each byte of a last batch in turn.
+
+**Wider damage on a lone member** was then reproduced: a write is answered, the power fails within the 100 ms before the seal, two of its bits flip, and the partition serves without it.
+A primary that commits on one machine now waits until a later batch is synced too. So an answered write is never in the last batch, and damage to it shows as damage.
+
+That costs a lone partition a second sync for each write, and others nothing. Under load the next batch is under way anyhow. Waiting after every bad tail was rejected again: a blackout
+of a cluster with one replica would need `recover`. Damage that runs from a write through the very end of the only log, before the managers have its mark, is the rollback of every disk that
+acknowledged it, which the promises exclude.
+
+**Test.** `LastDiskTest.damageToALoneNodesLastWriteDoesNotPassForATornOne`.

@@ -10,8 +10,7 @@ Only an operator's write-off still spares the partitions the wait for their node
 
 **A copy.** A voter granted a second request from the disk that it had voted for. The original and a copy of its directory both stood, and both led the term. A candidate asks only once, so the second is now refused.
 
-**What remains.** A copy that a leader has confirmed and its original are both sure. If some managers reach only the one and the rest only the other, each can make a majority.
-Marks cannot tell that from a disk that was rolled back and confirmed, and giving every rebooted manager a new seat would put changes of membership into each recovery from a blackout. `EvidenceTest.aManagerAndACopyOfItsDirectoryDoNotEachMakeAMajority` is expected to fail.
+**What remained.** A copy that a leader had confirmed and its original were both sure, and each could make a majority. [Incarnations](../incarnations.md) ended that.
 
 **Cost.** A manager that starts once without its volume, during a reboot of all, copies the log anew when the volume is back.
 

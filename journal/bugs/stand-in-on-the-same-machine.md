@@ -9,4 +9,8 @@ The pair counted as two disks, against R7. That machine then failed, and two int
 
 **The kind.** A rule that was checked when a role was given, and not when the other party changed. The checkers count loops, not machines, so they saw only the outage.
 
-**Open.** In that seed the dismissed loop is then recalled as a learner. We found no rule that keeps it from becoming a member beside its sibling, and did not test that.
+**The same for members.** A former could be recalled beside its sibling. The partition then counted as whole with three members on two machines, and never took the third machine back.
+No commit was on one machine. One rule now covers it (`Siblings`): of a machine's loops, the primary comes first, then a member with the state, then one without. Any other is
+dismissed if it is a member, and is not recalled. That also mends configurations that are already stored.
+
+**Test.** `StandInTest.aFormerDoesNotRejoinBesideAnotherLoopOfItsMachine`.

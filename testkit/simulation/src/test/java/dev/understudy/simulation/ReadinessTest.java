@@ -139,7 +139,7 @@ class ReadinessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, 1, 0", "3, 3, 0", "3, 3, 3000", "6, 3, 0", "6, 3, 5", "9, 3, 20"})
+  @CsvSource({"1, 1, 0", "3, 3, 0", "3, 3, 3000", "6, 3, 0", "6, 3, 5", "9, 3, 20", "6, 2, 50"})
   void aStopOfTheWholeClusterRaisesNoAlarm(int nodes, int replicas, int gapMillis) {
     try (Story story = withSlowCopies(nodes, "fleet.replicas", replicas)) {
       assertEquals(0, stop(story, story.cluster.nodes, ofMillis(gapMillis)));

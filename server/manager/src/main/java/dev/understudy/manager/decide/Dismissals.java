@@ -16,7 +16,10 @@ final class Dismissals {
   /** How long a leaving member waits for a third to catch up, before a stand-in replaces it. */
   private static final long LEAVE_NANOS = 5_000_000_000L;
 
-  private final Facts facts;
+  /** With two replicas no third comes, but the primary may be about to leave too. */
+ private static final long SIGNAL_SPREAD_NANOS = 1_000_000_000L;
+
+ private final Facts facts;
 
   Dismissals(Facts facts) {
     this.facts = facts;
@@ -86,7 +89,7 @@ final class Dismissals {
   private boolean hasWaitedToLeave(Member member, Draft draft) {
     NodeView view = facts.view(member);
     return view.health() == Health.LEAVING
-        && (facts.replicas() == 2 || facts.hasPassed(view.changedNanos() + LEAVE_NANOS, draft));
+        && facts.hasPassed(view.changedNanos() + (facts.replicas() == 2 ? SIGNAL_SPREAD_NANOS : LEAVE_NANOS), draft);
   }
 
   /** Whether the rest could commit, and take over if their primary failed. */
