@@ -1,21 +1,20 @@
 package dev.understudy.runtime;
 
-import java.util.function.DoubleSupplier;
 import com.sun.management.OperatingSystemMXBean;
-import java.lang.management.ManagementFactory;
 import dev.understudy.env.Stopwatch;
 import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.function.DoubleSupplier;
 
 /**
- * How busy a loop and its machine or container are. Time that a hypervisor took away counts as busy. Work
- * of a low priority, such as a compaction, does not, since it yields.
+ * How busy a loop and its machine or container are. Time that a hypervisor took away counts as
+ * busy. Work of a low priority, such as a compaction, does not, since it yields.
  */
 final class Processors {
-  
+
   private static final int NICE = 2;
   private static final int IDLE = 4;
   private static final int IO_WAIT = 5;
@@ -23,14 +22,17 @@ final class Processors {
 
   private final Stopwatch loop;
   private final Path hostTicks;
- private final DoubleSupplier containerShare;
- private long sampledNanos;
+  private final DoubleSupplier containerShare;
+  private long sampledNanos;
   private long loopNanos;
   private long allTicks;
   private long idleTicks;
 
   Processors(Stopwatch loop) {
-    this(loop, Path.of("/proc/stat"), ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())::getCpuLoad);
+    this(
+        loop,
+        Path.of("/proc/stat"),
+        ((OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean())::getCpuLoad);
   }
 
   Processors(Stopwatch loop, Path hostTicks, DoubleSupplier containerShare) {
@@ -41,7 +43,8 @@ final class Processors {
 
   /** The larger of the two shares since the last call, from 0 to 1. */
   double busyShare() {
-    // The host's share includes the neighbours, and the container's includes work of a low priority.
+    // The host's share includes the neighbours, and the container's includes work of a low
+    // priority.
     return Math.max(loopShare(), Math.min(hostShare(), containerShare.getAsDouble()));
   }
 
@@ -59,7 +62,7 @@ final class Processors {
     try (BufferedReader in = Files.newBufferedReader(hostTicks)) {
       fields = in.readLine().split(" +", -1);
     } catch (IOException hidden) {
- return 1;
+      return 1;
     }
     long all = 0;
     for (int i = 1; i <= STEAL; i++) {

@@ -48,7 +48,7 @@ final class Partition implements PartitionLog {
 
   private long sealedIndex;
   private int cutsWhenSealed;
- private boolean sealing;
+  private boolean sealing;
 
   /** Whether the next batch must store the shape, because more than appends happened. */
   private boolean reshaped;
@@ -127,12 +127,13 @@ final class Partition implements PartitionLog {
     if (sealed < durable && !sealing) {
       sealing = true;
       int cutsNow = cuts;
-      log.writer.afterNextBatch(() -> {
-        sealing = false;
-        sealedIndex = durable;
-        cutsWhenSealed = cutsNow;
-        log.listener.onDurable(number);
-      });
+      log.writer.afterNextBatch(
+          () -> {
+            sealing = false;
+            sealedIndex = durable;
+            cutsWhenSealed = cutsNow;
+            log.listener.onDurable(number);
+          });
     }
     return sealed;
   }

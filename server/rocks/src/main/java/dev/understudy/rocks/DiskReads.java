@@ -1,7 +1,6 @@
 package dev.understudy.rocks;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -32,8 +31,8 @@ final class DiskReads {
     try (var lines = Files.lines(COUNTERS)) {
       return lines.filter(line -> line.startsWith(READ_BYTES)).findFirst().orElse("");
     } catch (IOException uncounted) {
- // A kernel need not count this, and reading ahead is only for speed.
- return "";
+      // A kernel need not count this, and reading ahead is only for speed.
+      return "";
     }
   }
 }

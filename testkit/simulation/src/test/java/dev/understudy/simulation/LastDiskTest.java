@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import java.time.Duration;
 import static dev.understudy.simulation.Seen.event;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;

@@ -1,7 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.protocol.NodeIds;
-import java.time.Duration;
 import static dev.understudy.simulation.Seen.became;
 import static dev.understudy.simulation.Seen.copyReceived;
 import static dev.understudy.simulation.Seen.sent;
@@ -15,6 +13,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.report.ReportMessage.Propose;
 import java.util.List;
@@ -164,7 +163,6 @@ class StandInTest {
     }
   }
 
-  
   @Test
   void aFormerDoesNotRejoinBesideAnotherLoopOfItsMachine() {
     try (Story story = new Story(1, "fleet.loops", 2)) {
@@ -185,8 +183,7 @@ class StandInTest {
     }
   }
 
-/** It would owe no grace of its own, so a successor could take over through it too soon. */
-
+  /** It would owe no grace of its own, so a successor could take over through it too soon. */
   @Test
   void itIsNotProposedWhileADeposedPrimaryHoldsALease() {
     try (Story story = withLongLeases(3)) {

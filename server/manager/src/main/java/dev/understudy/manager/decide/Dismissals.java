@@ -17,9 +17,9 @@ final class Dismissals {
   private static final long LEAVE_NANOS = 5_000_000_000L;
 
   /** With two replicas no third comes, but the primary may be about to leave too. */
- private static final long SIGNAL_SPREAD_NANOS = 1_000_000_000L;
+  private static final long SIGNAL_SPREAD_NANOS = 1_000_000_000L;
 
- private final Facts facts;
+  private final Facts facts;
 
   Dismissals(Facts facts) {
     this.facts = facts;
@@ -66,7 +66,8 @@ final class Dismissals {
             && (StandIns.isNamed(draft)
                 || (facts.hasJustFailedToFollow(draft, node)
                     && !facts.hasPassed(facts.mayFollowAtNanos(draft, node), draft)));
-    return beingReplaced || Siblings.isBesideABetterLoop(node, draft)
+    return beingReplaced
+        || Siblings.isBesideABetterLoop(node, draft)
         || facts.silence.isGone(facts.view(member), draft.partition, draft.members())
         || (facts.isCutFromPrimary(draft, node)
             && !facts.hasPassed(facts.cuts.untilNanos(draft.primary().node(), node), draft));
@@ -89,7 +90,9 @@ final class Dismissals {
   private boolean hasWaitedToLeave(Member member, Draft draft) {
     NodeView view = facts.view(member);
     return view.health() == Health.LEAVING
-        && facts.hasPassed(view.changedNanos() + (facts.replicas() == 2 ? SIGNAL_SPREAD_NANOS : LEAVE_NANOS), draft);
+        && facts.hasPassed(
+            view.changedNanos() + (facts.replicas() == 2 ? SIGNAL_SPREAD_NANOS : LEAVE_NANOS),
+            draft);
   }
 
   /** Whether the rest could commit, and take over if their primary failed. */

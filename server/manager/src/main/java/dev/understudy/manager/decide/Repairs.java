@@ -91,7 +91,8 @@ final class Repairs {
   private boolean isUsable(Config.Learner learner, Draft draft) {
     NodeView view = fleet.view(learner.node());
     return view.health() == Health.UP
-        && view.life().disk() == learner.disk() && !Siblings.isBesideABetterLoop(learner.node(), draft)
+        && view.life().disk() == learner.disk()
+        && !Siblings.isBesideABetterLoop(learner.node(), draft)
         && (!view.record().draining() || draft.isIntactFormer(learner.node()))
         && !facts.isCutFromPrimary(draft, learner.node());
   }
@@ -126,7 +127,8 @@ final class Repairs {
 
   private boolean isReady(NodeView view, Draft draft) {
     return view.health() == Health.UP
-        && !Siblings.isBesideABetterLoop(view.node(), draft) && !facts.isOutOfReach(draft, view)
+        && !Siblings.isBesideABetterLoop(view.node(), draft)
+        && !facts.isOutOfReach(draft, view)
         && facts.hasPassed(facts.mayLearnAtNanos(draft, view), draft)
         && (fleet.isInTouch(view) || fleet.confirm(view, draft.partition));
   }
@@ -151,7 +153,10 @@ final class Repairs {
     boolean patient = !facts.hasPassed(dueNanos, draft);
     for (Member former : List.copyOf(draft.formers())) {
       NodeView view = facts.view(former);
-      if (draft.isHolder(view.node()) || view.record().draining() || Siblings.isBesideABetterLoop(view.node(), draft) || missing == 0) {
+      if (draft.isHolder(view.node())
+          || view.record().draining()
+          || Siblings.isBesideABetterLoop(view.node(), draft)
+          || missing == 0) {
         continue;
       }
       if (draft.isIntactFormer(former.node())) {

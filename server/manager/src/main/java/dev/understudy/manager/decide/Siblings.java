@@ -6,7 +6,9 @@ import dev.understudy.protocol.NodeIds;
 final class Siblings {
   private Siblings() {}
 
-  /** Whether another loop of that node's machine is the primary, or has more claim to be a member. */
+  /**
+   * Whether another loop of that node's machine is the primary, or has more claim to be a member.
+   */
   static boolean isBesideABetterLoop(int node, Draft draft) {
     return outranks(draft.primary().node(), node, draft)
         || Facts.any(draft.members(), each -> outranks(each.node(), node, draft));

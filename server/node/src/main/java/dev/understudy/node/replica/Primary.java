@@ -373,7 +373,10 @@ final class Primary implements Role {
 
   /** Commits what this node and every required follower has synced (P1). */
   private void commit() {
-    long index = Math.min(replica.log.durableIndex(), followers.ackedByAll());
+    // No other log would show that this one's last batch was damaged, and not torn.
+    long ownIndex =
+        replica.config().alone() ? replica.log.sealedIndex() : replica.log.durableIndex();
+    long index = Math.min(ownIndex, followers.ackedByAll());
     isDropUnsynced = isDropUnsynced && !replica.log.isNoteDurable();
     // An entry of an earlier term is safe only under one of this term.
     if (index < firstIndex

@@ -88,8 +88,8 @@ public final class Metrics {
     long gcMillis =
         ManagementFactory.getGarbageCollectorMXBeans().stream()
             // Shenandoah and ZGC also report their concurrent cycles.
-.filter(each -> !each.getName().endsWith("Cycles"))
-.mapToLong(each -> each.getCollectionTime())
+            .filter(each -> !each.getName().endsWith("Cycles"))
+            .mapToLong(each -> each.getCollectionTime())
             .sum();
     labelled()
         .gauge("heap_used_bytes", "Heap in use.", jvm.totalMemory() - jvm.freeMemory())
