@@ -2,6 +2,7 @@ package dev.understudy.runtime;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.env.Stopwatch;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
