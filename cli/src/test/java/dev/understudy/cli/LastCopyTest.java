@@ -20,7 +20,7 @@ class LastCopyTest {
       peer.awaitOutput("is ready");
       Run.start(scratch, "call", "--cluster=127.0.0.1:" + port, "append", "ann", "hi").exits(0);
       peer.signal("KILL");
-      manager.awaitOutput("node:1 cannot be reached");
+      manager.awaitOutput("of its peers say so");
 
       last.signal("TERM");
       last.refuses(1, "stops with the last whole copy of 2 partitions");
