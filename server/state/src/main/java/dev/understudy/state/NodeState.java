@@ -34,9 +34,6 @@ public interface NodeState {
   /** How much they may take, with their results. */
   long mostIdBytes();
 
-  /** Whether applying is falling behind, though writes may not have to be refused yet. */
-  boolean isBehind();
-
   /** Whether applying has fallen so far behind that new writes should be refused. */
   boolean isSaturated();
 

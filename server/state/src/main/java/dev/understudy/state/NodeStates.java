@@ -217,11 +217,6 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
-  public boolean isBehind() {
-    return engine.isBehind();
-  }
-
-  @Override
   public boolean isSaturated() {
     return engine.isSaturated();
   }

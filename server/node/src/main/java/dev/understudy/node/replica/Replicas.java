@@ -62,7 +62,7 @@ public final class Replicas {
   private final List<Primary> recentlyCalled = new ArrayList<>();
   private final Map<Replica, Long> damagedSinceNanos = new LinkedHashMap<>();
   private final IdWindows idWindows = new IdWindows(this);
-  private List<Primary> watched = new ArrayList<>();
+  private final Waiting waiting = new Waiting();
   private Encoder scratch = new Encoder(256);
   private long lastTicket;
   private long probedNanos;
@@ -205,17 +205,7 @@ public final class Replicas {
     }
     stops.onTick(now);
     assignments.reconsiderRelayed();
-    if (watched.isEmpty()) {
-      return;
-    }
-    List<Primary> due = watched;
-    watched = new ArrayList<>();
-    for (Primary primary : due) {
-      primary.watched = false;
-      if (primary.needsTick && primary.onTick(now)) {
-        watch(primary);
-      }
-    }
+    waiting.onTick(now);
   }
 
   void onDamageUnheard(Replica replica) {
@@ -253,21 +243,11 @@ public final class Replicas {
     return new Managers.Vitals(
         links.isDiskHung(),
         links.strain(),
-        notServing(),
+        waiting.notServing(),
         writes + reads,
         busiest,
         divergences.partitions(),
         stops.report());
-  }
-
-  private List<Integer> notServing() {
-    return watched.stream()
-        .filter(
-            primary ->
-                (!primary.isServing() || primary.impasse.isReached())
-                    && primary.replica.primary() == primary)
-        .map(primary -> primary.replica.partition)
-        .toList();
   }
 
   /** False while its disk has stopped, it hears no peer, or it serves none of what it leads. */
@@ -286,7 +266,7 @@ public final class Replicas {
     return new NodeStats(
         assignments.replicas().size(),
         primaries,
-        primaries - notServing().size(),
+        primaries - waiting.notServing().size(),
         links.size(),
         writes,
         reads,
@@ -298,11 +278,7 @@ public final class Replicas {
   }
 
   void watch(Primary primary) {
-    primary.needsTick = true;
-    if (!primary.watched) {
-      primary.watched = true;
-      watched.add(primary);
-    }
+    waiting.add(primary);
   }
 
   /**

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Registers a node with the managers, and keeps its configurations in step with theirs. */
 public final class ManagerSession implements Managers {
+  /** Thousands of new roles in one turn would hold its heartbeats up, and pass for silence. */
+  private static final int CONFIGS_PER_TURN = 256;
+
   /** Time for new primaries to start serving, so that one report can say that they do. */
   private static final long SETTLE_NANOS = 200_000_000L;
 
@@ -357,7 +360,9 @@ public final class ManagerSession implements Managers {
     link.dial();
   }
 
-  private void onSynced(ManagerLink link, ReportMessage.Synced synced, List<Config> configs) {
+  /** Until a delta's last configurations, this node counts as having missed it. */
+  private void onSynced(
+      ManagerLink link, ReportMessage.Synced synced, List<Config> configs, boolean last) {
     boolean registered = syncedVersion != 0;
     if (registered && synced.partitions() != partitions) {
       env.halt("this node has left an empty cluster for one with other partitions; start it again");
@@ -379,7 +384,7 @@ public final class ManagerSession implements Managers {
       if (!registered || (current && synced.schema().length > 0)) {
         node.onSchema(synced.schema());
       }
-      if (gapless) {
+      if (gapless && last) {
         syncedVersion = Math.max(syncedVersion, synced.toVersion());
       }
       if (!registered) {
@@ -389,7 +394,7 @@ public final class ManagerSession implements Managers {
       }
     }
     link.send(
-        gapless
+        gapless || !last
             ? new ReportMessage.Ack(syncedVersion)
             : new ReportMessage.Resync(syncedVersion, node.heldPartitions()));
     if (!registered || !configs.isEmpty()) {
@@ -443,9 +448,7 @@ public final class ManagerSession implements Managers {
         delta = new ArrayList<>(delta);
         delta.addAll(part.configs());
       } else if (message instanceof ReportMessage.Synced synced) {
-        List<Config> configs = delta;
-        delta = List.of();
-        onSynced(link, synced, configs);
+        takeSomeOf(link, synced);
       } else if (message instanceof ReportMessage.Probe) {
         link.send(new ReportMessage.Ack(syncedVersion));
       } else if (message instanceof ReportMessage.Summons) {
@@ -486,6 +489,18 @@ public final class ManagerSession implements Managers {
           reporter.onNewLeader();
         }
       }
+    }
+
+    /** A node that enters an era takes all at once, or it would pass on old ones as of the new. */
+    private void takeSomeOf(ManagerLink link, ReportMessage.Synced synced) {
+      boolean inEra = isRegistered() && era.equals(new Era(link.epoch(), synced.leap()));
+      int most = delta.size() > 1 && env.rarely("a delta is taken in pieces") ? delta.size() / 2 : CONFIGS_PER_TURN;
+      List<Config> some = inEra && delta.size() > most ? delta.subList(0, most) : delta;
+      delta = some.size() == delta.size() ? List.of() : delta.subList(most, delta.size());
+      if (!delta.isEmpty()) {
+        link.putBack(synced);
+      }
+      onSynced(link, synced, some, delta.isEmpty());
     }
 
     @Override

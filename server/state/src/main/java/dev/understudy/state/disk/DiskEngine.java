@@ -194,11 +194,6 @@ public final class DiskEngine implements Engine {
   }
 
   @Override
-  public boolean isBehind() {
-    return queue.isBehind();
-  }
-
-  @Override
   public boolean isSaturated() {
     return full || queue.isFull();
   }

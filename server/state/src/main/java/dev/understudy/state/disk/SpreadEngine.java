@@ -97,11 +97,6 @@ public final class SpreadEngine implements Engine {
   }
 
   @Override
-  public boolean isBehind() {
-    return engines.stream().anyMatch(DiskEngine::isBehind);
-  }
-
-  @Override
   public boolean isSaturated() {
     for (DiskEngine engine : engines) {
       if (engine.isSaturated()) {

@@ -28,9 +28,6 @@ public interface Engine {
   /** Makes durable the deletion of every state and import so far. */
   void syncErasures(Completion done);
 
-  /** As {@link NodeState#isBehind}. */
-  boolean isBehind();
-
   /** As {@link NodeState#isSaturated}. */
   boolean isSaturated();
 

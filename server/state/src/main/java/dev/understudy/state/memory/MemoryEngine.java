@@ -77,11 +77,6 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public boolean isBehind() {
-    return queue.isBehind();
-  }
-
-  @Override
   public boolean isSaturated() {
     return queue.isFull();
   }

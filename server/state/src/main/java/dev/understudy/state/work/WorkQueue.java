@@ -220,11 +220,6 @@ public final class WorkQueue {
     return bytes > fullBytes;
   }
 
-  /** Whether more waits than a pause of the collector or a write-back leaves. */
-  public boolean isBehind() {
-    return bytes > fullBytes / 4;
-  }
-
   /** Whether there is enough to keep the worker going, though far from too much. */
   public boolean isLong() {
     return bytes > fullBytes / 16;
