@@ -53,8 +53,11 @@ public final class NodeView {
   long countedRequests;
   long requestsPerSecond;
 
-  /** When a report last showed that it had taken new configurations. */
+  /** When a report last showed that it had new configurations to take. */
   long reconfiguredNanos;
+
+  /** When it last reported that it did not limp. */
+  long soundNanos;
 
   long strainedNanos;
   double usualPercent;

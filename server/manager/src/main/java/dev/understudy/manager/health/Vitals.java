@@ -23,6 +23,7 @@ public final class Vitals {
   private static final int SLOW_SHARE = 20;
 
   private static final long SETTLING_NANOS = 2 * SECOND_NANOS;
+  private static final long LONGEST_EXCUSE_NANOS = 30 * SECOND_NANOS;
   private static final long LEAST_COUNTED_NANOS = SECOND_NANOS / 5;
 
   private final Fleet fleet;
@@ -110,8 +111,11 @@ public final class Vitals {
                 + stopped.reason());
       }
     }
-    if (before == null || before.syncedVersion() != report.syncedVersion()) {
+    if (before == null || before.syncedVersion() < view.entry.lastChange()) {
       view.reconfiguredNanos = now;
+    }
+    if (before == null || !report.strain().limping()) {
+      view.soundNanos = now;
     }
     view.report = report;
   }
@@ -136,13 +140,13 @@ public final class Vitals {
           && (!limping || agenda.now() - view.changedNanos >= LONGEST_ASIDE_NANOS)) {
         fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is tried again after being slow");
       }
-    } else if (limping && isWaitedFor(view)) {
+    } else if (limping && hasNoExcuse(view)) {
       long millis = report.syncNanos() / 1_000_000;
       setAside(
           view,
           Event.Kind.DISK_SLOW,
           "takes " + millis + " ms to sync, several times as long as its peers");
-    } else if ((isFallingBehind(view) || fleet.strains().failsAsBackup(view))
+    } else if (((report.strain().late() && hasNoExcuse(view)) || fleet.strains().failsAsBackup(view))
         && canBeReplaced(view)) {
       setAside(
           view, Event.Kind.NODE_SATURATED, "is so far behind that its peers' writes wait for it");
@@ -157,10 +161,11 @@ public final class Vitals {
     }
   }
 
-  /** A healthy loop is late too, while it takes thousands of new roles with cold code. */
-  private boolean isFallingBehind(NodeView view) {
-    return view.strain().late()
-        && agenda.now() - view.reconfiguredNanos >= SETTLING_NANOS
+  /** A healthy loop is slow too while it takes thousands of roles, as after a failure or a start. */
+  private boolean hasNoExcuse(NodeView view) {
+    long now = agenda.now();
+    return (now - view.reconfiguredNanos >= SETTLING_NANOS
+            || now - view.soundNanos >= LONGEST_EXCUSE_NANOS)
         && isWaitedFor(view);
   }
 

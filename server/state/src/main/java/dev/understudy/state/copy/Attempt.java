@@ -63,6 +63,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       onFailed(refused.reason());
     } else if (message instanceof CopyMessage.Offer offered && offer == null) {
       offer = offered;
+      copies.onOffered(offeredBytes());
       if (isBefore(transfer.minIndex)) {
         onFailed("its state is too old");
       } else {

@@ -26,6 +26,8 @@ public final class Copies {
   private static final int BRIEF_SECONDS = 10;
 
   private static final long BRIEF_BYTES = 128 << 20;
+  private static final long FULL_SIZE_BYTES = 2 << 20;
+  private static final int MOST_IN_ONE_PLACE = 8;
   private static final Comparator<Transfer> AS_ASKED_FOR =
       Comparator.comparingLong(transfer -> transfer.number);
 
@@ -50,6 +52,7 @@ public final class Copies {
   private final Set<Transfer> waiting = new TreeSet<>(AS_ASKED_FOR);
   private final Map<String, Timer> orphans = new TreeMap<>();
   private final Map<Address, Window.Path> paths = new HashMap<>();
+  private long usualBytes = FULL_SIZE_BYTES;
   private long askedFor;
   private long copiesReceived;
   private long bytesReceived;
@@ -165,8 +168,18 @@ public final class Copies {
     return paths.computeIfAbsent(source, unused -> new Window.Path());
   }
 
+  /** A large state counts at once, and is forgotten gradually. */
+  void onOffered(long bytes) {
+    usualBytes = Math.min(FULL_SIZE_BYTES, Math.max(bytes, usualBytes - usualBytes / 8));
+  }
+
+  /**
+   * A small copy spends its time in the queues of a busy sender, and not on the wire. So more of
+   * them run at once, or load would take away the share that the pace gives them.
+   */
   boolean hasRoom(long running, boolean urgent) {
-    return running < (urgent ? 2L : 1L) * settings.concurrency();
+    long inOnePlace = Math.min(MOST_IN_ONE_PLACE, FULL_SIZE_BYTES / usualBytes);
+    return running < (urgent ? 2L : 1L) * settings.concurrency() * inOnePlace;
   }
 
   /** Starts the copies that there is room for: urgent ones first, then in the order asked for. */

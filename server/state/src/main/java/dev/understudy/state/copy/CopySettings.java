@@ -6,7 +6,7 @@ package dev.understudy.state.copy;
  * @param paced whether copies slow down when live writes do
  * @param floorBytesPerSecond the rate, in each direction, below which pacing never goes
  * @param maxBytesPerSecond a cap on the rate in each direction, or {@link Long#MAX_VALUE}
- * @param concurrency how many copies run at once in each direction; urgent ones may double it
+ * @param concurrency how many large copies run at once in each direction; urgent ones may double it
  */
 public record CopySettings(
     boolean paced, long floorBytesPerSecond, long maxBytesPerSecond, int concurrency) {

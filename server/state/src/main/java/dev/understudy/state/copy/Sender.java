@@ -96,6 +96,7 @@ final class Sender implements Channel.Handler<CopyMessage> {
       refuse("it has no state that is recent enough");
     } else {
       stage = Stage.AWAITING_HAVE;
+      copies.onOffered(frozen.estimatedBytes() + copies.ballastBytes);
       send(
           new CopyMessage.Offer(
               frozen.index(), frozen.term(), frozen.estimatedBytes(), copies.ballastBytes));
