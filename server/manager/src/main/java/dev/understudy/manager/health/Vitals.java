@@ -146,7 +146,8 @@ public final class Vitals {
           view,
           Event.Kind.DISK_SLOW,
           "takes " + millis + " ms to sync, several times as long as its peers");
-    } else if (((report.strain().late() && hasNoExcuse(view)) || fleet.strains().failsAsBackup(view))
+    } else if (((report.strain().late() && hasNoExcuse(view))
+            || fleet.strains().failsAsBackup(view))
         && canBeReplaced(view)) {
       setAside(
           view, Event.Kind.NODE_SATURATED, "is so far behind that its peers' writes wait for it");
@@ -161,7 +162,9 @@ public final class Vitals {
     }
   }
 
-  /** A healthy loop is slow too while it takes thousands of roles, as after a failure or a start. */
+  /**
+   * A healthy loop is slow too while it takes thousands of roles, as after a failure or a start.
+   */
   private boolean hasNoExcuse(NodeView view) {
     long now = agenda.now();
     return (now - view.reconfiguredNanos >= SETTLING_NANOS

@@ -494,7 +494,10 @@ public final class ManagerSession implements Managers {
     /** A node that enters an era takes all at once, or it would pass on old ones as of the new. */
     private void takeSomeOf(ManagerLink link, ReportMessage.Synced synced) {
       boolean inEra = isRegistered() && era.equals(new Era(link.epoch(), synced.leap()));
-      int most = delta.size() > 1 && env.rarely("a delta is taken in pieces") ? delta.size() / 2 : CONFIGS_PER_TURN;
+      int most =
+          delta.size() > 1 && env.rarely("a delta is taken in pieces")
+              ? delta.size() / 2
+              : CONFIGS_PER_TURN;
       List<Config> some = inEra && delta.size() > most ? delta.subList(0, most) : delta;
       delta = some.size() == delta.size() ? List.of() : delta.subList(most, delta.size());
       if (!delta.isEmpty()) {
