@@ -8,7 +8,7 @@ import java.util.Map;
 
 /** One partition's {@link Closing}s. One that is forgotten holds for all keys from then on. */
 final class ClosedKeys {
-  static final int MOST_KEYS = 4096;
+  private static final int MOST_KEYS = 65_536;
 
   private static final int BYTES_A_KEY = 96;
 
@@ -29,16 +29,20 @@ final class ClosedKeys {
     }
   }
 
-  /** Also forgets the oldest while there are too many. */
-  void forgetBefore(long millis) {
+  /**
+   * Also forgets the oldest while there are too many. Returns up to when, before that time, all keys
+   * are closed.
+   */
+  long forgetBefore(long millis) {
     for (Iterator<Long> oldestFirst = throughMillis.values().iterator(); oldestFirst.hasNext(); ) {
       long through = oldestFirst.next();
       if (through >= millis && throughMillis.size() <= MOST_KEYS) {
-        return;
+        break;
       }
       allThroughMillis = Math.max(allThroughMillis, through);
       oldestFirst.remove();
     }
+    return Math.min(allThroughMillis, millis);
   }
 
   long weightBytes() {

@@ -136,7 +136,8 @@ public final class RequestIds {
       int window = windowMillis;
       sweep(window, entry.wallMillis());
       if (closed != null) {
-        closed.forgetBefore(entry.wallMillis() - window);
+        // An id that a forgotten closing would refuse must expire, so that it closes its own key.
+        horizonMillis = Math.max(horizonMillis, closed.forgetBefore(entry.wallMillis() - window));
       }
       // At the shortest window this frees the results of ids from the future, which cannot go.
       boolean shortOfRoom = crowded || windowMillis <= SHORTEST_WINDOW_MILLIS;

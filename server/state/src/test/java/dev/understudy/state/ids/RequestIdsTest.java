@@ -107,11 +107,12 @@ class RequestIdsTest {
       ids.keepClosingIn(new Closing(key, through + key).toEffect(0));
     }
     assertTrue(ids.closedThroughMillis(7) >= through);
-    assertTrue(ids.weightBytes() < 1 << 20);
+    assertTrue(ids.weightBytes() < 8 << 20);
 
     pass(HOUR, HOUR);
     assertEquals(0, ids.weightBytes());
     assertEquals(through + 99_999, ids.closedThroughMillis(99_999));
+    assertEquals(Verdict.EXPIRED, offer(write(1, 1, through, 0)));
   }
 
   private List<Object> history(int seed, boolean restoring) {
