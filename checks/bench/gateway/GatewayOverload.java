@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 
@@ -18,19 +19,17 @@ import java.util.stream.Stream;
  * time-out it closes, connects again, and resends the commands that have half their time left.
  */
 final class GatewayOverload {
-  private static final long TIMEOUT_NANOS = 1_000_000_000;
+  private static final long TIMEOUT_NANOS = Long.getLong("timeout", 1000) * 1_000_000;
   private static final int CONNECTIONS = Integer.getInteger("connections", 64);
   private static final int MOST_OPEN = Integer.getInteger("open", Integer.MAX_VALUE);
   private static final int USERS = 100_000;
   private static final byte[] BODY = ("$200\r\n" + "x".repeat(200) + "\r\n").getBytes(US_ASCII);
 
   private final Random random = new Random();
-  private final String identity = Long.toHexString(random.nextLong());
   private final List<BitSet> messageIds = Stream.generate(BitSet::new).limit(USERS).toList();
   private final List<Link> links = new ArrayList<>();
   private final ByteBuffer in = ByteBuffer.allocate(1 << 16);
   private final int port;
-  private long sequence;
   private long good;
   private long errors;
   private long closes;
@@ -78,7 +77,8 @@ final class GatewayOverload {
 
   private Append draw(long now) {
     int user = (int) (USERS * Math.pow(random.nextDouble(), 3));
-    String id = identity + "-" + ++sequence + "-" + System.currentTimeMillis();
+    long time = System.currentTimeMillis() << 16 | 0x7000;
+    String id = new UUID(time, random.nextLong() >>> 2 | Long.MIN_VALUE).toString();
     String head = "*5\r\n$2\r\nID\r\n" + word(id) + "$12\r\nINBOX.APPEND\r\n" + word("u" + user);
     return new Append(user, now, head.getBytes(US_ASCII));
   }

@@ -6,8 +6,7 @@ import dev.understudy.protocol.Place;
 /**
  * Calls on one key that take effect in the order made, although they are open together. None takes
  * effect unless all before it have. The exception is a write whose given id has expired: it closes
- * the key, in every chain, to the given ids made until then. Only a service on a store takes
- * chains, and each call is logged, even a read.
+ * the key, in every chain, to the given ids made until then. Each call is logged, even a read.
  */
 public final class Chain {
   private final long id;

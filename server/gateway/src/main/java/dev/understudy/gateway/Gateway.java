@@ -36,6 +36,9 @@ import java.util.function.Consumer;
 public final class Gateway implements AutoCloseable {
   public static final int DEFAULT_MAX_CONNECTIONS = 10_000;
 
+  /** Linux would grow it to megabytes, which are all decoded when a client gives up and closes. */
+  private static final int RECEIVE_BUFFER_BYTES = 64 << 10;
+
   private final List<Loop> loops = new ArrayList<>();
   private final Security security;
   private final Limits limits;
@@ -160,6 +163,7 @@ public final class Gateway implements AutoCloseable {
       next = (next + 1) % loops.size();
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+      channel.config().setOption(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
       Tls tls = security.tls();
       if (tls != null) {
         channel.pipeline().addLast(tls.accept(channel, () -> shutOut(channel)));

@@ -26,7 +26,7 @@ class ChainedReadsTest extends GatewayFixture {
   private final AtomicInteger loggedLarge = new AtomicInteger();
 
   ChainedReadsTest() throws IOException {
-    super(new StubCluster(Docs.class, StubCluster.ON_A_STORE));
+    super(new StubCluster(Docs.class));
   }
 
   @Test

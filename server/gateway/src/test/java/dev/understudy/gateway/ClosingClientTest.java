@@ -17,7 +17,7 @@ class ClosingClientTest extends GatewayFixture {
   private static final TypedMethod PUT = Contract.of(Docs.class).method("put");
 
   ClosingClientTest() throws IOException {
-    super(new StubCluster(Docs.class, StubCluster.ON_THE_HEAP));
+    super(new StubCluster(Docs.class));
   }
 
   @Test

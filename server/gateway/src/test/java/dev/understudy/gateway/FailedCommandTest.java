@@ -13,7 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class FailedCommandTest extends GatewayFixture {
   FailedCommandTest() throws IOException {
-    super(new StubCluster(Docs.class, StubCluster.ON_THE_HEAP));
+    super(new StubCluster(Docs.class));
   }
 
   private static String put(int number) {
@@ -24,7 +24,13 @@ class FailedCommandTest extends GatewayFixture {
   @Test
   void repliesEndBeforeAFailedWriteAndNothingStartsBehindIt() throws Exception {
     RespClient client = connect();
-    client.send(put(1), put(2), put(3), "PING", "DOCS.PUT d 4", "DOCS.GET d");
+    client.send(
+        "DOCS.PUT other x ID " + RespClient.newId(),
+        put(2),
+        put(3),
+        "PING",
+        "DOCS.PUT d 4",
+        "DOCS.GET d");
     cluster.nextCall().returns("one");
     cluster.nextCall().refuse();
     assertEquals(List.of("one"), client.readAll());

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class HousekeepingTest extends GatewayFixture {
   HousekeepingTest() throws IOException {
-    super(new StubCluster(Docs.class, StubCluster.ON_A_STORE));
+    super(new StubCluster(Docs.class));
   }
 
   @Test

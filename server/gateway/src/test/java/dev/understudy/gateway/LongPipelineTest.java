@@ -24,7 +24,7 @@ class LongPipelineTest extends GatewayFixture {
   private static final long ROOM_BYTES = 128 << 20;
 
   LongPipelineTest() throws IOException {
-    super(new StubCluster(Docs.class, StubCluster.ON_A_STORE));
+    super(new StubCluster(Docs.class));
   }
 
   /** It is longer than the kernels' buffers of both directions. */

@@ -24,7 +24,7 @@ class NewVersionTest extends GatewayFixture {
   }
 
   NewVersionTest() throws IOException {
-    super(new StubCluster(Docs.class, StubCluster.ON_A_STORE));
+    super(new StubCluster(Docs.class));
   }
 
   private static void returnLaterPage(StubCluster.Call call) {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class PlannedStopTest extends GatewayFixture {
   PlannedStopTest() throws IOException {
-    super(new StubCluster(Docs.class, StubCluster.ON_THE_HEAP));
+    super(new StubCluster(Docs.class));
   }
 
   @Test

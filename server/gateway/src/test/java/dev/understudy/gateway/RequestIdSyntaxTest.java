@@ -15,7 +15,7 @@ class RequestIdSyntaxTest extends GatewayFixture {
   private final UUID id = RespClient.newId();
 
   RequestIdSyntaxTest() throws IOException {
-    super(new StubCluster(Docs.class, StubCluster.ON_A_STORE));
+    super(new StubCluster(Docs.class));
     cluster.script =
         call ->
             call.returns(

@@ -13,7 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** What one connection holds of the gateway's memory must not fail another's commands. */
 class SharedRoomTest extends GatewayFixture {
   SharedRoomTest() throws IOException {
-    super(new StubCluster(Docs.class, StubCluster.ON_THE_HEAP));
+    super(new StubCluster(Docs.class));
   }
 
   /** Teaches the gateway to expect small results, so that it starts many writes at once. */
@@ -83,6 +83,25 @@ class SharedRoomTest extends GatewayFixture {
     Collections.reverse(calls);
     calls.forEach(call -> call.returns(mebibyte));
     assertEquals(20, Collections.frequency(client.read(20), mebibyte));
+  }
+
+  @Test
+  void connectionsThatFloodAreHeldToAShareAndKeepNobodyOut() throws Exception {
+    warmUp();
+    connect().sendRaw("DOCS.PUT a x\n".repeat(4095) + "DOCS.PUT last x\n");
+    cluster.nextCall();
+    assertEquals("last", cluster.nextCall().arguments.get(0));
+    connect().sendRaw("DOCS.PUT b x\n".repeat(2047) + "DOCS.PUT last x\nDOCS.PUT beyond x\n");
+    cluster.nextCall();
+    assertEquals("last", cluster.nextCall().arguments.get(0));
+
+    RespClient modest = connect();
+    for (int i = 0; i < 3; i++) {
+      StubCluster.Call call = start(modest, "modest", 1).get(0);
+      assertEquals("modest0", call.arguments.get(0));
+      call.returns("ran");
+      assertEquals("ran", modest.read());
+    }
   }
 
   @Test

@@ -10,7 +10,7 @@ class SteppedClockTest extends GatewayFixture {
   private static final long HOUR = 3_600_000;
 
   SteppedClockTest() throws IOException {
-    super(new StubCluster(Docs.class, StubCluster.ON_A_STORE));
+    super(new StubCluster(Docs.class));
   }
 
   @Test

@@ -38,9 +38,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One server that is both the manager and the only node, and whose answers a test gives. */
 final class StubCluster implements AutoCloseable {
-  static final Shape ON_A_STORE = new Shape(Shape.Kind.VOID, List.of());
-  static final Shape ON_THE_HEAP = new Shape(Shape.Kind.LONG, List.of());
-
   /** The calls that have come, unless {@link #script} is replaced. */
   final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
 
@@ -101,8 +98,8 @@ final class StubCluster implements AutoCloseable {
     }
   }
 
-  StubCluster(Class<?> service, Shape state) throws IOException {
-    schema = schemaOf(service, state);
+  StubCluster(Class<?> service) throws IOException {
+    schema = schemaOf(service);
     nodesSchema = schema;
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = new Address("127.0.0.1", free.getLocalPort());
@@ -114,21 +111,21 @@ final class StubCluster implements AutoCloseable {
     env.call(this::listen).join();
   }
 
-  private static Schema schemaOf(Class<?> service, Shape state) {
+  private static Schema schemaOf(Class<?> service) {
     return new Schema(
         service.getSimpleName(),
         Contract.of(service).methods().stream().map(TypedMethod::signature).toList(),
-        state,
+        new Shape(Shape.Kind.VOID, List.of()),
         List.of());
   }
 
   void upgradeTo(Class<?> service) {
-    schema = schemaOf(service, schema.state());
+    schema = schemaOf(service);
   }
 
   /** The node runs it, but the manager has not enabled it. */
   void restartNodeWith(Class<?> service) {
-    nodesSchema = schemaOf(service, schema.state());
+    nodesSchema = schemaOf(service);
   }
 
   Call nextCall() throws InterruptedException {

@@ -37,6 +37,8 @@ class GatewayUnderFaultsTest {
               3,
               "workload.keep",
               KEPT_MESSAGES,
+              "settings.inbox_state",
+              List.of("store", "key", "heap").get((int) (seed % 3)),
               "settings.id_window",
               idWindow)) {
         new Episode(story, new SeededRandom(seed)).run();

@@ -7,12 +7,12 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** The memory and the calls that one thread's connections together may hold. */
+/** The memory and the commands that one thread's connections together may hold. */
 public final class Budget {
   private static final int FIRST_GUESS_BYTES = 256 << 10;
 
   /** Enough to keep a cluster busy. More would only wait, and so make every answer late. */
-  private static final int MOST_CALLS = 16_384;
+  private static final int MOST_UNANSWERED = 4096;
 
   public final Pool commands;
 
@@ -23,8 +23,8 @@ public final class Budget {
   final Set<ResultHolder> resultHolders = new LinkedHashSet<>();
 
   private final Map<Integer, Integer> recentResultBytes = new HashMap<>();
-  private int openCalls;
-  private int callers;
+  private int unanswered;
+  private int busyConnections;
 
   interface ResultHolder {
     long heldResultBytes();
@@ -39,21 +39,24 @@ public final class Budget {
   }
 
   /**
-   * Whether a connection with so many open calls may add one. Each can always have an even share,
-   * so calls that wait for a lost partition keep no other connection out.
+   * Whether a connection with so many unanswered commands may begin another. Each can always have
+   * an even share, so one that waits for a lost partition keeps no other out. One that is alone
+   * delays only itself.
    */
-  boolean hasRoomForCall(int own) {
-    return openCalls < MOST_CALLS || (long) own * callers < MOST_CALLS;
+  boolean allowsAnother(int own) {
+    return unanswered < MOST_UNANSWERED
+        || busyConnections == 1
+        || (long) own * busyConnections < MOST_UNANSWERED;
   }
 
-  void onCallAdded(boolean firstOfItsConnection) {
-    openCalls++;
-    callers += firstOfItsConnection ? 1 : 0;
+  void onBegun(boolean firstOfItsConnection) {
+    unanswered++;
+    busyConnections += firstOfItsConnection ? 1 : 0;
   }
 
-  void onCallEnded(boolean lastOfItsConnection) {
-    openCalls--;
-    callers -= lastOfItsConnection ? 1 : 0;
+  void onAnswered(boolean lastOfItsConnection) {
+    unanswered--;
+    busyConnections -= lastOfItsConnection ? 1 : 0;
   }
 
   /** Takes room for a result that cannot be had again, from those who hold more if need be. */

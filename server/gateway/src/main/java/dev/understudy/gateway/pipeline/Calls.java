@@ -37,9 +37,6 @@ final class Calls {
   /** The keys whose next command waits until the client has read some results. */
   private final Set<String> heldBack = new LinkedHashSet<>();
 
-  /** Those that wait on their key count too. */
-  private int open;
-
   /** The open reads in chains whose key has not shown how much they return, on all keys. */
   private int untriedReads;
 
@@ -55,10 +52,6 @@ final class Calls {
     budget = backend.budget;
   }
 
-  boolean hasRoom() {
-    return budget.hasRoomForCall(open);
-  }
-
   void add(Exchange exchange, Catalog.Invocation invocation) {
     if (exchange.position > lastToStart) {
       exchange.leaveUnsettled(refusal);
@@ -66,7 +59,6 @@ final class Calls {
     }
     exchange.key = invocation.key();
     exchanges.expectResult(exchange, budget.expectedResultBytes(invocation.method()));
-    budget.onCallAdded(open++ == 0);
     KeyQueue<Call> queue = queues.computeIfAbsent(invocation.key(), absent -> new KeyQueue<>());
     queue.add(new Call(exchange, invocation, queue));
     advance(invocation.key());
@@ -91,7 +83,6 @@ final class Calls {
     for (KeyQueue<Call> queue : queues.values()) {
       for (Call refused : queue.removeLatest(call -> call.exchange.position > position)) {
         refused.exchange.leaveUnsettled(failure);
-        budget.onCallEnded(--open == 0);
       }
     }
   }
@@ -143,12 +134,13 @@ final class Calls {
 
     @Override
     public boolean fitsInChain() {
-      return backend.catalog.takesChains()
-          && (writes()
-              || (budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES
-                  && Objects.requireNonNullElse(
-                      queue.hasReturnedLittle(method.id()),
-                      untriedReads < KeyQueue.MOST_OPEN_READS)));
+      if (writes()) {
+        // The results of those that are open together must all be held.
+        return queue.expectedWriteResultBytes() <= exchanges.fewResultBytes();
+      }
+      return budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES
+          && Objects.requireNonNullElse(
+              queue.hasReturnedLittle(method.id()), untriedReads < KeyQueue.MOST_OPEN_READS);
     }
 
     @Override
@@ -158,7 +150,7 @@ final class Calls {
 
     void start(@Nullable Chain shared) {
       // Only in a chain does an expired id close its key, and is a closed key heeded.
-      boolean needsOne = shared == null && invocation.id() != null && backend.catalog.takesChains();
+      boolean needsOne = shared == null && invocation.id() != null;
       Chain chain = needsOne ? Chain.ofOne() : shared;
       untried = chain != null && !writes() && queue.hasReturnedLittle(method.id()) == null;
       untriedReads += untried ? 1 : 0;
@@ -217,14 +209,15 @@ final class Calls {
     private void end() {
       queue.onDone(this);
       exchange.key = null;
-      budget.onCallEnded(--open == 0);
       advance(invocation.key());
       pipeline.proceedSoon();
     }
 
     private void onResult(byte[] result) {
       budget.onResult(method, result.length);
-      if (!writes()) {
+      if (writes()) {
+        queue.onWritten(result.length);
+      } else {
         queue.onRead(method.id(), result.length <= CHAINED_RESULT_BYTES);
       }
       boolean known = method.knowsAllOf(result);

@@ -76,11 +76,6 @@ final class Catalog {
         });
   }
 
-  boolean takesChains() {
-    // Only a service on a store saves no state of its own.
-    return schema.state().kind() == Shape.Kind.VOID;
-  }
-
   /** A line for each method. */
   List<String> help() {
     List<String> lines = new ArrayList<>();

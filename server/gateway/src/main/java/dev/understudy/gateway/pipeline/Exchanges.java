@@ -31,11 +31,16 @@ final class Exchanges implements Budget.ResultHolder {
   }
 
   boolean hasRoom() {
-    return open.size() < MOST_COMMANDS && pipelinedBytes < MOST_BYTES;
+    return open.size() < MOST_COMMANDS && pipelinedBytes < MOST_BYTES && !hasItsShare();
+  }
+
+  boolean hasItsShare() {
+    return !budget.allowsAnother(open.size());
   }
 
   Exchange add(Command command) {
     Exchange exchange = new Exchange(answered + open.size(), command.bytes());
+    budget.onBegun(open.isEmpty());
     open.add(exchange);
     pipelinedBytes += exchange.bytes;
     return exchange;
@@ -63,6 +68,7 @@ final class Exchanges implements Budget.ResultHolder {
 
   void removeFirst() {
     Exchange done = open.remove();
+    budget.onAnswered(open.isEmpty());
     answered++;
     pipelinedBytes -= done.bytes + done.expectedResultBytes;
     budget.commands.giveBack(done.roomBytes);
@@ -98,7 +104,11 @@ final class Exchanges implements Budget.ResultHolder {
   }
 
   boolean holdsFewResults() {
-    return heldResultBytes <= Math.min(MOST_BYTES, budget.results.limit() / 4);
+    return heldResultBytes <= fewResultBytes();
+  }
+
+  long fewResultBytes() {
+    return Math.min(MOST_BYTES, budget.results.limit() / 4);
   }
 
   @Override

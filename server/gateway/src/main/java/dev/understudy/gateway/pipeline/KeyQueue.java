@@ -27,6 +27,7 @@ final class KeyQueue<T extends KeyQueue.Member> {
   private int open;
   private int openReads;
   private int writes;
+  private long latestWriteResultBytes;
 
   /** What the open commands are in, or null if no other may join them. */
   private @Nullable Chain chain;
@@ -68,6 +69,15 @@ final class KeyQueue<T extends KeyQueue.Member> {
     open--;
     openReads -= command.writes() ? 0 : 1;
     writes -= command.writes() ? 1 : 0;
+  }
+
+  void onWritten(int resultBytes) {
+    latestWriteResultBytes = resultBytes;
+  }
+
+  /** What the open commands bring, if each returns as much as the latest write. */
+  long expectedWriteResultBytes() {
+    return open * latestWriteResultBytes;
   }
 
   void onRead(int method, boolean small) {

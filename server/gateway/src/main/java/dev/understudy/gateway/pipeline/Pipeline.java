@@ -88,7 +88,7 @@ public final class Pipeline {
 
   /** Whether another command would start at once. Otherwise it is best left unread. */
   public boolean hasRoom() {
-    return !awaitingNews && exchanges.hasRoom() && calls.hasRoom() && takesReplies();
+    return !awaitingNews && exchanges.hasRoom() && takesReplies();
   }
 
   public long unstartedBytes() {
@@ -133,9 +133,13 @@ public final class Pipeline {
   /**
    * The client sends no more. TCP does not say whether it still reads. A program such as nc closes
    * its half right behind its commands, and one that closes after a wait has given up on them.
+   * Under overload, one that has to wait counts as such too.
    */
   public void onInputEnded() {
-    if (stage != Stage.OVER && takesReplies() && env.nanos() - lastTrafficNanos >= GIVEN_UP_NANOS) {
+    boolean hasWaited =
+        env.nanos() - lastTrafficNanos >= GIVEN_UP_NANOS
+            || (!unstarted.isEmpty() && exchanges.hasItsShare());
+    if (!isOver() && takesReplies() && hasWaited) {
       breakOff(0);
     } else {
       end(null);

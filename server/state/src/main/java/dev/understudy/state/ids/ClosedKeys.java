@@ -30,8 +30,8 @@ final class ClosedKeys {
   }
 
   /**
-   * Also forgets the oldest while there are too many. Returns up to when, before that time, all keys
-   * are closed.
+   * Also forgets the oldest while there are too many. Returns up to when, before that time, all
+   * keys are closed.
    */
   long forgetBefore(long millis) {
     for (Iterator<Long> oldestFirst = throughMillis.values().iterator(); oldestFirst.hasNext(); ) {
