@@ -130,7 +130,11 @@ final class Dispatcher implements NodeConnection.Listener {
     links.onOpenCalls(calls.size());
     for (Lane lane : troubled) {
       while (isOutOfTime(lane, now)) {
-        giveUp(lane.oldest(), onTimeout(lane));
+        Call oldest = lane.oldest();
+        if (oldest.link != null) {
+          oldest.link.outbox.onTimedOut();
+        }
+        giveUp(oldest, onTimeout(lane));
       }
       Call write = lane.oldestWrite();
       if (write != null) {
@@ -238,7 +242,8 @@ final class Dispatcher implements NodeConnection.Listener {
       lane.onSuccess(call, links.recentNanos);
       long tookNanos = links.recentNanos - call.sentNanos;
       links.pace.onAnswered(tookNanos);
-      link.outbox.onAnswered(tookNanos, links.recentNanos);
+      link.outbox.onAnswered(
+          tookNanos, shedder.patienceNanos(links.recentNanos), links.recentNanos);
       finish(call, Outcome.OK, response.body());
       if (lane.hasUnsent() && lane.turn == null) {
         advance(lane, env.nanos());

@@ -20,7 +20,7 @@ final class Lane {
   /** Long enough to have asked the replicas, a relay and a manager, each more than once. */
   private static final long SEARCH_NANOS = 5_000_000_000L;
 
-  /** A partition that has refused every call for longer may be stuck, and not merely overloaded. */
+  /** A partition that has answered nothing for longer may be stuck, and not merely overloaded. */
   private static final long STUCK_NANOS = 2_000_000_000;
 
   private static final int MOST_KEY_LEAD = 256;
@@ -71,6 +71,7 @@ final class Lane {
 
   private long progressNanos;
   private long answeredNanos;
+  private long tookNanos;
   private boolean stalled;
   private boolean overloaded;
   private int window = Integer.MAX_VALUE;
@@ -212,13 +213,12 @@ final class Lane {
 
   /** Whether nothing but the calls ahead holds them back. A failure is no reason to refuse. */
   boolean waitsForTurn(long now) {
-    return isHeldBack(now)
-        && !stalled
-        && !doubtsRoute
-        && target != null
-        && (overloaded
-            ? answeredNanos != 0 && now - answeredNanos < STUCK_NANOS
-            : target.outbox.moves(now));
+    if (!isHeldBack(now) || doubtsRoute || target == null) {
+      return false;
+    }
+    long usualGapNanos = overloaded ? STUCK_NANOS : Math.min(STUCK_NANOS, 2 * tookNanos);
+    return (answeredNanos != 0 && now - answeredNanos < usualGapNanos)
+        || (!overloaded && !stalled && target.outbox.moves(now));
   }
 
   /**
@@ -349,6 +349,7 @@ final class Lane {
     if (call.id != null || call.older == null) {
       progressNanos = now;
       answeredNanos = now;
+      tookNanos = now - call.sentNanos;
       if (stalled) {
         stalled = false;
         Objects.requireNonNull(target).outbox.movingCalls += inFlight;

@@ -49,9 +49,13 @@ final class Outbox {
     }
   }
 
-  void onAnswered(long tookNanos, long now) {
+  void onAnswered(long tookNanos, long patienceNanos, long now) {
     answeredNanos = now;
-    window.onAnswered(tookNanos, inUse, now);
+    window.onAnswered(tookNanos, inUse, patienceNanos, now);
+  }
+
+  void onTimedOut() {
+    window.onTooSlow(inUse);
   }
 
   void onCrowded(int kept, long now) {
@@ -106,7 +110,7 @@ final class Outbox {
 
   /** A lane never takes the whole window, so a hot key leaves room for the others. */
   private boolean hasRoomFor(Lane lane) {
-    return movingCalls < window.calls() && lane.inFlight() < window.calls() - window.calls() / 8;
+    return movingCalls < window.calls() && lane.inFlight() < window.calls() * 7 / 8;
   }
 
   /** Forgets the queue. Its lanes must be taken back. */

@@ -17,6 +17,9 @@ final class Overload {
   /** A shorter wait in the client is no reason to refuse, unless the time-out is short too. */
   private static final long LONG_WAIT_NANOS = 500_000_000;
 
+  /** Once there is an overload, queues are kept this short, so that it ends with the load. */
+  private static final long SHORT_WAIT_NANOS = 150_000_000;
+
   /** It is over after so long without a refusal, which outlasts a failover. */
   private static final long UNREFUSED_NANOS = 2_000_000_000;
 
@@ -39,9 +42,9 @@ final class Overload {
     return Math.min(growthNanos, LONG_WAIT_NANOS);
   }
 
-  /** How long calls may queue before they reach the client's loop. */
+  /** How long calls may wait in a queue that the client cannot shed, as at a node. */
   long patienceNanos(long now) {
-    return holds(now) ? Math.min(growthNanos, 2 * PERIOD_NANOS) : growthNanos;
+    return holds(now) ? Math.min(growthNanos, SHORT_WAIT_NANOS) : growthNanos;
   }
 
   boolean holds(long now) {

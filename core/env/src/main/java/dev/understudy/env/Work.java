@@ -18,6 +18,8 @@ public enum Work {
   DISK_CALL,
   /** A replica logs and applies a write. */
   WRITE,
+  /** A worker runs a call, beyond what {@link #WRITE} covers. */
+  CALL,
   /** A node takes another role in a partition. */
   ROLE,
   /** The leading manager reviews a partition. */
@@ -31,7 +33,7 @@ public enum Work {
 
   /** Whether it keeps the loop from other work. */
   public boolean isOnLoop() {
-    return this != SYNC && this != DISK_BYTE;
+    return this != CALL && this != SYNC && this != DISK_BYTE;
   }
 
   /** How many of it a price is for. */

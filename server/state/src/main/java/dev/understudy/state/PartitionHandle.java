@@ -86,6 +86,11 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   }
 
   @Override
+  public long ownQueueNanos() {
+    return live == null ? 0 : live.ownQueueNanos();
+  }
+
+  @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     if (node.usesStore && entry.write() != null && entry.effect() == null) {
       if (!node.mayRunLoggedCalls) {

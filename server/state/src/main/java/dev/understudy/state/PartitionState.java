@@ -36,6 +36,9 @@ public interface PartitionState {
   /** How long a call would wait behind the work of all partitions, if that queue is lasting. */
   long queueNanos();
 
+  /** How long it would wait behind the partition's own calls, beyond its share of the worker. */
+  long ownQueueNanos();
+
   /**
    * Applies the committed entry after {@link #appliedIndex}. A repeated request id gets its first
    * result, and one that is too old gets {@code EXPIRED}.
@@ -143,7 +146,10 @@ public interface PartitionState {
 
   /** Someone who waits for a call. */
   interface Waiter {
-    /** After this time the call does not begin, and ends as {@code OVERLOADED}. */
+    /**
+     * After this time the call does not begin, and ends as {@code OVERLOADED}. It is asked once,
+     * when the call is queued.
+     */
     default long deadlineNanos() {
       return Long.MAX_VALUE;
     }

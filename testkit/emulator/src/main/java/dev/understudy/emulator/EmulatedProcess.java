@@ -167,6 +167,9 @@ final class EmulatedProcess implements Environment {
     long nanos =
         machine.world.hardware.prices().nanos(work, count) * machine.processorPercent / 100;
     machine.work[work.ordinal()] += count;
+    if (work == Work.CALL) {
+      workers.block(nanos);
+    }
     if (!work.isOnLoop()) {
       machine.busyNanos += nanos;
     } else if (inTurn) {

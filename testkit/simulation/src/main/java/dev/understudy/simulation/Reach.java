@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.client.Outcome;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.Schema;
 import dev.understudy.simulation.check.BackInTime;
@@ -75,7 +76,7 @@ final class Reach {
         if (!touched) {
           untouchedMicros.recordValue(wait / 1000);
         }
-        if (wait > SLOW_NANOS) {
+        if (wait > SLOW_NANOS || request.outcome() != Outcome.OK) {
           lastSlowEnd = Math.max(lastSlowEnd, request.endNanos());
         }
       }

@@ -125,7 +125,7 @@ final class Run implements Injector.Listener {
         meter.addTo(report.withViolations(violations.stream().map(Violation::toString).toList()));
     report =
         reach
-            .addTo(report, disturbedAt)
+            .addTo(report, Math.max(disturbedAt, zero + burstsEndNanos()))
             .with(ReportNumbers.UNFIRED_FAULTS, unfired.size())
             .with("seed", options.seed)
             .with("trace_hash", HexFormat.of().toHexDigits(world.traceHash()))
@@ -258,6 +258,14 @@ final class Run implements Injector.Listener {
     if (!clients.areAllReady() && circumstances.hasOwedAll()) {
       watch.verdicts.broken("P4", -1, "a client that started late never got ready");
     }
+  }
+
+  private long burstsEndNanos() {
+    return scenario.bursts().stream()
+        .mapToLong(burst -> burst.atNanos() + burst.forNanos())
+        .filter(nanos -> nanos < scenario.workload().durationNanos())
+        .max()
+        .orElse(0);
   }
 
   private boolean recovers() {

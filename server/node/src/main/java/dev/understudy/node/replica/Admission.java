@@ -1,5 +1,7 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.state.PartitionState;
+
 /** Bounds the requests that a node holds, so that overload gets refusals and not a full heap. */
 final class Admission {
   private static final long NODE_BYTES = 16 << 20;
@@ -13,6 +15,11 @@ final class Admission {
 
   /** A longer queue at the worker makes it no busier, and only makes every answer later. */
   private static final long QUEUE_NANOS = 100_000_000;
+
+  /**
+   * A flood can get in before its pace is known, as at a new primary. It is sent back after this.
+   */
+  private static final long LONGEST_QUEUED_NANOS = 1_000_000_000;
 
   private long heldBytes;
 
@@ -43,6 +50,18 @@ final class Admission {
   /** Whether a call with so much time left should not join a queue of that length. */
   static boolean isTooLong(long queueNanos, long leftNanos) {
     return queueNanos > Math.max(0, Math.min(QUEUE_NANOS, leftNanos / 2));
+  }
+
+  /** Whether its partition has too many calls ahead of it. Only that partition should slow down. */
+  static boolean meetsBacklog(Caller caller, PartitionState state, long now) {
+    return caller.isOneOfMany()
+        && isTooLong(state.ownQueueNanos() / 2, caller.deadlineNanos() - now);
+  }
+
+  /** The deadline of a call that is queued for the worker now. */
+  static long deadlineAtWorker(Caller caller, long now) {
+    return Math.min(
+        caller.deadlineNanos(), caller.isOneOfMany() ? now + LONGEST_QUEUED_NANOS : Long.MAX_VALUE);
   }
 
   static int weightOf(byte[] command) {

@@ -37,7 +37,8 @@ final class Reads {
 
   void take(Caller caller, ReadRequest request) {
     int weight = Admission.weightOf(request.command());
-    if (!primary.share.tryTake(weight)) {
+    if (Admission.meetsBacklog(caller, replica.state, replica.node.parts.clock().turnNanos())
+        || !primary.share.tryTake(weight)) {
       replica.node.refused++;
       caller.refuseForNow(request.tag());
       return;
@@ -139,7 +140,7 @@ final class Reads {
 
     @Override
     public long deadlineNanos() {
-      return caller.deadlineNanos();
+      return Admission.deadlineAtWorker(caller, replica.node.parts.clock().turnNanos());
     }
 
     @Override

@@ -96,7 +96,10 @@ final class Writes {
     LargeResults results = replica.node.largeResults;
     int method = Glance.methodOf(command);
     int expectedBytes = original == null ? results.sizes.expectedBytes(method) : 0;
-    if ((original == null && (stuck || !primary.canTakeWrites()))
+    if ((original == null
+            && (stuck
+                || !primary.canTakeWrites()
+                || Admission.meetsBacklog(caller, replica.state, now)))
         || !results.hasRoomFor(expectedBytes, expectedBytes > 0 && isPrompt(), now)
         || !primary.share.tryTake(weight)) {
       replica.node.refused++;
@@ -338,7 +341,7 @@ final class Writes {
 
     @Override
     public long deadlineNanos() {
-      return caller.deadlineNanos();
+      return Admission.deadlineAtWorker(caller, replica.node.parts.clock().turnNanos());
     }
 
     void addRetry(Taken retry) {

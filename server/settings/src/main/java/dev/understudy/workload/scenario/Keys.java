@@ -60,6 +60,7 @@ final class Keys {
   static final Key<Long> CLIENTS = new Key<>("clients", whole(1, 100_000), 4L);
   static final Key<Double> RATE = new Key<>("rate", real(0, 1e8), 1000.0);
   static final Key<Long> IN_FLIGHT = new Key<>("in_flight", whole(1, 10_000_000), 0L);
+  static final Key<Long> TIMEOUT = new Key<>("timeout", time(MILLISECOND), 0L);
   static final Key<Long> WARMUP = new Key<>("warmup", TIME, SECOND);
   static final Key<Long> DURATION = new Key<>("duration", time(MILLISECOND), 10 * SECOND);
   static final Key<List<Long>> BODY_BYTES =
@@ -69,7 +70,18 @@ final class Keys {
   static final Key<Long> PRELOAD = new Key<>("preload", whole(0, 100_000_000), 0L);
   static final List<Key<?>> WORKLOAD =
       List.of(
-          USERS, ZIPF, CLIENTS, RATE, IN_FLIGHT, WARMUP, DURATION, BODY_BYTES, MIX, KEEP, PRELOAD);
+          USERS,
+          ZIPF,
+          CLIENTS,
+          RATE,
+          IN_FLIGHT,
+          TIMEOUT,
+          WARMUP,
+          DURATION,
+          BODY_BYTES,
+          MIX,
+          KEEP,
+          PRELOAD);
 
   static final Key<Long> AT = new Key<>("at", TIME, 0L);
   static final Key<Long> BURST_FOR = new Key<>("for", time(1), SECOND);

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 /** The names of the numbers in a report, by how the parts of a load combine them. */
 public final class ReportNumbers {
   public static final String UNDECIDED_KEYS = "undecided_keys";
+  public static final String GOODPUT = "goodput_per_s";
   public static final String UNREAD_KEYS = "unread_keys";
   public static final String UNFIRED_FAULTS = "unfired_faults";
 
@@ -14,6 +15,7 @@ public final class ReportNumbers {
           "acked_writes",
           "writes_per_s",
           "reads_per_s",
+          GOODPUT,
           "writes_over_1s",
           "unanswered",
           "refused",

@@ -173,6 +173,7 @@ final class ScenarioReader {
         table.count(Keys.CLIENTS),
         closed ? 0 : table.get(Keys.RATE),
         table.count(Keys.IN_FLIGHT),
+        table.get(Keys.TIMEOUT),
         table.get(Keys.WARMUP),
         table.get(Keys.DURATION),
         body.get(0).intValue(),

@@ -50,6 +50,7 @@ final class ScenarioWriter {
     } else {
       always(Keys.RATE, traffic.rate());
     }
+    put(Keys.TIMEOUT, traffic.timeoutNanos());
     always(Keys.WARMUP, traffic.warmupNanos());
     always(Keys.DURATION, traffic.durationNanos());
     put(Keys.BODY_BYTES, List.of((long) traffic.minBodyBytes(), (long) traffic.maxBodyBytes()));

@@ -7,6 +7,7 @@ import java.util.Map;
  *
  * @param rate requests a second in all, or 0 in a closed loop
  * @param inFlight open requests in all, or 0 in an open loop
+ * @param timeoutNanos the clients' time-out, or 0 if they retry until they are answered
  * @param mix weights by operation, in the order written. Empty for the workload's own mix.
  */
 public record Traffic(
@@ -15,6 +16,7 @@ public record Traffic(
     int clients,
     double rate,
     int inFlight,
+    long timeoutNanos,
     long warmupNanos,
     long durationNanos,
     int minBodyBytes,
@@ -30,6 +32,7 @@ public record Traffic(
         clients,
         perSecond,
         0,
+        timeoutNanos,
         warmupNanos,
         forNanos,
         minBodyBytes,

@@ -70,6 +70,11 @@ final class DiskState implements LiveState {
   }
 
   @Override
+  public long ownQueueNanos() {
+    return engine.queue.backlogNanos(calls.track);
+  }
+
+  @Override
   public void apply(Entry entry, @Nullable Answer answer) {
     appliedIndex = entry.index();
     calls.apply(entry, answer);

@@ -27,6 +27,10 @@ public interface LiveState {
     return 0;
   }
 
+  default long ownQueueNanos() {
+    return 0;
+  }
+
   void apply(Entry entry, @Nullable Answer answer);
 
   void apply(Entries run);

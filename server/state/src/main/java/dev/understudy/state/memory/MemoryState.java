@@ -104,6 +104,11 @@ final class MemoryState implements LiveState {
   }
 
   @Override
+  public long ownQueueNanos() {
+    return calls == null ? 0 : engine.queue.backlogNanos(calls.track);
+  }
+
+  @Override
   public boolean canRunAfter(long index) {
     return held == null && appliedIndex >= index;
   }

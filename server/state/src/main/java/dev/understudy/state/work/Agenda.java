@@ -1,5 +1,7 @@
 package dev.understudy.state.work;
 
+import dev.understudy.env.Environment;
+import dev.understudy.env.Work;
 import dev.understudy.state.work.WorkQueue.Task;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * thread in the middle of a batch.
  */
 final class Agenda {
+  private final Environment env;
   private final WorkQueue.Batches batches;
   private final List<Task> tasks = new ArrayList<>();
   private List<Task> done = new ArrayList<>();
@@ -36,7 +39,8 @@ final class Agenda {
   /** This call was set aside and has now returned. Another thread took over the batch. */
   record Late(Running returned) implements Outcome {}
 
-  Agenda(WorkQueue.Batches batches) {
+  Agenda(Environment env, WorkQueue.Batches batches) {
+    this.env = env;
     this.batches = batches;
   }
 
@@ -62,6 +66,7 @@ final class Agenda {
       }
       Invocation call = task.run();
       if (call != null) {
+        env.did(Work.CALL);
         Running watched = new Running(task, call);
         if (!runWatched(watched)) {
           return new Late(watched);

@@ -17,7 +17,7 @@ public final class Track {
   private static final int MOST_OVERRUNS = 3;
 
   /** About a millisecond of work, which is what another partition's call may find ahead. */
-  private static final int SHARE_COST = 128;
+  static final int SHARE_COST = 128;
 
   /**
    * When many partitions have calls waiting, as after a failover, the worker's rounds are long. A
@@ -107,6 +107,10 @@ public final class Track {
    */
   public boolean isJammedSince(int mark) {
     return revocations.get() - mark >= 2;
+  }
+
+  int surplusCalls() {
+    return calls - callsOut;
   }
 
   /** Returns whether the task may go to the worker now. If not, it is kept for {@link #next}. */

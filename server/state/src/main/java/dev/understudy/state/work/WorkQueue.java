@@ -44,6 +44,7 @@ public final class WorkQueue {
   private final Gathering gathering = new Gathering();
   private final Consumer<Task> enqueue = this::enqueue;
   private final Outflow outflow = new Outflow();
+  private final CallPace pace = new CallPace();
   private final long fullBytes;
   private int batchesOut;
 
@@ -51,6 +52,7 @@ public final class WorkQueue {
   private int busyTracks;
 
   private int openCalls;
+  private int endedCalls;
   private long bytes;
   private long progressNanos;
   private long unripeBytes;
@@ -115,7 +117,7 @@ public final class WorkQueue {
 
   public WorkQueue(Environment env, long callLimitNanos, Batches batches) {
     this.env = env;
-    agenda = new Agenda(batches);
+    agenda = new Agenda(env, batches);
     watchdog = new Watchdog(env, this, agenda, callLimitNanos);
     fullBytes = env.rarely("the worker has a tiny queue") ? 2048 : FULL_BYTES;
   }
@@ -230,6 +232,11 @@ public final class WorkQueue {
     return outflow.nanosFor(waiting.size());
   }
 
+  /** How long a partition's calls beyond its share will take. */
+  public long backlogNanos(Track track) {
+    return pace.nanosFor(track.surplusCalls());
+  }
+
   public long stalledNanos() {
     return Math.max(batchesOut == 0 ? 0 : env.nanos() - progressNanos, watchdog.stalledNanos());
   }
@@ -317,7 +324,9 @@ public final class WorkQueue {
 
   private void sendBatch(int mostCost, Consumer<Agenda.Outcome> then) {
     List<Task> batch = new ArrayList<>(Math.min(waiting.size(), mostCost));
-    for (int cost = 0; cost < mostCost && !waiting.isEmpty(); ) {
+    int calls = 0;
+    for (int cost = 0; cost < mostCost && !pace.fillsABatch(calls) && !waiting.isEmpty(); ) {
+      calls += waiting.element().isCall() ? 1 : 0;
       cost += waiting.element().cost();
       batch.add(waiting.remove());
     }
@@ -334,7 +343,8 @@ public final class WorkQueue {
     Track track = Objects.requireNonNull(call.track());
     busyTracks -= --track.calls == 0 ? 1 : 0;
     openCalls--;
-    track.onCallEnded(call.cost());
+    endedCalls++;
+    track.onCallEnded(Math.max(call.cost(), pace.partOfBatch(Track.SHARE_COST)));
     for (Task next = track.next(busyTracks); next != null; next = track.next(busyTracks)) {
       waiting.add(next);
     }
@@ -362,11 +372,14 @@ public final class WorkQueue {
     }
     Agenda.Ended ended = (Agenda.Ended) outcome;
     batchesOut--;
-    progressNanos = env.nanos();
+    long tookNanos = env.nanos() - progressNanos;
+    progressNanos += tookNanos;
+    endedCalls = 0;
     List<Task> done = ended.done();
     for (int from = 0; from < done.size(); from += FINISHED_TOGETHER) {
       finishAll(done.subList(from, Math.min(done.size(), from + FINISHED_TOGETHER)));
     }
+    pace.onBatch(endedCalls, tookNanos);
     for (Agenda.Running delayed : ended.delayed()) {
       env.schedule(env.random().nextLong(LONGEST_PRETENDED_NANOS), () -> resume(delayed));
     }

@@ -98,7 +98,10 @@ public final class Explorer {
 
   /** The scenario that a seed stands for. */
   public Scenario scenario(long seed) {
-    return adjustment.apply(ScenarioDraw.draw(seed, base, subject.isInbox()));
+    return adjustment.apply(
+        base == null && subject.isInbox() && OverloadDraw.isFor(seed)
+            ? OverloadDraw.draw(seed)
+            : ScenarioDraw.draw(seed, base, subject.isInbox()));
   }
 
   /** Changes each scenario once it is drawn. */

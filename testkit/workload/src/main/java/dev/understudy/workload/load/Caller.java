@@ -250,7 +250,11 @@ final class Caller {
     if (write && intended != Long.MIN_VALUE) {
       recentWriteMicros.recordValue(Math.max(0, (now - intended) / 1000));
     }
-    if (intended >= windowStart && intended < windowEnd) {
+    long timeoutNanos = load.scenario.workload().timeoutNanos();
+    // Quick refusals would make the percentiles the better, the worse an overload is.
+    boolean shed =
+        outcome == Outcome.REFUSED && timeoutNanos > 0 && now - intended < timeoutNanos / 2;
+    if (intended >= windowStart && intended < windowEnd && !shed) {
       measurements.onWait(write, intended - windowStart, now - intended, outcome == Outcome.OK);
       if (write && now - intended > longestWriteNanos.getPlain()) {
         longestWriteNanos.setOpaque(now - intended);
@@ -261,6 +265,9 @@ final class Caller {
         ackedWrites.setOpaque(ackedWrites.getPlain() + (write ? 1 : 0));
         if (now >= windowStart && now < windowEnd) {
           measurements.onAnswerInWindow(write);
+          if (timeoutNanos == 0 || now - timeoutNanos <= intended) {
+            measurements.onTimely();
+          }
         }
       }
       case REFUSED -> measurements.onRefused();

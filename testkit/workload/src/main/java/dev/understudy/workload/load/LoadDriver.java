@@ -154,7 +154,16 @@ public final class LoadDriver {
               () -> random.nextInt(users)));
     }
     realCalls.schedule(env, clock.getAsLong(), zero, end);
-    TimedRun run = new TimedRun(env, caller, clock, streams, end, done);
+    Runnable ended =
+        () -> {
+          client.setTimeoutNanos(Long.MAX_VALUE);
+          done.run();
+        };
+    TimedRun run = new TimedRun(env, caller, clock, streams, end, ended);
+    if (round.timeoutNanos() > 0) {
+      client.setTimeoutNanos(round.timeoutNanos());
+      run.leaveLimitsToClient();
+    }
     run.keepOpen(
         new Part(index + 1, load.clients()).share(load.part.share(round.inFlight())),
         now -> caller.send(load.mix.draw(random), load.zipf.draw(random), now));

@@ -25,6 +25,7 @@ final class TimedRun {
   private final long end;
   private final Runnable done;
   private int inFlight;
+  private boolean limited = true;
   private LongConsumer sendAnother = now -> {};
   private @Nullable Timer timer;
 
@@ -47,6 +48,11 @@ final class TimedRun {
   void keepOpen(int requests, LongConsumer send) {
     inFlight = requests;
     sendAnother = send;
+  }
+
+  /** Sends every request when it is due, to a client that refuses what is too much. */
+  void leaveLimitsToClient() {
+    limited = false;
   }
 
   void start(long at) {
@@ -79,8 +85,9 @@ final class TimedRun {
     }
     for (int sent = 0; sent < MAX_SENDS_PER_TURN; sent++) {
       Arrivals stream = earliest();
-      if (caller.open() >= Math.max(MAX_OPEN, inFlight)
-          || caller.openBytes() >= LoadDriver.MAX_OPEN_BYTES) {
+      if (limited
+          && (caller.open() >= Math.max(MAX_OPEN, inFlight)
+              || caller.openBytes() >= LoadDriver.MAX_OPEN_BYTES)) {
         wakeIn(PAUSE_NANOS);
         return;
       } else if (stream != null && stream.next() <= now) {

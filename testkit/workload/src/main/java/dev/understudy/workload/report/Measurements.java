@@ -14,6 +14,7 @@ public final class Measurements {
   long ackedWrites;
   long writesInWindow;
   long readsInWindow;
+  long timelyInWindow;
   long longestWriteNanos;
   long writesOverSecond;
   long unanswered;
@@ -34,6 +35,11 @@ public final class Measurements {
   public void onAnswerInWindow(boolean write) {
     writesInWindow += write ? 1 : 0;
     readsInWindow += write ? 0 : 1;
+  }
+
+  /** Notes that such an answer came within the clients' time-out of when its request was due. */
+  public void onTimely() {
+    timelyInWindow++;
   }
 
   /** Notes a request, of any phase, whose outcome is not known. */
@@ -58,6 +64,7 @@ public final class Measurements {
     ackedWrites += other.ackedWrites;
     writesInWindow += other.writesInWindow;
     readsInWindow += other.readsInWindow;
+    timelyInWindow += other.timelyInWindow;
     longestWriteNanos = Math.max(longestWriteNanos, other.longestWriteNanos);
     writesOverSecond += other.writesOverSecond;
     unanswered += other.unanswered;

@@ -1,5 +1,6 @@
 package dev.understudy.workload.report;
 
+import static dev.understudy.workload.scenario.ReportNumbers.GOODPUT;
 import static dev.understudy.workload.scenario.ReportNumbers.LONGEST;
 import static dev.understudy.workload.scenario.ReportNumbers.OF_CLUSTER;
 import static dev.understudy.workload.scenario.ReportNumbers.OF_OVERLOADS;
@@ -67,6 +68,7 @@ public final class Report {
     values.put("acked_writes", measured.ackedWrites);
     put(values, "writes_per_s", measured.writesInWindow * 1e9 / durationNanos);
     put(values, "reads_per_s", measured.readsInWindow * 1e9 / durationNanos);
+    put(values, GOODPUT, measured.timelyInWindow * 1e9 / durationNanos);
     putPercentiles(
         values, measured.writeMicros, measured.readMicros, measured.longestWriteNanos / 1e6);
     values.put("writes_over_1s", measured.writesOverSecond);

@@ -1,0 +1,78 @@
+package dev.understudy.simulation.explore;
+
+import dev.understudy.emulator.SeededRandom;
+import dev.understudy.workload.scenario.Scenario;
+
+/**
+ * Draws several times the load that a small cluster can carry, from clients with a time-out. Every
+ * fault ends, so the cluster must be back to normal soon after the load is.
+ */
+final class OverloadDraw {
+  /** About what three nodes carry, with calls so slow that an overload is quick to emulate. */
+  private static final int PEAK = 1500;
+
+  private OverloadDraw() {}
+
+  static boolean isFor(long seed) {
+    return seed % 100 >= 95;
+  }
+
+  static Scenario draw(long seed) {
+    Dice dice = new Dice(SeededRandom.mix(seed, 1));
+    int nodes = dice.pick(3, 3, 4, 5);
+    int peak = PEAK * nodes / 3;
+    int millis = dice.pick(5000, 7000);
+    boolean faulty = dice.oneIn(2);
+    String toml =
+        """
+        [fleet]
+        nodes = %s
+        racks = %s
+        partitions = %s
+        [workload]
+        users = 2000
+        clients = %s
+        rate = %s
+        timeout = "%s"
+        duration = "%sms"
+        keep = 20
+        [settings]
+        store = "%s"
+        cpu_call = "2ms"
+        [[burst]]
+        rate = %s
+        for = "%sms"
+        users = %s
+        """
+            .formatted(
+                nodes,
+                nodes,
+                dice.pick(3, 12, 60, 300),
+                dice.pick(1, 2, 4, 16),
+                peak / 10,
+                dice.pick("500ms", "1s", "1s", "5s", "30s"),
+                millis + (faulty ? 15_000 : 4000),
+                dice.pick("memory", "disk"),
+                peak * dice.pick(2, 2, 4, 10),
+                millis,
+                dice.pick(1, 20, 2000, 2000));
+    return faulty
+        ? Scenario.parse(toml + fault(dice, millis)).withLimit("settled_s", 10)
+        : Scenario.parse(toml).withLimit("settled_s", 1).withLimit("reconfigurations", 0);
+  }
+
+  private static String fault(Dice dice, int withinMillis) {
+    return """
+        [[fault]]
+        at = "%sms"
+        do = "%s"
+        target = "%s"
+        for = "%s"
+        """
+        .formatted(
+            dice.below(withinMillis),
+            dice.pick("kill", "power_loss", "pause", "isolate", "restart"),
+            dice.pick("primary:u0", "primary:u0", "backup:u0", "manager:leader"),
+            dice.pick("100ms", "1s", "3s"));
+  }
+}
