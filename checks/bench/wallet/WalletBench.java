@@ -14,8 +14,8 @@ import java.util.function.IntPredicate;
  * 1,000 calls a second of which a quarter are reads. In the end it checks every balance.
  */
 public final class WalletBench {
-  private static final int IN_FLIGHT = 1024;
-  private static final int IN_FLIGHT_TO_FILL = 16_384;
+  private static final int IN_FLIGHT = Integer.getInteger("inFlight");
+  private static final int IN_FLIGHT_TO_FILL = 65_536;
   private static final int WARM_UP_SECONDS = 15;
   private static final int MEASURED_SECONDS = 8;
   private static final int PACED_CALLS = 3000;

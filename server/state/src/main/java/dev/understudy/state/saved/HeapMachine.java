@@ -2,6 +2,7 @@ package dev.understudy.state.saved;
 
 import dev.understudy.api.Store;
 import dev.understudy.service.Dropped;
+import dev.understudy.service.LoadedKeys;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -20,6 +21,7 @@ public final class HeapMachine implements StateMachine {
   private final Versions versions;
   private final Store store;
   private final HeapRows rows;
+  private final LoadedKeys keys = new LoadedKeys();
   private long version;
   private @Nullable StateMachine instance;
   private @Nullable Schema schema;
@@ -56,16 +58,25 @@ public final class HeapMachine implements StateMachine {
     instance = code().open(store);
     if (saved != null) {
       stateBytes = saved.state().length;
-      Saving.load(instance, saved.state());
-      restoreOrder(saved.state(), Saving.save(instance));
+      StateMachine fresh = instance;
+      keys.useIn(
+          () -> {
+            Saving.load(fresh, saved.state());
+            restoreOrder(saved.state(), Saving.save(fresh));
+          });
     }
   }
 
   /** Puts the state in the rows, and goes on with an instance that has loaded it. */
   public void save() {
+    keys.useIn(this::saveAndReload);
+  }
+
+  private void saveAndReload() {
     StateMachine old = Objects.requireNonNull(instance);
     byte[] saved = Saving.save(old);
     stateBytes = saved.length;
+    keys.forget();
     instance = code().open(store);
     restoreOrder(saved, Saving.reload(old, saved, instance));
     rows.write(version, saved);
