@@ -104,12 +104,9 @@ class WitnessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false, 1", "1, true, 1", "1, true, 2", "2, true, 1", "2, true, 2"})
+  @CsvSource({"true, false, 1", "true, true, 1", "true, true, 2", "false, true, 1", "false, true, 2"})
   void restoredManagersTakeNoAbsentOrEmptiedMemberForAWitness(
-      long seed, boolean emptied, int minCopies) {
-    try (Story story =
-        new Story(
-            seed,
+      boolean wasPrimary, boolean emptied, int minCopies) { try (Story story = new Story(1,
             "fleet.nodes",
             5,
             "settings.copy_delay",
@@ -118,9 +115,9 @@ class WitnessTest {
             minCopies)) {
       story.client.append("before");
       story.run(ofSeconds(2));
-      List<Integer> stale = story.backups();
-      List<Integer> unknown = others(story.config().nodes(), 5);
-      int last = story.primary();
+      int last = wasPrimary ? story.primary() : story.backups().get(0);
+List<Integer> stale = story.config().nodes().stream().filter(node -> node != last).toList();
+List<Integer> unknown = others(story.config().nodes(), 5);
       List<Drive.Snapshot> images = images(story);
       stale.forEach(node -> story.stop(node, Machine::kill));
       story.client.append("after the image");
