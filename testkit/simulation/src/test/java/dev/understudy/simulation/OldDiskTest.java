@@ -85,6 +85,20 @@ class OldDiskTest {
     }
   }
 
+  @Test
+  void oldImagesOfAllMembersAreGivenAwayByTheirMarks() {
+    try (Story story = new Story(1)) {
+      List<Integer> members = story.config().nodes();
+      story.client.append("in the image");
+      List<Drive.Snapshot> images = members.stream().map(story::image).toList();
+      story.client.append("after it");
+      story.run(ofSeconds(4));
+
+      rollBackAndStart(story, members, images);
+      story.assertWaits(LONG);
+    }
+  }
+
   /** The floor has risen past the write, and the former no longer vouches. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

@@ -104,20 +104,23 @@ class WitnessTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, false, 1", "true, true, 1", "true, true, 2", "false, true, 1", "false, true, 2"})
+  @CsvSource({
+    "true, false, 1",
+    "true, true, 1",
+    "true, true, 2",
+    "false, true, 1",
+    "false, true, 2"
+  })
   void restoredManagersTakeNoAbsentOrEmptiedMemberForAWitness(
-      boolean wasPrimary, boolean emptied, int minCopies) { try (Story story = new Story(1,
-            "fleet.nodes",
-            5,
-            "settings.copy_delay",
-            "1s",
-            "settings.min_copies",
-            minCopies)) {
+      boolean wasPrimary, boolean emptied, int minCopies) {
+    try (Story story =
+        new Story(
+            1, "fleet.nodes", 5, "settings.copy_delay", "1s", "settings.min_copies", minCopies)) {
       story.client.append("before");
       story.run(ofSeconds(2));
       int last = wasPrimary ? story.primary() : story.backups().get(0);
-List<Integer> stale = story.config().nodes().stream().filter(node -> node != last).toList();
-List<Integer> unknown = others(story.config().nodes(), 5);
+      List<Integer> stale = story.config().nodes().stream().filter(node -> node != last).toList();
+      List<Integer> unknown = others(story.config().nodes(), 5);
       List<Drive.Snapshot> images = images(story);
       stale.forEach(node -> story.stop(node, Machine::kill));
       story.client.append("after the image");
