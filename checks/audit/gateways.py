@@ -1,9 +1,12 @@
 """Gateways in front of a local cluster, which are killed and started again on the same ports."""
 
 import socket
+import ssl
 import subprocess
+import time
 
 from cluster import listens, wait_until
+from record import KEEP, Call
 
 
 def _free_port():
@@ -32,3 +35,49 @@ class Gateways:
         for process in [self.processes.pop(port) for port in ports if port in self.processes]:
             process.kill()
             process.wait()
+
+
+class Caller:
+    """Sends one command at a time through a cluster's gateway."""
+
+    def __init__(self, gateways):
+        keys = gateways.cluster.keys
+        tls = ssl.create_default_context(cafile=keys / "ca.pem")
+        tls.check_hostname = False
+        tls.load_cert_chain(keys / "client.pem", keys / "client.key")
+        self.socket = tls.wrap_socket(socket.create_connection(("127.0.0.1", gateways.ports[0])))
+        self.replies = self.socket.makefile("rb")
+
+    def call(self, command):
+        self.socket.sendall(f"{command}\r\n".encode())
+        return self._read()
+
+    def _read(self):
+        line = self.replies.readline().decode().strip()
+        if line.startswith(":"):
+            return int(line[1:])
+        if line.startswith("$"):
+            return self.replies.readline().decode().strip()
+        if line.startswith("*"):
+            return [self._read() for _ in range(int(line[1:]))]
+        raise ConnectionError(line)
+
+
+def write_with_ids(caller, answered):
+    """Until the cluster is gone."""
+    try:
+        while True:
+            command = f"INBOX.APPEND retried-{len(answered) % 50} hi ID {caller.call('NEWID')}"
+            answered.append((command, caller.call(command), time.time_ns()))
+            time.sleep(0.02)
+    except OSError:
+        return
+
+
+def read_back(caller, by_user):
+    """Ends a record with each inbox as it is now, and returns that time."""
+    now = time.time_ns()
+    for user, calls in by_user.items():
+        held = [[each[1], each[3], bool(each[5])] for each in caller.call(f"INBOX.LIST {user} {KEEP}")]
+        calls.append(Call(user, -1, "FINAL", "list", KEEP, now, now, 1, "ok", held))
+    return now

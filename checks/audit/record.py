@@ -3,6 +3,8 @@
 import json
 import os
 import subprocess
+import sys
+import time
 from collections import defaultdict, namedtuple
 from pathlib import Path
 
@@ -16,6 +18,10 @@ KEEP = 1000
 # on one monotonic clock. Unless the outcome is "ok", the result is the reason. If a gateway answered,
 # `piped` names the connection and the command's place on it.
 Call = namedtuple("Call", "user number role method argument start end attempts outcome result piped", defaults=[None])
+
+
+def diary(text):
+    print(f"{time.time():.3f} {text}", file=sys.stderr, flush=True)
 
 
 def _jdk(tool):
@@ -34,6 +40,8 @@ def compile_classes(classes, launcher):
     javac = [_jdk("javac"), "-proc:none", "-parameters", "-cp", _jars(launcher)]
     subprocess.run([*javac, "-d", classes, *sources], check=True)
     (classes / "edition").write_text("0")
+    if launcher != LAUNCHER:
+        (classes / "steady").touch()
 
 
 def start_recorder(classes, address, keys, file, options, seconds, gateway_ports=()):
