@@ -62,7 +62,7 @@ public final class LoggedCalls {
     entry.carried().forEach(each -> add(partition, each));
     Write write = entry.write();
     Effect effect = entry.effect();
-    if (entry.idWindowMillis() > 0) {
+    if (entry.idRules() != null) {
       takeovers.computeIfAbsent(entry.wallMillis(), absent -> new ArrayList<>()).add(partition);
     }
     if (write == null

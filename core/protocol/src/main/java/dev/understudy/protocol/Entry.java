@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * One position in a partition's log. Indexes count from 1.
  *
  * @param wallMillis the cluster's wall time as the primary judged it
- * @param elapsedMillis monotonic time since that primary's previous entry. No time has passed at
- *     its first, which holds the term's id window here, negated.
+ * @param elapsedMillis monotonic time since that primary's previous entry.
+ * @param idRules null unless they are set here, as in a term's first entry, at which no time passes
  * @param write null in the entry that opens a term
  * @param effect what the primary's run came to. Without a write it holds only changes.
  * @param note what earlier releases added for a heap service's replicas, or empty
@@ -24,6 +24,7 @@ public record Entry(
     long index,
     long wallMillis,
     long elapsedMillis,
+    @Nullable IdRules idRules,
     @Nullable Write write,
     @Nullable Effect effect,
     byte[] note,
@@ -34,11 +35,8 @@ public record Entry(
   private static final int HAS_CARRIED = 8;
   private static final byte[] NO_BYTES = {};
 
-  /** Added to the id window of an opening entry. */
-  private static final long SECOND_ID_RULES = 1L << Integer.SIZE;
-
   public Entry(long term, long index, long wallMillis, long elapsedMillis, @Nullable Write write) {
-    this(term, index, wallMillis, elapsedMillis, write, null, NO_BYTES, List.of());
+    this(term, index, wallMillis, elapsedMillis, null, write, null, NO_BYTES, List.of());
   }
 
   /** A repeat loses its command. Retries come just when links or disks have no room to spare. */
@@ -49,11 +47,11 @@ public record Entry(
           new Write(
               kept.client(), kept.sequence(), kept.issuedMillis(), kept.confirmedBelow(), NO_BYTES);
     }
-    return new Entry(term, index, wallMillis, elapsedMillis, kept, found, note, carried);
+    return new Entry(term, index, wallMillis, elapsedMillis, idRules, kept, found, note, carried);
   }
 
   public Entry withNote(byte[] added) {
-    return new Entry(term, index, wallMillis, elapsedMillis, write, effect, added, carried);
+    return new Entry(term, index, wallMillis, elapsedMillis, idRules, write, effect, added, carried);
   }
 
   /** What is logged at this entry's index if another one carries its write. */
@@ -63,7 +61,7 @@ public record Entry(
 
   /** An entry in this one's place, with those writes and the changes that they have made. */
   public Entry carrying(List<Entry> writes, Effect changes) {
-    return new Entry(term, index, wallMillis, elapsedMillis, null, changes, NO_BYTES, writes);
+    return new Entry(term, index, wallMillis, elapsedMillis, null, null, changes, NO_BYTES, writes);
   }
 
   /** The entries of the writes that are settled here: this one, those that it carries, or none. */
@@ -73,23 +71,11 @@ public record Entry(
 
   /** Tells every replica for how long to remember request ids, as a term's first entry does. */
   public static Entry opening(long term, long index, long wallMillis, int idWindowMillis) {
-    return new Entry(term, index, wallMillis, -(SECOND_ID_RULES + idWindowMillis), null);
-  }
-
-  /** The id window from this entry on, or 0 if it stays as it is. */
-  public int idWindowMillis() {
-    return elapsedMillis < 0 && write == null ? (int) -elapsedMillis : 0;
-  }
-
-  /**
-   * Whether this opens a term whose request ids follow later rules than those of the first logs.
-   */
-  public boolean callsForSecondIdRules() {
-    return write == null && elapsedMillis <= -SECOND_ID_RULES;
+    return new Entry(term, index, wallMillis, 0, new IdRules(idWindowMillis, true), null, null, NO_BYTES, List.of());
   }
 
   public void encode(Encoder out) {
-    out.putLong(term).putVar(index).putLong(wallMillis).putVar(elapsedMillis);
+    out.putLong(term).putVar(index).putLong(wallMillis).putVar(idRules == null ? elapsedMillis : idRules.encode());
     out.putByte(
         (write == null ? 0 : HAS_WRITE)
             | (effect == null ? 0 : HAS_EFFECT)
@@ -121,7 +107,7 @@ public record Entry(
     long term = in.getLong();
     long index = in.getVar();
     long wallMillis = in.getLong();
-    long elapsedMillis = in.getVar();
+    long elapsedOrRules = in.getVar();
     int parts = readParts(in);
     if (isCarried && parts != (HAS_WRITE | HAS_EFFECT)) {
       throw new MalformedException("an entry carries something other than a write");
@@ -130,7 +116,8 @@ public record Entry(
         term,
         index,
         wallMillis,
-        elapsedMillis,
+        Math.max(0, elapsedOrRules),
+        (parts & HAS_WRITE) == 0 ? IdRules.decode(elapsedOrRules) : null,
         (parts & HAS_WRITE) == 0 ? null : Write.view(in),
         (parts & HAS_EFFECT) == 0 ? null : Effect.view(in),
         (parts & HAS_NOTE) == 0 ? NO_BYTES : in.getBytes(),

@@ -7,9 +7,6 @@ import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -179,12 +176,12 @@ public final class BoundService implements Service {
     private final RowGuard guard = new RowGuard();
     private final Supplier<Object> instances;
     private Object instance;
-    private boolean repeatsEarlierRelease;
+    private Factory.Rules rules = Factory.Rules.PRESENT;
     private boolean isLoadedInPart;
 
     Machine(Store store, Runnable onContextUsed) {
       WriteContext offered = new WriteContext(onContextUsed);
-      instances = () -> factory.create(store, offered, guard, () -> repeatsEarlierRelease);
+      instances = () -> factory.create(store, offered, guard, () -> rules);
       instance = instances.get();
       context = factory.usesContext() ? offered : null;
     }
@@ -226,7 +223,7 @@ public final class BoundService implements Service {
       try {
         heading = Heading.read(command);
         method =
-            (repeatsEarlierRelease ? earlierRunners : runners)[description.positionOf(heading)];
+            (rules == Factory.Rules.EARLIER ? earlierRunners : runners)[description.positionOf(heading)];
       } catch (MalformedException unknown) {
         // Going on would skip a write that other replicas applied.
         throw new LinkageError(
@@ -278,38 +275,39 @@ public final class BoundService implements Service {
     }
 
     @Override
-    public void repeatEarlierRelease(boolean repeats) {
-      repeatsEarlierRelease = repeats;
+    public ReleasedMachine asReleased() {
+      rules = rules == Factory.Rules.PRESENT ? Factory.Rules.RELEASED : rules;
+      return new Released();
     }
 
-    @Override
-    public Object instance() {
-      return instance;
-    }
-
-    @Override
-    public void save(DataOutput out) throws IOException {
-      if (instance instanceof HeapState<?> heap) {
-        Encoder bytes = new Encoder(256);
-        try (ContextLoader unused = inOwnContext()) {
-          (repeatsEarlierRelease ? earlierState : state).writer().write(heap.save(), bytes);
-        }
-        out.writeInt(bytes.length());
-        out.write(bytes.array(), 0, bytes.length());
+    private final class Released implements ReleasedMachine {
+      @Override
+      public void repeatEarlierRelease(boolean repeats) {
+        rules = repeats ? Factory.Rules.EARLIER : Factory.Rules.RELEASED;
       }
-    }
 
-    @Override
-    @SuppressWarnings({
-      "unchecked",
-      "NullAway"
-    }) // The state's declared type says if it may be null.
-    public void load(DataInput in) throws IOException {
-      if (instance instanceof HeapState<?> heap) {
-        byte[] bytes = new byte[in.readInt()];
-        in.readFully(bytes);
+      @Override
+      public Object instance() {
+        return instance;
+      }
+
+      @Override
+      public byte[] save() {
+        Encoder out = new Encoder(256).putInt(0);
         try (ContextLoader unused = inOwnContext()) {
-          ((HeapState<Object>) heap).load(state.reader().read(new Decoder(bytes)));
+          JavaType type = rules == Factory.Rules.EARLIER ? earlierState : state;
+          type.writer().write(((HeapState<?>) instance).save(), out);
+        }
+        out.setInt(0, Integer.reverseBytes(out.length() - Integer.BYTES));
+        return out.toBytes();
+      }
+
+      @Override
+      @SuppressWarnings({"unchecked", "NullAway"}) // The declared type says if it may be null.
+      public void load(byte[] saved) {
+        Decoder in = new Decoder(saved, Integer.BYTES, saved.length - Integer.BYTES);
+        try (ContextLoader unused = inOwnContext()) {
+          ((HeapState<Object>) instance).load(state.reader().read(in));
         }
       }
     }

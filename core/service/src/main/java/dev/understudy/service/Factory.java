@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.function.Supplier;
 import dev.understudy.api.Codec;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
@@ -19,7 +20,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -34,8 +34,15 @@ final class Factory {
   private boolean usesStore;
   private boolean usesContext;
 
+  /** Whose codecs a call gets: this build's, those of 31de97cf, or those from before that. */
+  enum Rules {
+    PRESENT,
+    RELEASED,
+    EARLIER
+  }
+
   private record Offers(
-      Store store, WriteContext context, RowGuard guard, BooleanSupplier repeatsEarlierRelease) {}
+      Store store, WriteContext context, RowGuard guard, Supplier<Rules> rules) {}
 
   Factory(Class<?> type, Map<String, String> settings) {
     this.type = type;
@@ -78,11 +85,12 @@ final class Factory {
         && parameter.getAnnotatedType() instanceof AnnotatedParameterizedType generic) {
       AnnotatedType value = generic.getAnnotatedActualTypeArguments()[0];
       JavaType stored = JavaTypes.ofCodec(value);
+      JavaType released = JavaTypes.of(value);
       JavaType earlier = JavaTypes.ofEarlierCodec(value);
       codecs.add(new StoredType(value.getType().getTypeName(), stored.shape()));
       return offers ->
           new ValueCodec(
-              () -> offers.repeatsEarlierRelease.getAsBoolean() ? earlier : stored, offers.guard);
+              () -> switch (offers.rules.get()) { case PRESENT -> stored; case RELEASED -> released; case EARLIER -> earlier; }, offers.guard);
     } else if (wanted == Clock.class || wanted == InstantSource.class) {
       usesContext = true;
       return offers -> offers.context.clock();
@@ -140,8 +148,8 @@ final class Factory {
   }
 
   Object create(
-      Store store, WriteContext context, RowGuard guard, BooleanSupplier repeatsEarlierRelease) {
-    Offers offers = new Offers(store, context, guard, repeatsEarlierRelease);
+      Store store, WriteContext context, RowGuard guard, Supplier<Rules> rules) {
+    Offers offers = new Offers(store, context, guard, rules);
     Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
     try (ContextLoader unused = new ContextLoader(type.getClassLoader())) {
       return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));

@@ -1,8 +1,5 @@
 package dev.understudy.service;
 
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 
 /** Passes everything on to another machine, for a subclass that watches or changes some of it. */
 public abstract class ForwardingMachine implements StateMachine {
@@ -38,22 +35,7 @@ public abstract class ForwardingMachine implements StateMachine {
   }
 
   @Override
-  public void repeatEarlierRelease(boolean repeats) {
-    machine.repeatEarlierRelease(repeats);
-  }
-
-  @Override
-  public Object instance() {
-    return machine.instance();
-  }
-
-  @Override
-  public void save(DataOutput out) throws IOException {
-    machine.save(out);
-  }
-
-  @Override
-  public void load(DataInput in) throws IOException {
-    machine.load(in);
+  public ReleasedMachine asReleased() {
+    return machine.asReleased();
   }
 }

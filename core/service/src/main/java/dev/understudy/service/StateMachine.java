@@ -1,8 +1,5 @@
 package dev.understudy.service;
 
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -33,20 +30,8 @@ public interface StateMachine {
     return Arrays.equals(one, other);
   }
 
-  /**
-   * Says whether what comes next was logged by an earlier release. Callers and the log have what
-   * that gave, so it must come out the same.
-   */
-  default void repeatEarlierRelease(boolean repeats) {}
-
-  /** The object whose fields hold the heap state. */
-  default Object instance() {
-    return this;
+  /** From now on a heap service's calls run as they did in the releases that logged them. */
+  default ReleasedMachine asReleased() {
+    throw new UnsupportedOperationException("no release has stored this machine");
   }
-
-  /** Writes the heap state. State in the store is not part of it. */
-  default void save(DataOutput out) throws IOException {}
-
-  /** Replaces the heap state of a fresh instance. */
-  default void load(DataInput in) throws IOException {}
 }

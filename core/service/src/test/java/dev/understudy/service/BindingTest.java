@@ -14,10 +14,6 @@ import dev.understudy.api.ServiceException;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import dev.understudy.protocol.Partitioning;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.Clock;
@@ -238,16 +234,10 @@ class BindingTest {
     StateMachine other = service.open(NO_STORE);
     List.of("a", "b").forEach(key -> call(machine, "add", key, 5L));
     List.of("b", "a").forEach(key -> call(other, "add", key, 5L));
-    assertArrayEquals(saved(machine), saved(other));
+    assertArrayEquals(machine.asReleased().save(), other.asReleased().save());
     StateMachine loaded = service.open(NO_STORE);
-    loaded.load(new DataInputStream(new ByteArrayInputStream(saved(machine))));
+    loaded.asReleased().load(machine.asReleased().save());
     assertEquals(6L, call(loaded, "add", "a", 1L));
-  }
-
-  static byte[] saved(StateMachine machine) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    machine.save(new DataOutputStream(bytes));
-    return bytes.toByteArray();
   }
 
   @Test

@@ -103,6 +103,10 @@ class CodecTest {
         TwinKeys.class, () -> machine.write(add.encode("k", new BigDecimal("1.50")), 0, 0));
     assertEquals(1, add.decode(machine.write(add.encode("k", new BigDecimal("1.5")), 0, 0)));
     assertEquals(2, add.decode(machine.write(add.encode("k", new BigDecimal("1.60")), 0, 0)));
+
+    // A write that 31de97cf answered must get that answer again when its log is converted.
+    machine.asReleased().repeatEarlierRelease(false);
+    assertEquals(1, add.decode(machine.write(add.encode("k", new BigDecimal("1.50")), 0, 0)));
   }
 
   interface Values {
@@ -146,7 +150,7 @@ class CodecTest {
     List<String> outcomes = new ArrayList<>();
 
     for (boolean isEarlier : List.of(true, false)) {
-      machine.repeatEarlierRelease(isEarlier);
+      machine.asReleased().repeatEarlierRelease(isEarlier);
       try {
         outcomes.add(String.valueOf(method.decode(machine.write(method.encode(kind), 0, 0))));
       } catch (ServiceException thrown) {

@@ -10,8 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Write;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,7 +107,7 @@ class EvolutionTest {
     StateMachine old = first.open(BindingTest.NO_STORE);
     old.write(oldPut.encode("k", OLD), 0, 0);
     StateMachine current = second.open(BindingTest.NO_STORE);
-    current.load(new DataInputStream(new ByteArrayInputStream(BindingTest.saved(old))));
+    current.loadState(old.saveState());
     byte[] logged = oldPut.encode("k", new First.Order(9, First.Size.LARGE));
     assertEquals(NEW, newPut.decode(current.write(logged, 0, 0)));
   }

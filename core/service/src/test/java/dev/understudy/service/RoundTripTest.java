@@ -11,8 +11,6 @@ import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
-import java.io.ByteArrayInputStream;
-import java.io.DataInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -237,11 +235,11 @@ class RoundTripTest {
       assertEquals(expected, call(first, "make", "k", seed), "seed " + seed);
       assertEquals(expected, call(first, "throughRow", "k"), "seed " + seed);
 
-      byte[] saved = BindingTest.saved(first);
+      byte[] saved = first.asReleased().save();
       StateMachine second = service.open(BindingTest.NO_STORE);
-      second.load(new DataInputStream(new ByteArrayInputStream(saved)));
+      second.asReleased().load(saved);
       assertEquals(expected, call(second, "held", "k"), "seed " + seed);
-      assertArrayEquals(saved, BindingTest.saved(second), "seed " + seed);
+      assertArrayEquals(saved, second.asReleased().save(), "seed " + seed);
     }
   }
 

@@ -5,8 +5,6 @@ import dev.understudy.api.Store;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.DiskStore;
-import java.io.DataInput;
-import java.io.DataOutput;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -44,12 +42,6 @@ final class ScriptedService implements Service {
       public byte[] read(byte[] command) {
         return run(store, command);
       }
-
-      @Override
-      public void save(DataOutput out) {}
-
-      @Override
-      public void load(DataInput in) {}
     };
   }
 

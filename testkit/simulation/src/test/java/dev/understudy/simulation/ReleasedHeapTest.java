@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -192,6 +193,19 @@ public class ReleasedHeapTest {
       assertEquals(1L, rig.call("add", "idle" + user, 1));
     }
     onEveryReplica(service, this::checkBusyUsers);
+    assertEquals(List.of(), rig.alarms);
+  }
+
+  @Test
+  void unusedPartitionsOpenThoughOnlyOneReplicaHasACheckpoint() {
+    open("idle", PLAIN);
+    List<String> users = IntStream.range(0, 30).mapToObj(user -> "u" + user).toList();
+
+    users.forEach(user -> assertEquals(1L, rig.call("add", user, 1)));
+
+    onEveryReplica(PLAIN, () -> users.forEach(user -> assertEquals(1L, rig.call("total", user))));
+    assertEquals(100L, rig.call("total", "k"));
+    assertTrue(count("a released checkpoint holds nothing to convert") > 0);
     assertEquals(List.of(), rig.alarms);
   }
 

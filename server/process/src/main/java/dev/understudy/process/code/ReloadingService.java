@@ -1,5 +1,6 @@
 package dev.understudy.process.code;
 
+import dev.understudy.service.ReleasedMachine;
 import dev.understudy.api.Store;
 import dev.understudy.runtime.Leash;
 import dev.understudy.service.BoundService;
@@ -7,9 +8,6 @@ import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.StateMachine;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -215,37 +213,8 @@ public final class ReloadingService implements Service {
     }
 
     @Override
-    public void repeatEarlierRelease(boolean repeats) {
-      machine.repeatEarlierRelease(repeats);
-    }
-
-    @Override
-    public Object instance() {
-      return machine.instance();
-    }
-
-    @Override
-    public void save(DataOutput out) throws IOException {
-      try {
-        machine.save(out);
-      } catch (Error error) {
-        loaded.onError(error);
-        throw error;
-      } finally {
-        forgetInterrupt();
-      }
-    }
-
-    @Override
-    public void load(DataInput in) throws IOException {
-      try {
-        machine.load(in);
-      } catch (Error error) {
-        loaded.onError(error);
-        throw error;
-      } finally {
-        forgetInterrupt();
-      }
-    }
+  public ReleasedMachine asReleased() {
+    return machine.asReleased();
   }
+}
 }

@@ -1,5 +1,6 @@
 package dev.understudy.state.machine;
 
+import dev.understudy.protocol.IdRules;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -99,13 +100,14 @@ public final class PartitionMachine {
       status = Status.OK;
     }
     Write write = entry.write();
-    if (entry.idWindowMillis() > 0) {
-      idWindowMillis = entry.idWindowMillis();
+    IdRules rules = entry.idRules();
+    if (rules != null) {
+      secondIdRules |= rules.areSecond();
+      idWindowMillis = rules.windowMillis();
       if (ids != null) {
         ids.setWindowMillis(idWindowMillis);
       }
     }
-    secondIdRules |= entry.callsForSecondIdRules();
     if (write == null && entry.effect() != null) {
       Changes.apply(entry, groups.get());
     }

@@ -9,12 +9,6 @@ import dev.understudy.service.Versions;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapMachine;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.Supplier;
@@ -72,7 +66,7 @@ final class ReleasedInstance implements StateMachine {
       isRescued = true;
       replaceBy(rescuer, saved.state());
     }
-    if (!isRescued && !Layout.restore(saved.layout(), machine().instance(), saved.state().length)) {
+    if (!isRescued && !Layout.restore(saved.layout(), machine().asReleased().instance(), saved.state().length)) {
       replaceBy(first, saved.state());
     }
   }
@@ -139,9 +133,9 @@ final class ReleasedInstance implements StateMachine {
       outdated.onSkipped(command, skipReason, wallMillis);
       return Dropped.result(skipReason);
     } else if (isEarlierWrite) {
-      machine().repeatEarlierRelease(true);
+      machine().asReleased().repeatEarlierRelease(true);
       byte[] result = machine().write(command, wallMillis, seed);
-      machine().repeatEarlierRelease(false);
+      machine().asReleased().repeatEarlierRelease(false);
       return ReleasedEncodings.earlierResult(schema().methodOf(command).result(), result);
     }
     byte[] refusal = refusalOf(command);
@@ -163,13 +157,13 @@ final class ReleasedInstance implements StateMachine {
   /** Null if the state cannot be saved. */
   @Nullable Fingerprint sample(boolean isEarlier) {
     StateMachine source = machine();
-    source.repeatEarlierRelease(isEarlier);
+    source.asReleased().repeatEarlierRelease(isEarlier);
     try {
       return fingerprintOf(saved(source));
     } catch (RuntimeException unsaved) {
       return null;
     } finally {
-      source.repeatEarlierRelease(false);
+      source.asReleased().repeatEarlierRelease(false);
     }
   }
 
@@ -195,7 +189,7 @@ final class ReleasedInstance implements StateMachine {
   }
 
   private long fieldsOf(byte[] saved) {
-    return FieldWalk.over(loaded(saved).instance(), saved.length, FieldWalk.LOOK).exact();
+    return FieldWalk.over(loaded(saved).asReleased().instance(), saved.length, FieldWalk.LOOK).exact();
   }
 
   /**
@@ -212,7 +206,7 @@ final class ReleasedInstance implements StateMachine {
     }
     boolean keepsOrders;
     try {
-      keepsOrders = Layout.keepsOrders(machine().instance(), next.instance(), savedBytes);
+      keepsOrders = Layout.keepsOrders(machine().asReleased().instance(), next.asReleased().instance(), savedBytes);
     } catch (RuntimeException | LinkageError | StackOverflowError unseen) {
       // Then only what is saved can tell.
       keepsOrders = true;
@@ -226,29 +220,21 @@ final class ReleasedInstance implements StateMachine {
   }
 
   private byte[] saved(StateMachine source) {
-    ByteArrayOutputStream saved = new ByteArrayOutputStream();
-    try {
-      source.save(new DataOutputStream(saved));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-    savedBytes = saved.size();
-    return saved.toByteArray();
+    byte[] saved = source.asReleased().save();
+    savedBytes = saved.length;
+    return saved;
   }
 
   private StateMachine loaded(byte[] saved) {
     StateMachine fresh = fresh();
-    try {
-      fresh.load(new DataInputStream(new ByteArrayInputStream(saved)));
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
+    fresh.asReleased().load(saved);
     return fresh;
   }
 
   private StateMachine machine() {
     if (machine == null) {
       machine = fresh();
+      machine.asReleased().repeatEarlierRelease(false);
     }
     return machine;
   }

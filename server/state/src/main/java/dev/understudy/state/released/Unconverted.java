@@ -1,5 +1,6 @@
 package dev.understudy.state.released;
 
+import dev.understudy.protocol.IdRules;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entries;
@@ -35,7 +36,7 @@ public final class Unconverted implements LiveState {
   private @Nullable Conversion conversion;
   private @Nullable Obstacle obstacle;
   private @Nullable Installation installation;
-  private @Nullable Entry lastOpening;
+  private @Nullable IdRules idRules;
 
   /** The partition that this is the state of. */
   public interface Owner {
@@ -87,7 +88,7 @@ public final class Unconverted implements LiveState {
       return;
     }
     appliedIndex = entry.index();
-    lastOpening = entry.idWindowMillis() > 0 ? entry : lastOpening;
+    idRules = entry.idRules() == null ? idRules : entry.idRules();
     Note note = Note.of(entry);
     if (!(note instanceof Note.Piece piece)) {
       course.add(entry, note);
@@ -110,7 +111,8 @@ public final class Unconverted implements LiveState {
     if (!course.isEmpty()) {
       throw new IllegalStateException(entry + " follows entries that were never converted");
     }
-    RequestIds ids = new RequestIds(Objects.requireNonNull(lastOpening).idWindowMillis());
+    converter.host.env().reached("a released checkpoint holds nothing to convert");
+    RequestIds ids = new RequestIds(Objects.requireNonNull(idRules).windowMillis());
     ids.useSecondRules();
     Position position = new Position(appliedIndex, entry.term());
     install(position, new Converted(ids.encode(), null).blocksOf(identityAt(position)));

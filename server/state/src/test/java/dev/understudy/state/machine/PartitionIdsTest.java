@@ -1,5 +1,6 @@
 package dev.understudy.state.machine;
 
+import dev.understudy.protocol.IdRules;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -58,7 +59,7 @@ class PartitionIdsTest {
 
   @Test
   void aLogFromBeforeTheSecondRulesKeepsItsVerdicts() {
-    machine.apply(new Entry(1, 1, wall, -WINDOW, null));
+    machine.apply(new Entry(1, 1, wall, 0, new IdRules(WINDOW, false), null, null, new byte[0], List.of()));
     writeFor(3 * WINDOW);
     wall -= HOUR;
     assertEquals(Kind.EXPIRED, offer(newWrite(), 0, 8));

@@ -2,9 +2,6 @@ package dev.understudy.workload.check;
 
 import dev.understudy.service.ForwardingMachine;
 import dev.understudy.service.StateMachine;
-import java.io.DataInput;
-import java.io.DataOutput;
-import java.io.IOException;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -59,26 +56,6 @@ public final class HostedMachine extends ForwardingMachine {
     watcher.onBegun(command);
     try {
       return code.get();
-    } finally {
-      end();
-    }
-  }
-
-  @Override
-  public void save(DataOutput out) throws IOException {
-    watcher.onBegun(null);
-    try {
-      super.save(out);
-    } finally {
-      end();
-    }
-  }
-
-  @Override
-  public void load(DataInput in) throws IOException {
-    watcher.onBegun(null);
-    try {
-      super.load(in);
     } finally {
       end();
     }
