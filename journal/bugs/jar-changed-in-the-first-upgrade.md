@@ -3,7 +3,9 @@
 **Found by** the audit, as a suspicion. It is shown on the disks that 6bfe78a left: a total of 150 read 154 under a jar whose `add` doubles.
 
 **Cause.** That release logs calls, which run once more after the upgrade. It stores neither the version of the code nor anything that a logged call gave.
+Two clusters whose jars differ only in what a write does can have equal disks, so no process can tell the right jar from the wrong one.
 
-**No fix exists.** Take two clusters of that release whose jars differ only in what a write does, and give both the same calls since a common checkpoint. Their disks are then equal. Upgraded with the first jar, one must serve and the other must refuse. The upgrade steps say to keep the jar, and from 6434e623 on the log names the version.
+**Fix.** Refuse both. Such calls run only with the version that the setting `logged_by` names, for heap and `Store` services alike. The version that the
+managers had enabled no longer stands in for that. The inbox is exempt, since its code is Understudy's own.
 
-**Test.** `ReleasedDataTest.aJarThatIsChangedInTheUpgradeItselfChangesNoAnswer` is expected to fail.
+**Tests.** `ReleasedHeapTest.aJarThatIsChangedInTheUpgradeItselfChangesNoAnswer` and `ReleasedDataTest.aJarThatIsChangedInTheUpgradeItselfRunsNoLoggedCall`.

@@ -51,7 +51,8 @@ public record Entry(
   }
 
   public Entry withNote(byte[] added) {
-    return new Entry(term, index, wallMillis, elapsedMillis, idRules, write, effect, added, carried);
+    return new Entry(
+        term, index, wallMillis, elapsedMillis, idRules, write, effect, added, carried);
   }
 
   /** What is logged at this entry's index if another one carries its write. */
@@ -71,11 +72,23 @@ public record Entry(
 
   /** Tells every replica for how long to remember request ids, as a term's first entry does. */
   public static Entry opening(long term, long index, long wallMillis, int idWindowMillis) {
-    return new Entry(term, index, wallMillis, 0, new IdRules(idWindowMillis, true), null, null, NO_BYTES, List.of());
+    return new Entry(
+        term,
+        index,
+        wallMillis,
+        0,
+        new IdRules(idWindowMillis, true),
+        null,
+        null,
+        NO_BYTES,
+        List.of());
   }
 
   public void encode(Encoder out) {
-    out.putLong(term).putVar(index).putLong(wallMillis).putVar(idRules == null ? elapsedMillis : idRules.encode());
+    out.putLong(term)
+        .putVar(index)
+        .putLong(wallMillis)
+        .putVar(idRules == null ? elapsedMillis : idRules.encode());
     out.putByte(
         (write == null ? 0 : HAS_WRITE)
             | (effect == null ? 0 : HAS_EFFECT)

@@ -223,7 +223,8 @@ public final class BoundService implements Service {
       try {
         heading = Heading.read(command);
         method =
-            (rules == Factory.Rules.EARLIER ? earlierRunners : runners)[description.positionOf(heading)];
+            (rules == Factory.Rules.EARLIER ? earlierRunners : runners)
+                [description.positionOf(heading)];
       } catch (MalformedException unknown) {
         // Going on would skip a write that other replicas applied.
         throw new LinkageError(

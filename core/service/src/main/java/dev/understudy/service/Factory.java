@@ -1,6 +1,5 @@
 package dev.understudy.service;
 
-import java.util.function.Supplier;
 import dev.understudy.api.Codec;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
@@ -21,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -41,8 +41,7 @@ final class Factory {
     EARLIER
   }
 
-  private record Offers(
-      Store store, WriteContext context, RowGuard guard, Supplier<Rules> rules) {}
+  private record Offers(Store store, WriteContext context, RowGuard guard, Supplier<Rules> rules) {}
 
   Factory(Class<?> type, Map<String, String> settings) {
     this.type = type;
@@ -90,7 +89,13 @@ final class Factory {
       codecs.add(new StoredType(value.getType().getTypeName(), stored.shape()));
       return offers ->
           new ValueCodec(
-              () -> switch (offers.rules.get()) { case PRESENT -> stored; case RELEASED -> released; case EARLIER -> earlier; }, offers.guard);
+              () ->
+                  switch (offers.rules.get()) {
+                    case PRESENT -> stored;
+                    case RELEASED -> released;
+                    case EARLIER -> earlier;
+                  },
+              offers.guard);
     } else if (wanted == Clock.class || wanted == InstantSource.class) {
       usesContext = true;
       return offers -> offers.context.clock();
@@ -147,8 +152,7 @@ final class Factory {
     return codecs.stream().distinct().toList();
   }
 
-  Object create(
-      Store store, WriteContext context, RowGuard guard, Supplier<Rules> rules) {
+  Object create(Store store, WriteContext context, RowGuard guard, Supplier<Rules> rules) {
     Offers offers = new Offers(store, context, guard, rules);
     Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
     try (ContextLoader unused = new ContextLoader(type.getClassLoader())) {

@@ -1,6 +1,5 @@
 package dev.understudy.service;
 
-
 /** Passes everything on to another machine, for a subclass that watches or changes some of it. */
 public abstract class ForwardingMachine implements StateMachine {
   private final StateMachine machine;

@@ -1,9 +1,9 @@
 package dev.understudy.process.code;
 
-import dev.understudy.service.ReleasedMachine;
 import dev.understudy.api.Store;
 import dev.understudy.runtime.Leash;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.ReleasedMachine;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
@@ -213,8 +213,8 @@ public final class ReloadingService implements Service {
     }
 
     @Override
-  public ReleasedMachine asReleased() {
-    return machine.asReleased();
+    public ReleasedMachine asReleased() {
+      return machine.asReleased();
+    }
   }
-}
 }

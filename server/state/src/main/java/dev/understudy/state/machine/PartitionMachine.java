@@ -1,9 +1,9 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.protocol.IdRules;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.IdRules;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;

@@ -66,7 +66,9 @@ final class ReleasedInstance implements StateMachine {
       isRescued = true;
       replaceBy(rescuer, saved.state());
     }
-    if (!isRescued && !Layout.restore(saved.layout(), machine().asReleased().instance(), saved.state().length)) {
+    if (!isRescued
+        && !Layout.restore(
+            saved.layout(), machine().asReleased().instance(), saved.state().length)) {
       replaceBy(first, saved.state());
     }
   }
@@ -189,7 +191,8 @@ final class ReleasedInstance implements StateMachine {
   }
 
   private long fieldsOf(byte[] saved) {
-    return FieldWalk.over(loaded(saved).asReleased().instance(), saved.length, FieldWalk.LOOK).exact();
+    return FieldWalk.over(loaded(saved).asReleased().instance(), saved.length, FieldWalk.LOOK)
+        .exact();
   }
 
   /**
@@ -206,7 +209,9 @@ final class ReleasedInstance implements StateMachine {
     }
     boolean keepsOrders;
     try {
-      keepsOrders = Layout.keepsOrders(machine().asReleased().instance(), next.asReleased().instance(), savedBytes);
+      keepsOrders =
+          Layout.keepsOrders(
+              machine().asReleased().instance(), next.asReleased().instance(), savedBytes);
     } catch (RuntimeException | LinkageError | StackOverflowError unseen) {
       // Then only what is saved can tell.
       keepsOrders = true;

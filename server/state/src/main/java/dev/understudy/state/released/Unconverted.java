@@ -1,10 +1,10 @@
 package dev.understudy.state.released;
 
-import dev.understudy.protocol.IdRules;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.IdRules;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Snapshots;

@@ -1,6 +1,5 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.protocol.IdRules;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -9,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Effect.Kind;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.IdRules;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Services;
 import dev.understudy.state.Counters;
@@ -59,7 +59,8 @@ class PartitionIdsTest {
 
   @Test
   void aLogFromBeforeTheSecondRulesKeepsItsVerdicts() {
-    machine.apply(new Entry(1, 1, wall, 0, new IdRules(WINDOW, false), null, null, new byte[0], List.of()));
+    machine.apply(
+        new Entry(1, 1, wall, 0, new IdRules(WINDOW, false), null, null, new byte[0], List.of()));
     writeFor(3 * WINDOW);
     wall -= HOUR;
     assertEquals(Kind.EXPIRED, offer(newWrite(), 0, 8));
