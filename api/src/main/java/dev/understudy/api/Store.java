@@ -9,4 +9,12 @@ package dev.understudy.api;
 public interface Store {
   /** The rows of one group, valid until the method returns. An unused group has no rows. */
   Rows rows(String group);
+
+  /**
+   * The rows of a table that belongs to the running call's key. Each key has its own, and using
+   * them in a call with another key throws. A store that a test supplies need not have any.
+   */
+  default Rows own(String table) {
+    throw new UnsupportedOperationException("this store keeps no tables for keys");
+  }
 }

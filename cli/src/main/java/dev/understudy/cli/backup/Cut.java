@@ -4,6 +4,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.SystemCommand;
 import java.io.IOException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -89,9 +90,7 @@ final class Cut {
       index = entry.index();
       schema = Manifest.newerSchema(schema, arrival.schema());
       isWithinRestore =
-          write != null
-              && RestoreStep.isIn(write.bytes(), write.offset(), write.length())
-              && !RestoreStep.decode(write.command()).last();
+          write != null && SystemCommand.in(write) instanceof RestoreStep step && !step.last();
     }
   }
 

@@ -3,10 +3,10 @@ package dev.understudy.cli.backup;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.Names;
 import dev.understudy.service.Shape;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapRows;
 import dev.understudy.state.saved.KeyMachine;
 import java.io.IOException;
@@ -28,6 +28,8 @@ public final class Exporter {
   private long rows;
 
   private record Line(int partition, String group, byte[] key, byte[] value) {}
+
+  private record TableLine(int partition, String key, String table, byte[] row, byte[] value) {}
 
   private record KeyLine(int partition, String key, @Nullable Object state) {}
 
@@ -92,12 +94,17 @@ public final class Exporter {
   }
 
   private Record lineOf(int partition, byte[] group, byte[] key, byte[] value) {
-    String owner = SystemGroups.keyOf(group);
+    SystemGroups.OfKey owner = SystemGroups.parse(group);
     if (owner == null) {
-      return new Line(partition, GuardedStore.groupOf(group), key, value);
+      return new Line(partition, Names.decode(group), key, value);
     }
-    Shape shape = Objects.requireNonNull(partitions.schema.keyState());
-    return new KeyLine(partition, owner, decode(shape, KeyMachine.stateIn(value)));
+    return switch (owner.space()) {
+      case TABLE -> new TableLine(partition, owner.key(), owner.table(), key, value);
+      case SAVED_STATE -> {
+        Shape shape = Objects.requireNonNull(partitions.schema.keyState());
+        yield new KeyLine(partition, owner.key(), decode(shape, KeyMachine.stateIn(value)));
+      }
+    };
   }
 
   private static @Nullable Object decode(Shape shape, byte[] state) {

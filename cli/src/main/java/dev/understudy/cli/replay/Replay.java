@@ -15,7 +15,7 @@ import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.SystemCommand;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -249,15 +249,14 @@ public final class Replay {
   }
 
   /**
-   * Whether the service runs it. The steps of a restore are the framework's, and a repeat has no
-   * command.
+   * Whether the service runs it. System commands are the framework's, and a repeat has no command.
    */
   public static boolean isCall(Entry entry) {
     Write write = entry.write();
     Effect effect = entry.effect();
     return write != null
         && (effect == null || effect.kind() != Effect.Kind.REPEATED)
-        && !RestoreStep.isIn(write.bytes(), write.offset(), write.length());
+        && !SystemCommand.isIn(write);
   }
 
   public static RequestId idOf(Write write) {

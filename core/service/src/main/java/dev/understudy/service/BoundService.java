@@ -128,11 +128,10 @@ public final class BoundService implements Service {
   }
 
   @Override
-  public byte[] likelyGroup(byte[] bytes, int offset, int length) {
+  public byte[] keyOf(byte[] bytes, int offset, int length) {
     try {
       Decoder command = new Decoder(bytes, offset, length);
-      byte[] key = runnerOf(Heading.read(command)).signature().keyBytes(command);
-      return hasKeyState() ? SystemGroups.keyState(key) : key;
+      return runnerOf(Heading.read(command)).signature().keyBytes(command);
     } catch (MalformedException unknown) {
       // Applying the command reports it.
       return new byte[0];

@@ -19,8 +19,8 @@ public record NamedService(Service service, long version) implements Service {
   }
 
   @Override
-  public byte[] likelyGroup(byte[] bytes, int offset, int length) {
-    return service.likelyGroup(bytes, offset, length);
+  public byte[] keyOf(byte[] bytes, int offset, int length) {
+    return service.keyOf(bytes, offset, length);
   }
 
   @Override

@@ -17,9 +17,15 @@ public interface Service {
   /** Makes a new instance of the service. */
   StateMachine open(Store store);
 
+  /** A command's key in UTF-8. It is empty if the command cannot be read. */
+  default byte[] keyOf(byte[] bytes, int offset, int length) {
+    return new byte[0];
+  }
+
   /** A guess at the name of the group that a command will use, to fetch it early; or empty. */
   default byte[] likelyGroup(byte[] bytes, int offset, int length) {
-    return new byte[0];
+    byte[] key = keyOf(bytes, offset, length);
+    return hasKeyState() ? SystemGroups.keyState(key) : key;
   }
 
   /** The name of the method that a command calls, for messages. */

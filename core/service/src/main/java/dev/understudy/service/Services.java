@@ -2,6 +2,8 @@ package dev.understudy.service;
 
 import dev.understudy.api.HeapState;
 import dev.understudy.api.KeyState;
+import dev.understudy.api.Rows;
+import dev.understudy.api.Store;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
@@ -63,12 +65,21 @@ public final class Services {
                 stateOf(implementation, HeapState.class, JavaTypes::of),
                 stateOf(implementation, HeapState.class, JavaTypes::ofEarlierRelease));
     // A constructor that rejects its settings should do so now, and not at the first request.
-    service.open(
-        group -> {
-          throw new IllegalArgumentException(
-              implementation.getName() + " must not use its Store in its constructor.");
-        });
+    service.open(new UnusableStore(implementation));
     return service;
+  }
+
+  private record UnusableStore(Class<?> implementation) implements Store {
+    @Override
+    public Rows rows(String group) {
+      throw new IllegalArgumentException(
+          implementation.getName() + " must not use its Store in its constructor.");
+    }
+
+    @Override
+    public Rows own(String table) {
+      return rows(table);
+    }
   }
 
   /** Binds an earlier version of a service, which may not have all of those settings. */

@@ -3,48 +3,84 @@ package dev.understudy.service;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Records;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names the groups of rows that the framework keeps. Each starts with the bytes 80 00, as no name
- * that a service gives can. Those of a key go on with its hash, so they sort as the partitions do.
+ * Names the groups of rows that belong to a key or to the partition. Each starts with the bytes 80
+ * 00, as no name that a service gives can. Those of a key go on with its hash, by which every store
+ * orders them, so the keys of a range of hashes have one run of groups.
  */
 public final class SystemGroups {
-  private static final byte[] OF_PARTITION = {(byte) 0x80, 0, 0};
-  private static final byte[] OF_KEY = {(byte) 0x80, 0, 1};
+  /** How much of the name of a key's group is the same for all keys of its hash. */
+  public static final int THROUGH_HASH_BYTES = 7;
 
-  /** A space, which tells the groups of one owner apart. */
-  private static final int SAVED_STATE = 1;
+  private static final byte[] OF_KEY = {(byte) 0x80, 0, 1};
+  private static final byte[] NO_TABLE = {};
+
+  /** Tells the groups of one owner apart. Names hold the ordinal. */
+  public enum Space {
+    /** What a service keeps in {@code Store.own}. */
+    TABLE,
+    /** What a {@code KeyState} or a {@code HeapState} has saved. */
+    SAVED_STATE
+  }
+
+  /** What the name of a key's group says. The table is empty outside its space. */
+  public record OfKey(String key, Space space, String table) {}
 
   private SystemGroups() {}
 
-  /** Holds what a partition's {@code HeapState} has saved. */
-  public static byte[] heapState() {
-    return start(OF_PARTITION, 1).putByte(SAVED_STATE).toBytes();
+  public static byte[] ofPartition(Space space) {
+    return new byte[] {(byte) 0x80, 0, 0, (byte) space.ordinal()};
   }
 
-  /** Holds what the {@code KeyState} of a key, given in UTF-8, has saved. */
-  public static byte[] keyState(byte[] key) {
-    return start(OF_KEY, key.length + Long.BYTES)
-        .putInt(
-            Integer.reverseBytes((int) (Partitioning.hashOf(key, 0, key.length) >>> Integer.SIZE)))
+  /** Takes the key in UTF-8. */
+  public static byte[] ofKey(byte[] key, Space space) {
+    return ofKey(key, space, NO_TABLE);
+  }
+
+  private static byte[] ofKey(byte[] key, Space space, byte[] table) {
+    int hash = (int) (Partitioning.hashOf(key, 0, key.length) >>> Integer.SIZE);
+    return new Encoder(THROUGH_HASH_BYTES + key.length + table.length + Integer.BYTES)
+        .putRaw(OF_KEY, 0, OF_KEY.length)
+        .putInt(Integer.reverseBytes(hash))
         .putBytes(key)
-        .putByte(SAVED_STATE)
+        .putByte(space.ordinal())
+        .putRaw(table, 0, table.length)
         .toBytes();
   }
 
-  /** The key that a group belongs to, or null if it is not one of those. */
-  public static @Nullable String keyOf(byte[] group) {
-    if (Arrays.mismatch(group, OF_KEY) != OF_KEY.length) {
+  public static byte[] heapState() {
+    return ofPartition(Space.SAVED_STATE);
+  }
+
+  public static byte[] keyState(byte[] key) {
+    return ofKey(key, Space.SAVED_STATE);
+  }
+
+  public static byte[] table(byte[] key, String table) {
+    return ofKey(key, Space.TABLE, Names.encode(table));
+  }
+
+  /** Whether the name in that part of an array is that of a key's group. */
+  public static boolean isOfKey(byte[] bytes, int offset, int length) {
+    return length >= THROUGH_HASH_BYTES
+        && bytes[offset] == OF_KEY[0]
+        && Arrays.equals(bytes, offset, offset + OF_KEY.length, OF_KEY, 0, OF_KEY.length);
+  }
+
+  /** Null unless the group belongs to a key. */
+  public static @Nullable OfKey parse(byte[] group) {
+    if (!isOfKey(group, 0, group.length)) {
       return null;
     }
     Decoder in = new Decoder(group);
-    in.skip(OF_KEY.length + Integer.BYTES);
-    return in.getString();
-  }
-
-  private static Encoder start(byte[] owner, int roomBytes) {
-    return new Encoder(owner.length + roomBytes).putRaw(owner, 0, owner.length);
+    in.skip(THROUGH_HASH_BYTES);
+    return new OfKey(
+        in.getString(),
+        Records.choose(Space.values(), in.getByte()),
+        Names.decode(Arrays.copyOfRange(group, in.position(), group.length)));
   }
 }

@@ -93,6 +93,17 @@ public final class Versions implements Service {
   }
 
   @Override
+  public byte[] keyOf(byte[] bytes, int offset, int length) {
+    return own.keyOf(bytes, offset, length);
+  }
+
+  /** The state is in memory already. */
+  @Override
+  public byte[] likelyGroup(byte[] bytes, int offset, int length) {
+    return new byte[0];
+  }
+
+  @Override
   public String methodOf(byte[] bytes, int offset, int length) {
     return own.methodOf(bytes, offset, length);
   }

@@ -17,8 +17,8 @@ public record WrappedService(Service service, Function<Store, StateMachine> open
   }
 
   @Override
-  public byte[] likelyGroup(byte[] bytes, int offset, int length) {
-    return service.likelyGroup(bytes, offset, length);
+  public byte[] keyOf(byte[] bytes, int offset, int length) {
+    return service.keyOf(bytes, offset, length);
   }
 
   @Override

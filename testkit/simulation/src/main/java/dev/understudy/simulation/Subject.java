@@ -73,6 +73,7 @@ public final class Subject {
 
   private static Class<?> inboxOf(Scenario scenario) {
     return switch (scenario.settings().text("inbox_state", "store")) {
+      case "own" -> OwnInbox.class;
       case "key" -> KeyInbox.class;
       case "heap" -> PartitionInbox.class;
       default -> StoredInbox.class;

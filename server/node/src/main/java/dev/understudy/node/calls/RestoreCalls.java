@@ -10,6 +10,7 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.SystemCommand;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +50,9 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
 
   private static @Nullable String objectionTo(byte[] command) {
     try {
-      RestoreStep.decode(command);
+      if (!(SystemCommand.in(command, 0, command.length) instanceof RestoreStep)) {
+        return "this is not a step of a restore";
+      }
       return command.length > Write.MAX_COMMAND_BYTES ? "the step is too long" : null;
     } catch (MalformedException bad) {
       return String.valueOf(bad.getMessage());

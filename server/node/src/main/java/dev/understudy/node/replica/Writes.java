@@ -12,7 +12,8 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Glance;
 import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState;
-import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Upgrade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -171,7 +172,7 @@ final class Writes {
     if (askedVersion != replica.node.enabledVersion && canRun()) {
       askedVersion = replica.node.enabledVersion;
       run(
-          null,
+          new Upgrade().toWrite(),
           entry -> {
             upgradeIndex = entry.effect() == null ? upgradeIndex : entry.index();
             onRan(entry);
@@ -334,7 +335,7 @@ final class Writes {
       this.caller = caller;
       this.tag = request.tag();
       this.write = request.write();
-      isRestoreStep = RestoreStep.isIn(write.bytes(), write.offset(), write.length());
+      isRestoreStep = SystemCommand.isIn(write);
       this.weight = weight;
       this.takenNanos = takenNanos;
     }

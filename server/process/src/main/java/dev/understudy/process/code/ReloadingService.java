@@ -88,8 +88,8 @@ public final class ReloadingService implements Service {
   }
 
   @Override
-  public byte[] likelyGroup(byte[] bytes, int offset, int length) {
-    return current.code.likelyGroup(bytes, offset, length);
+  public byte[] keyOf(byte[] bytes, int offset, int length) {
+    return current.code.keyOf(bytes, offset, length);
   }
 
   @Override

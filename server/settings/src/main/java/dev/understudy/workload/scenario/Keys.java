@@ -150,7 +150,8 @@ final class Keys {
               Map.entry("mixed_settings", FLAG),
               Map.entry("misbehaving", FLAG),
               Map.entry(
-                  "inbox_state", choice("inbox_state", new String[] {"store", "key", "heap"})),
+                  "inbox_state",
+                  choice("inbox_state", new String[] {"store", "own", "key", "heap"})),
               Map.entry("call_time", time(100 * MILLISECOND)),
               Map.entry("call_memory", size(32 << 20, 1L << 40)),
               Map.entry("logged_by", Form.TEXT),

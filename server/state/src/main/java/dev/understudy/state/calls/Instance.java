@@ -2,7 +2,6 @@ package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
@@ -20,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Instance {
   final Uncommitted rows;
   private final Service service;
-  private final GuardedStore store = new GuardedStore(CallRows::new);
+  private final GuardedStore store = new GuardedStore(CallRows::new, () -> call().key());
   private @Nullable StateMachine machine;
   private Seat seat = new Seat();
 
@@ -31,20 +30,21 @@ final class Instance {
 
   byte[] run(Request request) {
     return request.isWrite() && !request.write().onlyReads()
-        ? write(request.entry(), request.write())
+        ? write(request)
         : machine().read(request.bytes());
   }
 
-  private byte[] write(Entry entry, Write write) {
+  private byte[] write(Request request) {
+    Entry entry = request.entry();
     StateMachine target = machine();
     store.setWritable(true);
     byte[] result =
         target.write(
-            write.bytes(),
-            write.offset(),
-            write.length(),
+            request.bytes(),
+            request.offset(),
+            request.length(),
             entry.wallMillis(),
-            PartitionMachine.seedOf(entry, write));
+            PartitionMachine.seedOf(entry, request.write()));
     store.setWritable(false);
     return result;
   }

@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.state.machine.SystemCommand;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -89,7 +90,7 @@ final class Pending {
     facts[at + GROUPS] = groups;
     facts[at + BYTES] = bytes;
     Write write = entry.write();
-    facts[at + ID_HASH] = write == null ? number : hashOf(write);
+    facts[at + ID_HASH] = write == null || SystemCommand.isIn(write) ? number : hashOf(write);
     link(number);
   }
 

@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.state.machine.SystemCommand;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -9,15 +10,27 @@ import org.jspecify.annotations.Nullable;
 /**
  * A command: that of a write, with the entry that it will have, or that of a read.
  *
- * @param bytes holds the command, from the offset on for that length
+ * @param bytes holds the command, from the offset on for that length. Of a system command it holds
+ *     the service's call, if there is one.
+ * @param handler null unless it is a system command
  */
-public record Request(@Nullable Entry draft, byte[] bytes, int offset, int length) {
+public record Request(
+    @Nullable Entry draft, byte[] bytes, int offset, int length, @Nullable SystemHandler handler) {
   static Request toWrite(Entry draft, Write write) {
-    return new Request(draft, write.bytes(), write.offset(), write.length());
+    return of(draft, write.bytes(), write.offset(), write.length());
   }
 
   static Request toRead(byte[] command) {
-    return new Request(null, command, 0, command.length);
+    return of(null, command, 0, command.length);
+  }
+
+  private static Request of(@Nullable Entry draft, byte[] bytes, int offset, int length) {
+    SystemCommand command = SystemCommand.in(bytes, offset, length);
+    if (command == null) {
+      return new Request(draft, bytes, offset, length, null);
+    }
+    byte[] call = Objects.requireNonNullElse(command.call(), new byte[0]);
+    return new Request(draft, call, 0, call.length, SystemHandler.of(command));
   }
 
   public boolean isWrite() {

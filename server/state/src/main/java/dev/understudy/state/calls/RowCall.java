@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
+import dev.understudy.service.Service;
 import dev.understudy.state.calls.Instance.CallRows;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.work.Invocation;
@@ -31,6 +32,11 @@ abstract class RowCall extends Invocation {
   private long shortRangeBytes;
   private @Nullable Object thread;
   private volatile boolean returned;
+
+  /** The last request whose key was asked for. */
+  private @Nullable Keyed keyed;
+
+  private record Keyed(Request request, byte[] key) {}
 
   /** The changes are null for a read. */
   RowCall(Runner runner, Instance instance, @Nullable Changes changes) {
@@ -94,6 +100,18 @@ abstract class RowCall extends Invocation {
       failure = failure == null ? breach : failure;
       throw breach;
     }
+  }
+
+  /** The key of the request whose method is running. */
+  @SuppressWarnings("ReferenceEquality") // Comparing the contents would cost more than it saves.
+  byte[] key() {
+    Request running = Objects.requireNonNull(request());
+    if (keyed == null || keyed.request != running) {
+      Service service = runner.shared.host.service();
+      keyed =
+          new Keyed(running, service.keyOf(running.bytes(), running.offset(), running.length()));
+    }
+    return keyed.key;
   }
 
   /** What a write has changed so far. */

@@ -6,8 +6,6 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
 import dev.understudy.service.Dropped;
 import dev.understudy.state.machine.PartitionMachine;
-import dev.understudy.state.machine.RestoreStep;
-import dev.understudy.state.machine.Restoring;
 import dev.understudy.state.work.Invocation;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +53,11 @@ final class Runner {
 
   /** The same for a write that may follow its chain's previous call within one group. */
   @Nullable Effect screen(PartitionMachine machine, Request request, boolean followsInGroup) {
-    if (RestoreStep.isIn(request.bytes(), request.offset(), request.length())) {
-      return runStep(machine, request);
+    if (request.handler() != null) {
+      Effect outcome = request.handler().screen(this, machine, request);
+      return outcome != null
+          ? outcome
+          : isClosedByRestore(machine) ? NO_ROOM : screenForRoom(request);
     }
     if (isClosedByRestore(machine)) {
       return NO_ROOM;
@@ -84,6 +85,10 @@ final class Runner {
             request, "was not run, since the same call has overrun its time and still runs");
       }
     }
+    return screenForRoom(request);
+  }
+
+  private @Nullable Effect screenForRoom(Request request) {
     if (request.isWrite() && !shared.hasRoomToWrite(uncommittedBytes)) {
       return NO_ROOM;
     }
@@ -94,18 +99,11 @@ final class Runner {
     return stepIsPending || machine.isRestoring();
   }
 
-  private Effect runStep(PartitionMachine machine, Request request) {
-    if (!request.isWrite()) {
-      return Restoring.report(machine);
-    }
-    if (!pending.isEmpty()) {
-      return NO_ROOM;
-    }
-    Effect effect = Restoring.run(machine, request.write());
-    stepIsPending = effect.kind() == Effect.Kind.RAN;
+  /** A step of a restore has run, and is about to be kept. */
+  void onRestoreStep() {
+    stepIsPending = true;
     // An instance may remember that the store was empty.
-    instance = stepIsPending ? null : instance;
-    return effect;
+    instance = null;
   }
 
   Instance instance(PartitionMachine machine) {
@@ -265,7 +263,9 @@ final class Runner {
   /** Any thread may call it. */
   String nameOf(Request request) {
     String name = "The call " + methodOf(request) + " in partition " + partition;
-    return request.isWrite() ? name + ", request " + request.write() + "," : name;
+    return request.isWrite() && request.handler() == null
+        ? name + ", request " + request.write() + ","
+        : name;
   }
 
   String warningOf(Request request, Throwable failure) {

@@ -4,10 +4,9 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Write;
-import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState.Completed;
-import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Upgrade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,14 +41,12 @@ final class SharedSaves {
   /** Ends the turn, and is null without one. */
   private @Nullable Timer turn;
 
-  /** It is not tried again in this term. */
-  private long failedVersion = Versions.UNNAMED;
-
   private @Nullable Waiting lastUpgrade;
 
   /** An entry that is not complete. */
   static final class Waiting {
     private final Entry draft;
+    private final @Nullable SystemCommand command;
     private final Completed then;
     private final List<StoreJob> readsBehind = new ArrayList<>(0);
 
@@ -62,6 +59,7 @@ final class SharedSaves {
     private Waiting(Entry draft, Completed then) {
       this.draft = draft;
       this.then = then;
+      command = draft.write() == null ? null : SystemCommand.in(draft.write());
     }
 
     Request request() {
@@ -69,8 +67,7 @@ final class SharedSaves {
     }
 
     private boolean isCall() {
-      Write write = draft.write();
-      return write != null && !RestoreStep.isIn(write.bytes(), write.offset(), write.length());
+      return draft.write() != null && (command == null || command.call() != null);
     }
   }
 
@@ -82,7 +79,7 @@ final class SharedSaves {
 
   void add(Entry draft, Completed then) {
     waiting.add(new Waiting(draft, then));
-    if (draft.write() == null) {
+    if (waiting.getLast().command instanceof Upgrade) {
       lastUpgrade = waiting.getLast();
     }
     if (!isAtWork) {
@@ -147,16 +144,11 @@ final class SharedSaves {
       goOn();
     } else if (oldest.isCall()) {
       runner.shared.queue.add(new WriteGroup(calls, runner, this, nextGroup()));
-    } else if (oldest.draft.write() == null && mayUpgrade()) {
-      runner.shared.queue.add(new Upgrade(calls, runner, this, oldest.draft, turn != null));
+    } else if (oldest.command instanceof Upgrade) {
+      runner.shared.queue.add(new UpgradeJob(calls, runner, this, oldest.draft, turn != null));
     } else {
       calls.runAlone(oldest.draft, entry -> onCompleted(List.of(entry), 0));
     }
-  }
-
-  private boolean mayUpgrade() {
-    long enabled = runner.shared.host.events().enabledVersion();
-    return enabled != Versions.UNNAMED && enabled != failedVersion;
   }
 
   private List<Waiting> nextGroup() {
@@ -201,9 +193,5 @@ final class SharedSaves {
   void onTurnNeeded() {
     needsTurn = true;
     goOn();
-  }
-
-  void onUpgradeFailed(long version) {
-    failedVersion = version;
   }
 }

@@ -2,6 +2,7 @@ package dev.understudy.state.disk;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.SystemGroups;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
@@ -18,8 +19,16 @@ import java.util.List;
 final class Keys {
   private static final int VERSION = 3;
   private static final int PREFIX = 1 + Integer.BYTES;
-  private static final int NAME = PREFIX + Character.BYTES;
+
   private static final int SECOND_AREA = 1 << 30;
+
+  /**
+   * Comes, with the start of its name, before the length of a key's group. It sorts after every
+   * other group, since no name of a service begins with three such bytes.
+   */
+  private static final byte[] BY_HASH = {-1, -1, -1, -1, -1};
+
+  private static final int HASH_PART = BY_HASH.length + SystemGroups.THROUGH_HASH_BYTES;
 
   private Keys() {}
 
@@ -54,9 +63,18 @@ final class Keys {
 
   /** What the keys of all rows of a group start with. */
   static byte[] group(int area, byte[] name) {
-    return prefix('r', area, Character.BYTES + name.length)
-        .putChar((char) name.length)
-        .put(name)
+    if (!SystemGroups.isOfKey(name, 0, name.length)) {
+      return prefix('r', area, Character.BYTES + name.length)
+          .putChar((char) name.length)
+          .put(name)
+          .array();
+    }
+    int rest = name.length - SystemGroups.THROUGH_HASH_BYTES;
+    return prefix('r', area, HASH_PART + Character.BYTES + rest)
+        .put(BY_HASH)
+        .put(name, 0, SystemGroups.THROUGH_HASH_BYTES)
+        .putChar((char) rest)
+        .put(name, SystemGroups.THROUGH_HASH_BYTES, rest)
         .array();
   }
 
@@ -83,11 +101,25 @@ final class Keys {
 
   /** The length of the group's part of a row's key. */
   static int groupLength(byte[] row) {
-    return NAME + ByteBuffer.wrap(row).getChar(PREFIX);
+    int lengthAt = isOfKey(row) ? PREFIX + HASH_PART : PREFIX;
+    return lengthAt + Character.BYTES + ByteBuffer.wrap(row).getChar(lengthAt);
+  }
+
+  private static boolean isOfKey(byte[] row) {
+    return row.length > PREFIX + HASH_PART
+        && Arrays.equals(row, PREFIX, PREFIX + BY_HASH.length, BY_HASH, 0, BY_HASH.length);
   }
 
   static byte[] nameOf(byte[] row) {
-    return Arrays.copyOfRange(row, NAME, groupLength(row));
+    int end = groupLength(row);
+    if (!isOfKey(row)) {
+      return Arrays.copyOfRange(row, PREFIX + Character.BYTES, end);
+    }
+    int rest = PREFIX + HASH_PART + Character.BYTES;
+    return ByteBuffer.allocate(SystemGroups.THROUGH_HASH_BYTES + end - rest)
+        .put(row, PREFIX + BY_HASH.length, SystemGroups.THROUGH_HASH_BYTES)
+        .put(row, rest, end - rest)
+        .array();
   }
 
   /** What is stored under {@link #position}. */

@@ -42,7 +42,7 @@ public record Restoration(Stage stage, long backup, long steps, byte[] ids) {
     return new Restoration(Stage.RESTORED, backup, steps + 1, new byte[0]);
   }
 
-  Restoration used() {
+  public Restoration used() {
     return stage == Stage.USED ? this : new Restoration(Stage.USED, backup, steps, ids);
   }
 }

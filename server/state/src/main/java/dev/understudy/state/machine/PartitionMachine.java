@@ -132,6 +132,9 @@ public final class PartitionMachine {
   }
 
   private byte[] apply(Entry entry, Write write, RequestIds known) {
+    if (SystemCommand.isIn(write)) {
+      return applySystem(entry, write, known);
+    }
     RequestIds.Verdict verdict = known.check(write, entry.wallMillis());
     Effect effect = entry.effect();
     if (effect != null) {
@@ -140,14 +143,7 @@ public final class PartitionMachine {
           throw new IllegalStateException("the write of entry " + index + " ran twice: " + write);
         }
         Changes.apply(entry, groups.get());
-        if (RestoreStep.isIn(write.bytes(), write.offset(), write.length())) {
-          ids = Restoring.apply(RestoreStep.decode(write.command()), restoration(), idWindowMillis);
-          if (secondIdRules) {
-            ids.useSecondRules();
-          }
-        } else {
-          known.remember(write, entry.wallMillis(), effect.result());
-        }
+        known.remember(write, entry.wallMillis(), effect.result());
       } else {
         status = effect.status();
         known.keepClosingIn(effect);
@@ -167,6 +163,25 @@ public final class PartitionMachine {
       }
       case NO_ROOM -> refuse(Status.OVERLOADED);
     };
+  }
+
+  private byte[] applySystem(Entry entry, Write write, RequestIds known) {
+    Effect effect = Objects.requireNonNull(entry.effect());
+    status = effect.status();
+    if (effect.kind() == Effect.Kind.RAN) {
+      Changes.apply(entry, groups.get());
+      SystemCommand command = Objects.requireNonNull(SystemCommand.in(write));
+      if (command instanceof RestoreStep step) {
+        ids = Restoring.apply(step, restoration(), idWindowMillis);
+        if (secondIdRules) {
+          ids.useSecondRules();
+        }
+      } else if (command.call() != null) {
+        // It leaves no id, yet a restore must not take the partition for unused.
+        known.setRestoration(known.restoration().used());
+      }
+    }
+    return effect.result();
   }
 
   /**

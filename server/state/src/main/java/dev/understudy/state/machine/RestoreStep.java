@@ -1,9 +1,6 @@
 package dev.understudy.state.machine;
 
 import dev.understudy.protocol.wire.Codec;
-import dev.understudy.protocol.wire.Decoder;
-import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.state.ids.Restoration;
 import java.util.List;
@@ -17,17 +14,13 @@ import java.util.List;
  * @param last whether it puts the partition back into service, with the backup's request ids
  * @param ids the next bytes of those ids
  */
-public record RestoreStep(long backup, long number, boolean last, byte[] ids, List<Run> runs) {
+public record RestoreStep(long backup, long number, boolean last, byte[] ids, List<Run> runs)
+    implements SystemCommand {
   /**
    * Stands for the backup in steps that undo any restore under way. They delete the rows that they
    * name, and the last leaves the partition as new. Backups' ids are odd.
    */
   public static final long GIVING_UP = 2;
-
-  /** Stands where a call has its method's id, so clients' requests that begin so are refused. */
-  private static final long MARK = 0x31545352_00000000L;
-
-  private static final Codec<RestoreStep> CODEC = Records.codec(RestoreStep.class);
 
   /** Rows of one group. */
   public record Run(byte[] group, List<Row> rows) {}
@@ -47,26 +40,5 @@ public record RestoreStep(long backup, long number, boolean last, byte[] ids, Li
 
   boolean givesUp() {
     return backup == GIVING_UP;
-  }
-
-  public static boolean isIn(byte[] bytes, int offset, int length) {
-    return length >= Long.BYTES
-        && bytes[offset] == 0
-        && new Decoder(bytes, offset, length).getLong() == MARK;
-  }
-
-  public byte[] encode() {
-    Encoder out = new Encoder(256).putLong(MARK);
-    CODEC.encode(this, out);
-    return out.toBytes();
-  }
-
-  /** Throws {@link MalformedException} on bad input. */
-  public static RestoreStep decode(byte[] command) {
-    Decoder in = new Decoder(command);
-    if (in.getLong() != MARK) {
-      throw new MalformedException("this is not a step of a restore");
-    }
-    return CODEC.decode(in);
   }
 }

@@ -25,8 +25,7 @@ public final class Restoring {
   }
 
   /** Runs a step on the primary, which must have applied every write that has run. */
-  public static Effect run(PartitionMachine machine, Write write) {
-    RestoreStep step = RestoreStep.decode(write.command());
+  public static Effect run(PartitionMachine machine, RestoreStep step, Write write) {
     Restoration before = machine.restoration();
     boolean isOurs =
         before.stage() == Stage.LOADING && (step.givesUp() || before.backup() == step.backup());

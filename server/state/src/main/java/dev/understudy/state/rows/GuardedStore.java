@@ -3,23 +3,35 @@ package dev.understudy.state.rows;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Text;
-import dev.understudy.protocol.wire.Decoder;
-import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Misuse;
+import dev.understudy.service.Names;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} that a service sees. Its rules are here, so that all stores share them. */
-public final class GuardedStore implements Store {
+public final class GuardedStore implements KeyedStore {
   /** The limit on a key, and on an encoded group name. */
   public static final int MAX_KEY_BYTES = 65_535;
 
   public static final int MAX_VALUE_BYTES = 6 << 20;
 
   private final Groups groups;
+  private final Supplier<byte[]> runningKey;
   private boolean writable;
 
+  /** For calls that earlier releases logged, which had no rows for keys. */
   public GuardedStore(Groups groups) {
+    this(
+        groups,
+        () -> {
+          throw new Misuse("a call that an earlier release logged has no rows of its own");
+        });
+  }
+
+  public GuardedStore(Groups groups, Supplier<byte[]> runningKey) {
     this.groups = groups;
+    this.runningKey = runningKey;
   }
 
   /** Says whether a write method is running. */
@@ -33,34 +45,18 @@ public final class GuardedStore implements Store {
 
   @Override
   public Rows rows(String group) {
-    return new GuardedRows(groups.rows(encode(group)));
+    return system(Names.encode(group));
   }
 
-  /** Seven bits a byte. UTF-8 would give one name to strings that differ in a lone surrogate. */
-  private static byte[] encode(String group) {
-    byte[] name = new byte[group.length()];
-    int allBits = 0;
-    for (int at = 0; at < name.length; at++) {
-      char next = group.charAt(at);
-      allBits |= next;
-      name[at] = (byte) next;
-    }
-    if (allBits >= 0x80) {
-      Encoder wide = new Encoder(3 * name.length);
-      group.chars().forEach(wide::putVar);
-      name = wide.toBytes();
-    }
-    requireAtMost(name.length, MAX_KEY_BYTES, "a group's name");
-    return name;
+  @Override
+  public byte[] key() {
+    return runningKey.get();
   }
 
-  /** The group that has an encoded name. */
-  public static String groupOf(byte[] name) {
-    StringBuilder group = new StringBuilder(name.length);
-    for (Decoder in = new Decoder(name); in.remaining() > 0; ) {
-      group.append((char) in.getVarInt());
-    }
-    return group.toString();
+  @Override
+  public Rows system(byte[] group) {
+    requireAtMost(group.length, MAX_KEY_BYTES, "a group's name");
+    return new GuardedRows(groups.rows(group));
   }
 
   private static void requireAtMost(int bytes, int limit, String what) {

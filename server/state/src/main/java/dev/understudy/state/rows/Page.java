@@ -1,6 +1,7 @@
 package dev.understudy.state.rows;
 
 import dev.understudy.api.Text;
+import dev.understudy.service.SystemGroups;
 import java.util.Arrays;
 
 /**
@@ -122,11 +123,23 @@ final class Page {
   }
 
   /** Shorter names first, which is also the order of the disk store's keys. */
+  /** The order of groups in every store: by length and name, and those of keys last, by hash. */
   int compareNames(Page other) {
-    return nameLength != other.nameLength
-        ? nameLength - other.nameLength
-        : Arrays.compareUnsigned(
-            rows(), base, base + nameLength, other.rows(), other.base, other.base + nameLength);
+    boolean isOfKey = SystemGroups.isOfKey(rows(), base, nameLength);
+    int order =
+        Boolean.compare(isOfKey, SystemGroups.isOfKey(other.rows(), other.base, other.nameLength));
+    if (order == 0 && isOfKey) {
+      order = compareStarts(other, SystemGroups.THROUGH_HASH_BYTES);
+    }
+    if (order == 0) {
+      order = nameLength - other.nameLength;
+    }
+    return order == 0 ? compareStarts(other, nameLength) : order;
+  }
+
+  private int compareStarts(Page other, int bytes) {
+    return Arrays.compareUnsigned(
+        rows(), base, base + bytes, other.rows(), other.base, other.base + bytes);
   }
 
   byte[] key(int index) {

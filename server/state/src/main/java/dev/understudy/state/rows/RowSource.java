@@ -1,6 +1,9 @@
 package dev.understudy.state.rows;
 
-/** All rows of a frozen partition: shorter group names first, and each group in key order. */
+/**
+ * All rows of a frozen partition: groups as {@link Page#compareNames} orders them, and each in key
+ * order.
+ */
 public interface RowSource {
   /** Gives rows until the taker is full, and returns whether more may follow. */
   boolean giveTo(Taker taker);

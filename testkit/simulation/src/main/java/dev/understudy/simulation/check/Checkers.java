@@ -16,7 +16,6 @@ import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
@@ -340,7 +339,7 @@ public final class Checkers {
       int results = 0;
       List<Execution> executed = new ArrayList<>(1);
       for (Entry each : entry.writes()) {
-        Write write = Objects.requireNonNull(each.write());
+        Write write = SystemWrites.named(partition, each);
         Effect logged = entry.write() == null ? each.effect() : null;
         CallMessage.Status itsStatus = logged == null ? status : logged.status();
         byte[] itsResult = logged == null ? result : logged.result();

@@ -235,6 +235,8 @@ final class ScenarioDraw {
         && scenario.workload().keep() <= 20
         && kinds.oneIn(2)) {
       set("settings.inbox_state", kinds.pick("key", "heap", "heap"));
+    } else if (kinds.oneIn(6)) {
+      set("settings.inbox_state", "own");
     }
   }
 

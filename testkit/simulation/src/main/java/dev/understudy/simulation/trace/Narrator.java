@@ -12,7 +12,7 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
-import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.SystemCommand;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -56,8 +56,13 @@ public class Narrator implements Observer {
           .collect(Collectors.joining(", "));
     } else if (write == null) {
       return "an entry without a write";
-    } else if (RestoreStep.isIn(write.bytes(), write.offset(), write.length())) {
-      return "a step of a restore";
+    }
+    SystemCommand command = SystemCommand.in(write);
+    if (command != null) {
+      byte[] call = command.call();
+      return "the system's "
+          + command.getClass().getSimpleName()
+          + (call == null ? "" : " of " + describe(schema, call));
     }
     return (write.length() == 0 ? "a repeat" : describe(schema, write.command()))
         + " with id "

@@ -23,7 +23,8 @@ final class HintedOrder {
 
   static List<Request> narrow(List<Request> requests, Hints hints, Reruns reruns) {
     BoundService service = reruns.versions().get(0);
-    StateMachine model = new HostedMachine(service.open(new ModelStore()), reruns.watcher());
+    StateMachine model =
+        new HostedMachine(service.open(new ModelStore(requests.get(0).key())), reruns.watcher());
     List<Request> narrowed = new ArrayList<>(requests.stream().map(hints::narrow).toList());
     narrowed.sort(Comparator.comparingLong(Request::startNanos));
     for (int i = 0; i < narrowed.size(); i++) {

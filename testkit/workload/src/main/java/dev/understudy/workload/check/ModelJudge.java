@@ -102,8 +102,8 @@ final class ModelJudge implements Judge {
         new Timeline(
             answered.stream().mapToLong(step -> step.request.startNanos()).toArray(),
             answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
-    Trial trial = new Trial(answered, unanswered);
-    Run empty = new Run(trial, new Placed(timeline), new ModelStore());
+    Trial trial = new Trial(requests.get(0).key(), answered, unanswered);
+    Run empty = new Run(trial, new Placed(timeline), new ModelStore(trial.key));
     empty.settle(hosted(service.open(empty.store)), 0);
     OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
     Finding finding =
@@ -143,12 +143,13 @@ final class ModelJudge implements Judge {
         Stream.concat(trial.answered.stream(), trial.unanswered.stream())
             .sorted(Comparator.comparingLong(step -> step.request.startNanos()))
             .toList();
-    long first = digestOfRun(service, steps);
-    return IntStream.range(0, REPEATS).anyMatch(any -> digestOfRun(shifted, steps) != first);
+    long first = digestOfRun(service, trial.key, steps);
+    return IntStream.range(0, REPEATS)
+        .anyMatch(any -> digestOfRun(shifted, trial.key, steps) != first);
   }
 
-  private long digestOfRun(BoundService code, List<Step> steps) {
-    ModelStore store = new ModelStore();
+  private long digestOfRun(BoundService code, String key, List<Step> steps) {
+    ModelStore store = new ModelStore(key);
     StateMachine machine = hosted(code.open(store));
     long digest = 0;
     for (Step step : steps) {
@@ -165,13 +166,15 @@ final class ModelJudge implements Judge {
 
   /** What all the orders that are tried for one key share. */
   private static final class Trial {
+    final String key;
     final List<Step> answered;
     final List<Step> unanswered;
 
     /** Unless some write asked for its time or randomness, no guess at them can have mattered. */
     boolean usedContext;
 
-    Trial(List<Step> answered, List<Step> unanswered) {
+    Trial(String key, List<Step> answered, List<Step> unanswered) {
+      this.key = key;
       this.answered = answered;
       this.unanswered = unanswered;
     }

@@ -1,7 +1,9 @@
 package dev.understudy.workload.check;
 
 import dev.understudy.api.Rows;
-import dev.understudy.api.Store;
+import dev.understudy.service.KeyedStore;
+import dev.understudy.service.Names;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Map;
@@ -9,13 +11,18 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** A store on the heap that is cheap to copy, for trying out orders of writes. */
-final class ModelStore implements Store {
-  private final TreeMap<String, TreeMap<byte[], byte[]>> groups = new TreeMap<>();
+/** A store on the heap that is cheap to copy, for trying out orders of one key's writes. */
+final class ModelStore implements KeyedStore {
+  private final TreeMap<byte[], TreeMap<byte[], byte[]>> groups = new TreeMap<>(Arrays::compare);
+  private final String owner;
   private long hash;
 
+  ModelStore(String key) {
+    owner = key;
+  }
+
   ModelStore copy() {
-    ModelStore copy = new ModelStore();
+    ModelStore copy = new ModelStore(owner);
     groups.forEach((name, rows) -> copy.groups.put(name, new TreeMap<>(rows)));
     copy.hash = hash;
     return copy;
@@ -39,7 +46,17 @@ final class ModelStore implements Store {
   }
 
   @Override
+  public byte[] key() {
+    return owner.getBytes(StandardCharsets.UTF_8);
+  }
+
+  @Override
   public Rows rows(String group) {
+    return system(Names.encode(group));
+  }
+
+  @Override
+  public Rows system(byte[] group) {
     TreeMap<byte[], byte[]> rows =
         groups.computeIfAbsent(group, name -> new TreeMap<>(Arrays::compareUnsigned));
     return new Rows() {
@@ -76,7 +93,7 @@ final class ModelStore implements Store {
       }
 
       private long rowHash(byte[] key, byte @Nullable [] value) {
-        return value == null ? 0 : hash(hash(group.hashCode(), key), value);
+        return value == null ? 0 : hash(hash(Arrays.hashCode(group), key), value);
       }
     };
   }

@@ -54,7 +54,7 @@ final class Histories {
   List<Request> make(long seed) {
     Random random = new Random(seed);
     BoundService service = service();
-    ModelStore store = new ModelStore();
+    ModelStore store = new ModelStore("");
     StateMachine inbox = service.open(store);
     StateMachine old = inbox;
     List<TreeMap<Long, Long>> seen = new ArrayList<>();

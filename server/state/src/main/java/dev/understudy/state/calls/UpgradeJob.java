@@ -6,6 +6,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.Versions;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.machine.Upgrade;
 import dev.understudy.state.saved.HeapRows;
 import dev.understudy.state.work.Invocation;
 import java.util.List;
@@ -13,20 +14,22 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Completes a heap service's entry that has no write. If the state was saved by another version
- * than the enabled one, that loads and saves it, and the entry gets the changes.
+ * Runs an {@link Upgrade}: the enabled version loads the state and saves it. If there is nothing to
+ * do, or that fails, the entry is logged empty, so that nothing takes it for a write.
  */
-final class Upgrade extends HeapJob {
+final class UpgradeJob extends HeapJob {
+  private final Entry draft;
   private final SharedSaves saves;
   private final boolean hasTurn;
   private boolean needsTurn;
   private Entry entry;
   private @Nullable String alarm;
 
-  Upgrade(StoreCalls calls, Runner by, SharedSaves saves, Entry draft, boolean hasTurn) {
+  UpgradeJob(StoreCalls calls, Runner by, SharedSaves saves, Entry draft, boolean hasTurn) {
     super(calls, by);
     this.saves = saves;
-    entry = draft;
+    this.draft = draft;
+    entry = draft.standIn();
     this.hasTurn = hasTurn;
   }
 
@@ -47,7 +50,7 @@ final class Upgrade extends HeapJob {
   @Override
   void onReturned(HeapCall ended) {
     Effect changes = ended.changes().toEffect(new byte[0]);
-    entry = entry.withEffect(changes);
+    entry = draft.withEffect(changes);
     by.keepChanges(entry, changes);
   }
 
@@ -65,7 +68,7 @@ final class Upgrade extends HeapJob {
       return;
     }
     if (alarm != null) {
-      saves.onUpgradeFailed(enabledVersion);
+
       by.shared.host.env().log(Environment.Level.ALARM, alarm);
     }
     saves.onCompleted(List.of(entry), stateBytes);

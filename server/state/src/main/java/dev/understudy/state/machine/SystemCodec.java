@@ -1,0 +1,58 @@
+package dev.understudy.state.machine;
+
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Records;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link SystemCommand} in bytes: four zeros, four letters for its kind, and its record. */
+final class SystemCodec {
+  private static final List<Kind<?>> KINDS =
+      List.of(kind("RST1", RestoreStep.class), kind("UPG1", Upgrade.class));
+
+  private record Kind<T extends SystemCommand>(long mark, Class<T> type, Codec<T> codec) {
+    byte[] encode(SystemCommand command) {
+      Encoder out = new Encoder(256).putLong(mark);
+      codec.encode(type.cast(command), out);
+      return out.toBytes();
+    }
+  }
+
+  private SystemCodec() {}
+
+  private static <T extends Record & SystemCommand> Kind<T> kind(String letters, Class<T> type) {
+    long mark = new Decoder(letters.getBytes(StandardCharsets.US_ASCII)).getInt();
+    return new Kind<>(mark << Integer.SIZE, type, Records.codec(type));
+  }
+
+  static boolean isIn(byte[] bytes, int offset, int length) {
+    return length >= Long.BYTES
+        && bytes[offset] == 0
+        && kindOf(new Decoder(bytes, offset, length).getLong()) != null;
+  }
+
+  static byte[] encode(SystemCommand command) {
+    return KINDS.stream()
+        .filter(kind -> kind.type.isInstance(command))
+        .findAny()
+        .orElseThrow()
+        .encode(command);
+  }
+
+  static SystemCommand decode(Decoder in) {
+    return Objects.requireNonNull(kindOf(in.getLong())).codec.decode(in);
+  }
+
+  private static @Nullable Kind<?> kindOf(long mark) {
+    for (Kind<?> kind : KINDS) {
+      if (kind.mark == mark) {
+        return kind;
+      }
+    }
+    return null;
+  }
+}
