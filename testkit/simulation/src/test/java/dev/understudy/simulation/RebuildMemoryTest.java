@@ -77,6 +77,28 @@ class RebuildMemoryTest {
     }
   }
 
+  /** Rebuilt managers have no marks until the nodes register. */
+  @Test
+  void imagesThatNoMarkGivesAwayNeverServeBelowTheFloor() {
+    try (Story story = new Story(1)) {
+      List<Drive.Snapshot> images = IntStream.range(0, 3).mapToObj(story::image).toList();
+      story.client.append("below the floor");
+      int restarted = story.primary();
+      story.stop(restarted, Machine::kill);
+      story.start(restarted);
+      story.run(ofSeconds(10));
+
+      wipeManagers(story, 2);
+      new Command(story).order();
+      story.awaitEvent(decided(Event.Kind.LAID_OUT));
+      for (int node = 0; node < 3; node++) {
+        story.rollBack(node, images.get(node));
+        story.start(node);
+      }
+      story.assertWaits(ofSeconds(30));
+    }
+  }
+
   @Test
   void oneSlowCommitDoesNotPutTheMarksOff() {
     try (Story story = new Story(1)) {
