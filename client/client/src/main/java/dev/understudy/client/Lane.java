@@ -240,6 +240,10 @@ final class Lane {
     if (!link.isWorthSending(call, now)) {
       return;
     }
+    if (!stalled && pauseNanos > FIRST_PAUSE_NANOS) {
+      // Calls that keep being refused are the oldest, and would keep the link's window for ever.
+      stall();
+    }
     unqueue(call);
     call.attempts++;
     call.doubts++;
@@ -311,9 +315,13 @@ final class Lane {
     if (stalled || inFlight == 0 || progressNanos > nanos) {
       return false;
     }
+    stall();
+    return true;
+  }
+
+  private void stall() {
     stalled = true;
     Objects.requireNonNull(target).outbox.movingCalls -= inFlight;
-    return true;
   }
 
   /**

@@ -14,6 +14,8 @@ import dev.understudy.protocol.Write;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What a client does with calls that pile up. */
 class BacklogTest {
@@ -95,6 +97,22 @@ class BacklogTest {
     world.runFor(ofSeconds(1));
     writeFor(200, i -> "key" + i);
     world.await(() -> answered == 30_000, ofMillis(100));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_PRIMARY", "OVERLOADED"})
+  void partitionsThatKeepRefusingDoNotUseUpASmallWindow(Status refusal) {
+    int healthy = Partitioning.partitionOf("healthy", PARTITIONS);
+    primary.script = request -> request.partition() == healthy ? Status.OK : refusal;
+    primary.answerAfterNanos = 300_000_000;
+    primary.crowded = () -> true;
+    writeFor(1, i -> "key" + i % 6);
+    world.runFor(ofMillis(50));
+    primary.crowded = () -> false;
+
+    client.write("healthy", COMMAND, (outcome, body) -> answered++);
+
+    world.await(() -> answered == 1, ofSeconds(10));
   }
 
   @Test
