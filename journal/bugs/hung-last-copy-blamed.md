@@ -4,8 +4,8 @@
 
 **How it showed.** With two replicas, one member came back with a damaged state. The emulator kept dropping its copy, and then the other member's disk hung for good. No primary committed, and the managers said that no copy in reach has the state.
 
-**Cause.** By the trace the managers are right: the one member has only a log, and the learner nothing. We did not find why the check still counts a replica as intact.
+**Cause.** By the trace the managers are right: the one member has only a log, and the learner nothing. That member loaded its state, which the check saw, and found the damage only when it first read it. Its log was sound, so nothing was reset, and no event tells the check that the state is gone.
 
-**Not fixed.** An excuse without that cause could hide real waits.
+**Not fixed.** `Replica.onDamaged` should tell the observer, and the check should then doubt that copy.
 
-**Test.** `OpenScenariosTest.aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed` is expected to fail.
+**Test.** `OpenScenariosTest.aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed` is expected to fail. With 30 MB of state it needed a copy that was dropped again and again, which no other seed in 300 gave. With 2 GB about one in 60 shows it.

@@ -12,8 +12,8 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
- * Failures from exploration that have no story yet. A seed fits one build, so one that starts to
- * pass does not show that its bug is gone.
+ * Failures from exploration that have no story yet. A seed fits one build, so a rare failure is
+ * looked for in enough seeds that any build shows it.
  */
 class OpenScenariosTest {
   @Test
@@ -37,16 +37,12 @@ class OpenScenariosTest {
   @Test
   void aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks() throws IOException {
     // One seed in four showed it, and which ones changed with the build.
-    for (long seed = 940017959; seed < 940017999; seed++) {
-      assertHolds("recovered-on-lossy-links", seed);
-    }
+    assertHolds("recovered-on-lossy-links", 940017959, 40);
   }
 
   @Test
   void aSlowStandInServesInTimeLongAfterARecovery() throws IOException {
-    for (long seed = 1; seed <= 24; seed++) {
-      assertHolds("slow-stand-in-after-a-recovery", seed);
-    }
+    assertHolds("slow-stand-in-after-a-recovery", 1, 24);
   }
 
   @Test
@@ -54,7 +50,7 @@ class OpenScenariosTest {
       value = "the check of P4 expects service though no whole copy is in reach",
       withExceptions = AssertionError.class)
   void aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed() throws IOException {
-    assertHolds("only-whole-copy-hangs", 990303259);
+    assertHolds("only-whole-copy-hangs", 990303259, 600);
   }
 
   @Test
@@ -68,7 +64,7 @@ class OpenScenariosTest {
   @Test
   @ExpectedToFail(value = "a write waits 16 s", withExceptions = AssertionError.class)
   void aMemberThatIsCutOffBesideAPausedAndARestartedOneGoesOnInTime() throws IOException {
-    assertHolds("cut-after-pauses-and-a-restart", 990432856);
+    assertHolds("cut-after-pauses-and-a-restart", 990432856, 600);
   }
 
   @Test
@@ -76,7 +72,13 @@ class OpenScenariosTest {
       value = "the check of P4 expects a rebuild though the managers have a leader",
       withExceptions = AssertionError.class)
   void managersThatRecoverWithoutARebuildAreNotBlamed() throws IOException {
-    assertHolds("repaired-manager-beside-a-wiped-one", 990438264);
+    assertHolds("repaired-manager-beside-a-wiped-one", 990438264, 4);
+  }
+
+  private static void assertHolds(String name, long firstSeed, int seeds) throws IOException {
+    for (long seed = firstSeed; seed < firstSeed + seeds; seed++) {
+      assertHolds(name, seed);
+    }
   }
 
   private static void assertHolds(String name, long seed) throws IOException {
