@@ -9,7 +9,7 @@ public interface Service {
   /** Whether the state lives in a {@link Store}. Otherwise it is on the heap. */
   boolean usesStore();
 
-  /** Whether each key has an instance, whose state is saved in the {@link #likelyGroup}. */
+  /** Whether each key has an instance, whose state is saved in a group of its own. */
   default boolean hasKeyState() {
     return false;
   }
@@ -25,7 +25,7 @@ public interface Service {
   /** A guess at the name of the group that a command will use, to fetch it early; or empty. */
   default byte[] likelyGroup(byte[] bytes, int offset, int length) {
     byte[] key = keyOf(bytes, offset, length);
-    return hasKeyState() ? SystemGroups.keyState(key) : key;
+    return key.length > 0 && hasKeyState() ? SystemGroups.keyState(key) : key;
   }
 
   /** The name of the method that a command calls, for messages. */

@@ -5,6 +5,7 @@ import dev.understudy.api.Store;
 import dev.understudy.service.Service;
 import dev.understudy.service.Shape;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.SystemGroups;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.work.Invocation.Breach;
@@ -88,7 +89,7 @@ public final class KeyMachine implements StateMachine {
   }
 
   private Loaded loadFor(byte[] command) {
-    byte[] group = code.likelyGroup(command, 0, command.length);
+    byte[] group = SystemGroups.keyState(code.keyOf(command, 0, command.length));
     Loaded known = cache.get(ByteBuffer.wrap(group));
     if (known != null) {
       return known;
