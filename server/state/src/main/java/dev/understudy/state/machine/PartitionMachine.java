@@ -101,8 +101,8 @@ public final class PartitionMachine {
     }
     Write write = entry.write();
     IdRules rules = entry.idRules();
+    secondIdRules |= rules != null && rules.areSecond();
     if (rules != null) {
-      secondIdRules |= rules.areSecond();
       idWindowMillis = rules.windowMillis();
       if (ids != null) {
         ids.setWindowMillis(idWindowMillis);
