@@ -148,6 +148,28 @@ class WitnessTest {
     }
   }
 
+  /** The managers hear all three, so only the new primary can tell that an answer is missing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aTakeoverWaitsForAWitnessThatOnlyItsPeersCannotReach(boolean isVoucher) {
+    try (Story story = new Story(1)) {
+      story.client.append("saved");
+      int voucher = story.backups().get(0);
+      int cutOff = isVoucher ? voucher : story.backups().get(1);
+      story.stop(voucher, Machine::kill);
+      story.await(() -> story.config().member(voucher) == null);
+      others(List.of(voucher), 3).forEach(node -> story.stop(node, Machine::powerLoss));
+      story.world.cut(
+          List.of(story.node(cutOff)),
+          others(List.of(cutOff), 3).stream().map(story::node).toList());
+      List.of(0, 1, 2).forEach(story::start);
+      StoryClient.Pending write = assertServesNothing(story);
+
+      story.world.heal();
+      assertEquals(2L, write.result());
+    }
+  }
+
   /** Of the two managers that are left, one lags and the other is an old image. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2})
