@@ -31,6 +31,7 @@ final class Overload {
   private int mostOpenCalls;
   private long grownNanos;
   private long untilNanos;
+  private long refusedNanos;
   private long clearSinceNanos = Long.MAX_VALUE;
 
   Overload(long timeoutNanos) {
@@ -72,7 +73,10 @@ final class Overload {
     periodEndNanos = now + PERIOD_NANOS;
     if (waitNanos > 0 && (full || openCalls > mostOpenCalls)) {
       grownNanos += passedNanos;
-      if (grownNanos >= growthNanos && waitNanos >= longWaitNanos()) {
+      // A failover can hide the backlog for a moment, and the overload has then not been over.
+      boolean relapses =
+          refusedNanos != 0 && now - refusedNanos < growthNanos && grownNanos >= LEAST_GROWTH_NANOS;
+      if ((relapses || grownNanos >= growthNanos) && waitNanos >= longWaitNanos()) {
         onRefused(now);
       }
     }
@@ -81,6 +85,7 @@ final class Overload {
 
   /** A call has been given up for want of a turn, so there is an overload, or still is. */
   void onRefused(long now) {
+    refusedNanos = now;
     untilNanos = now + UNREFUSED_NANOS;
     clearSinceNanos = Long.MAX_VALUE;
     grownNanos = 0;

@@ -105,6 +105,9 @@ class BacklogTest {
     int healthy = Partitioning.partitionOf("healthy", PARTITIONS);
     primary.script = request -> request.partition() == healthy ? Status.OK : refusal;
     primary.answerAfterNanos = 300_000_000;
+    // Once answers are usually this slow, no partition counts as silent.
+    writeFor(5, i -> "healthy");
+    world.await(() -> answered == 500, ofSeconds(1));
     primary.crowded = () -> true;
     writeFor(1, i -> "key" + i % 6);
     world.runFor(ofMillis(50));
@@ -112,7 +115,7 @@ class BacklogTest {
 
     client.write("healthy", COMMAND, (outcome, body) -> answered++);
 
-    world.await(() -> answered == 1, ofSeconds(10));
+    world.await(() -> answered == 501, ofSeconds(10));
   }
 
   @Test

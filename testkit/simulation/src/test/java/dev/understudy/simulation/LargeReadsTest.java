@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Outcome;
+import dev.understudy.protocol.CallMessage;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -31,6 +32,21 @@ class LargeReadsTest {
       long answered = lists.stream().filter(list -> list.outcome != null).count();
       assertTrue(answered < 15, answered + " lists came first");
       lists.forEach(list -> assertEquals(Outcome.OK, list.await()));
+    }
+  }
+
+  @Test
+  void noneIsRunTwiceOnceTheirSizeIsKnown() {
+    try (Story story = new Story(1, "fleet.network_mbit", 1000)) {
+      story.client.append("x".repeat(1 << 20));
+      story.client.send("list", Story.USER, 1).result();
+
+      Stream.generate(() -> story.client.send("list", Story.USER, 1))
+          .limit(40)
+          .toList()
+          .forEach(list -> assertEquals(Outcome.OK, list.await()));
+
+      assertEquals(41, story.count(Seen.received(CallMessage.ReadRequest.class)));
     }
   }
 }

@@ -49,11 +49,9 @@ class OverloadScenariosTest {
     assertEquals(0, number(report, "unread_keys"));
   }
 
-  /**
-   * One slow key, batches of seconds, and a flood at a new primary. Each once took long to settle.
-   */
+  /** One slow key, long batches, a flood at a new primary, and a backlog that a failover hid. */
   @ParameterizedTest
-  @ValueSource(longs = {198, 3999, 5898})
+  @ValueSource(longs = {198, 3999, 5898, 511_096})
   void aDrawnOverloadEndsWithItsLoad(long seed) {
     Report report = run(new Explorer(Subject.inbox(), null).scenario(seed), seed);
     assertTrue(number(report, "refused") > 1000);
