@@ -37,6 +37,9 @@ public interface NodeState {
   /** Whether applying has fallen so far behind that new writes should be refused. */
   boolean isSaturated();
 
+  /** Whether changes have piled up because the store refuses them, as on a full disk. */
+  boolean isFailing();
+
   /** For how long the oldest piece of work has made no progress. */
   long stalledNanos();
 

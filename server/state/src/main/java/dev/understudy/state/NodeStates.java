@@ -222,6 +222,11 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public boolean isFailing() {
+    return engine.isFailing();
+  }
+
+  @Override
   public long stalledNanos() {
     return engine.stalledNanos();
   }

@@ -51,6 +51,24 @@ class StoreFaultsTest {
     }
   }
 
+  @Test
+  void aShortStallThatFillsTheQueueHoldsWritesBackAndCostsNoRole() {
+    try (Story story = new Story(1, "settings.store", "disk", "fleet.network_mbit", 10_000)) {
+      long version = story.config().version();
+      int stalled = story.backups().get(0);
+      store(story, stalled).slow(Duration.ofDays(1).toNanos());
+      List<StoryClient.Pending> writes =
+          IntStream.range(0, 600)
+              .mapToObj(user -> story.client.send("append", "u" + user, "x".repeat(50_000)))
+              .toList();
+      story.run(ofSeconds(2));
+      assertTrue(writes.stream().anyMatch(write -> write.outcome == null));
+      endStall(story, stalled);
+      writes.forEach(StoryClient.Pending::result);
+      assertEquals(version, story.config().version());
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void aPrimaryWhoseStoreHangsIsReplacedAndComesBackWithoutACopy(long seed) {

@@ -98,9 +98,9 @@ final class DiskWatch {
     // A wait that began before this node's own pause says nothing about its store.
     long stalledNanos = clock.justWoke() ? 0 : state.stalledNanos();
     storeNanos = Math.max(stalledNanos, storeNanos - tickNanos);
-    // A store may stall for a compaction, and gets longer than the log while it still takes writes.
+    // A store stalls for its compactions under load, so it gets longer than the log unless it fails.
     storeStopped =
-        stalledNanos > (state.isSaturated() ? earliestNanos : STORE_STALLS * limitNanos)
+        stalledNanos > (state.isFailing() ? earliestNanos : STORE_STALLS * limitNanos)
             && (storeStopped || isStoreOutdone(stalledNanos, peers));
   }
 

@@ -199,6 +199,11 @@ public final class DiskEngine implements Engine {
   }
 
   @Override
+  public boolean isFailing() {
+    return full;
+  }
+
+  @Override
   public long stalledNanos() {
     return full ? env.nanos() - fullSinceNanos : queue.stalledNanos();
   }

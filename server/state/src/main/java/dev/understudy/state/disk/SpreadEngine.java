@@ -107,6 +107,11 @@ public final class SpreadEngine implements Engine {
   }
 
   @Override
+  public boolean isFailing() {
+    return engines.stream().anyMatch(DiskEngine::isFailing);
+  }
+
+  @Override
   public long stalledNanos() {
     long longest = 0;
     for (DiskEngine engine : engines) {

@@ -31,6 +31,11 @@ public interface Engine {
   /** As {@link NodeState#isSaturated}. */
   boolean isSaturated();
 
+  /** As {@link NodeState#isFailing}. */
+  default boolean isFailing() {
+    return false;
+  }
+
   /** As {@link NodeState#stalledNanos}. */
   long stalledNanos();
 
