@@ -14,6 +14,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
@@ -301,7 +302,7 @@ public final class StandInFleet {
               .limit(8)
               .map(partition -> new PartitionLoad(partition, loop.random().nextLong(100)))
               .toList();
-      return new Managers.Vitals(false, List.of(), 0, busiest, List.of(), List.of());
+      return new Managers.Vitals(false, Strain.NONE, List.of(), 0, busiest, List.of(), List.of());
     }
 
     @Override

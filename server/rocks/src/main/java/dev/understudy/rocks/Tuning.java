@@ -108,15 +108,16 @@ final class Tuning implements AutoCloseable {
     }
   }
 
-  /** A process's stores share RocksDB's threads, of which it would start enough for one. */
+  /**
+   * A process's stores share RocksDB's threads, of which it would start enough for one. They keep
+   * their priority: at a low one a busy machine would starve them, until RocksDB stopped all writes.
+   */
   private static synchronized void countStores(int change) {
     openStores += change;
     int stores = Math.max(1, openStores);
     Env.getDefault()
         .setBackgroundThreads(stores, Priority.HIGH)
-        .setBackgroundThreads(COMPACTIONS * stores, Priority.LOW)
-        // A compaction takes a whole core, which calls need more on a machine that has none spare.
-        .lowerThreadPoolCPUPriority(Priority.LOW);
+        .setBackgroundThreads(COMPACTIONS * stores, Priority.LOW);
   }
 
   /** Indexes and filters are cut into blocks and cached, so memory does not grow with the data. */

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.operations.Event;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,14 +22,14 @@ class SlowWorkerTest {
         Story.withSmallLog(
             1, "disk", "1MB", "fleet.nodes", nodes, "fleet.racks", nodes, "fleet.partitions", 48)) {
       story.run(ofMillis(5000));
-      story.cluster.nodes.get(0).stores.forEach(store -> store.slow(ofMillis(100).toNanos()));
+      story.cluster.nodes.get(0).stores.forEach(store -> store.slow(ofMillis(20).toNanos()));
       for (int write = 0; write < 3000 && holdsAny(story); write++) {
         story.client.send("append", "u" + write % USERS, "x".repeat(40_000));
         story.run(ofMillis(10));
       }
       assertTrue(configs(story).stream().noneMatch(config -> config.primary().node() == 0));
       assertEquals(keeps, holdsAny(story));
-      assertEquals(0, story.count(Seen.decided(dev.understudy.protocol.operations.Event.Kind.DISK_STOPPED)));
+      assertEquals(0, story.count(Seen.decided(Event.Kind.DISK_STOPPED)));
     }
   }
 

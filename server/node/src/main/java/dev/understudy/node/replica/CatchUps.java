@@ -23,11 +23,29 @@ final class CatchUps {
    */
   private static final int MOST_BATCHES_PER_PEER = 64;
 
+  /** A node that was asked to follow thousands at once would fall silent over it. */
+  private static final int MOST_OPENING_PER_PEER = 64;
+
   private final Environment env;
+  private final Map<Integer, Set<Follower>> openingByPeer = new HashMap<>();
   private final Map<Integer, Turns> byPeer = new HashMap<>();
 
   CatchUps(Environment env) {
     this.env = env;
+  }
+
+  /** Returns whether a learner that no write waits for may be asked to follow now. */
+  boolean tryOpen(Follower learner) {
+    Set<Follower> opening =
+        openingByPeer.computeIfAbsent(learner.link.peer(), unused -> new LinkedHashSet<>());
+    return opening.size() < MOST_OPENING_PER_PEER && opening.add(learner);
+  }
+
+  void onOpeningEnded(Follower follower) {
+    Set<Follower> opening = openingByPeer.get(follower.link.peer());
+    if (opening != null && opening.remove(follower) && opening.isEmpty()) {
+      openingByPeer.remove(follower.link.peer());
+    }
   }
 
   void join(Follower follower) {

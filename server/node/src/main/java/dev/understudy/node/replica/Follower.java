@@ -235,7 +235,8 @@ final class Follower {
     if (stage == Stage.DETACHED
         && link.isUp()
         && link.remote().sameDisk(member)
-        && !primary.proposesAnotherThan(link.remote())) {
+        && !primary.proposesAnotherThan(link.remote())
+        && (role != Role.LEARNER || isAwaited() || !primary.isServing() || replica.node.catchUps.tryOpen(this))) {
       stage = Stage.OPENING;
       ticket = replica.node.nextTicket();
       link.send(new PeerMessage.Open(replica.news(), ticket, primary.needsEvidence()));
@@ -255,6 +256,7 @@ final class Follower {
     cacheAfterIndex = Long.MAX_VALUE;
     reading = false;
     queued = false;
+    replica.node.catchUps.onOpeningEnded(this);
     replica.node.catchUps.leave(this);
   }
 
@@ -262,6 +264,7 @@ final class Follower {
     if (stage == Stage.OPENING) {
       stage = Stage.OPENED;
       opened = answer;
+      replica.node.catchUps.onOpeningEnded(this);
       noteProgress();
     }
   }
