@@ -40,6 +40,9 @@ public interface NodeState {
   /** Whether changes have piled up because the store refuses them, as on a full disk. */
   boolean isFailing();
 
+  /** How long the longest of the workers' lasting queues will take. */
+  long queueNanos();
+
   /** For how long the oldest piece of work has made no progress. */
   long stalledNanos();
 

@@ -217,6 +217,11 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public long queueNanos() {
+    return engine.queueNanos();
+  }
+
+  @Override
   public boolean isSaturated() {
     return engine.isSaturated();
   }

@@ -22,7 +22,7 @@ class SlowWorkerTest {
         Story.withSmallLog(
             1, "disk", "1MB", "fleet.nodes", nodes, "fleet.racks", nodes, "fleet.partitions", 48)) {
       story.run(ofMillis(5000));
-      story.cluster.nodes.get(0).stores.forEach(store -> store.slow(ofMillis(20).toNanos()));
+      story.cluster.nodes.get(0).stores.forEach(store -> store.slow(ofMillis(40).toNanos()));
       for (int write = 0; write < 3000 && holdsAny(story); write++) {
         story.client.send("append", "u" + write % USERS, "x".repeat(40_000));
         story.run(ofMillis(10));

@@ -4,7 +4,7 @@ package dev.understudy.protocol.report;
  * How a node has coped with its work in the last second or two.
  *
  * @param busyPercent the share of the time in which its busiest thread had work
- * @param fullPercent the share in which it had no room for more of its primaries' entries
+ * @param fullPercent the share in which its queues were full
  * @param limping whether its log has long been far slower than its peers'
  * @param late whether it has been for a moment, in which every turn of its loop was late
  */

@@ -20,7 +20,7 @@ public final class Strains {
   private static final double USUAL_RATIO = 1.1;
 
   /** Peers that are idler than this would make one long call look like a lasting overload. */
-  private static final int LEAST_PEERS_PERCENT = 35;
+  private static final int LEAST_PEERS_PERCENT = 25;
 
   /**
    * The excess at which a node is overloaded. A healthy one reaches half of it while its code is

@@ -3,6 +3,7 @@ package dev.understudy.node.link;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.report.Strain;
+import dev.understudy.state.NodeState;
 import java.util.Arrays;
 import java.util.Collection;
 
@@ -13,6 +14,9 @@ import java.util.Collection;
  */
 final class StrainGauge {
   private static final double SMOOTHING_NANOS = 1500e6;
+
+  /** Callers are pushed back long before a queue is this long. */
+  private static final long FULL_QUEUE_NANOS = 500_000_000L;
 
   /** Syncs are slow when they take this long, and this many times as long as most peers'. */
   private static final long SLOW_SYNC_NANOS = 50_000_000L;
@@ -26,6 +30,7 @@ final class StrainGauge {
   private final Environment env;
   private final NodeClock clock;
   private final NodeLog log;
+  private final NodeState state;
   private final long hiccupNanos;
   private long sampledNanos;
   private long[] busyNanos = {};
@@ -39,6 +44,7 @@ final class StrainGauge {
     env = parts.env();
     clock = parts.clock();
     log = parts.log();
+    state = parts.state();
     hiccupNanos = parts.timing().hiccupNanos();
     sampledNanos = env.nanos();
   }
@@ -63,7 +69,7 @@ final class StrainGauge {
     boolean wasLate = isLate();
     long elapsedNanos = Math.max(1, env.nanos() - sampledNanos);
     sampledNanos += elapsedNanos;
-    measureWork(full, elapsedNanos);
+    measureWork(full || state.queueNanos() >= FULL_QUEUE_NANOS, elapsedNanos);
     followPeers(links, elapsedNanos);
     compareSyncs(elapsedNanos);
     return (isLimping() && !limped) || (isLate() && !wasLate);

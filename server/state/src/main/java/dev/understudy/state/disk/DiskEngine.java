@@ -194,6 +194,11 @@ public final class DiskEngine implements Engine {
   }
 
   @Override
+  public long queueNanos() {
+    return queue.lastingNanos();
+  }
+
+  @Override
   public boolean isSaturated() {
     return full || queue.isFull();
   }

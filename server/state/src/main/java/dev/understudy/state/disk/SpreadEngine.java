@@ -97,6 +97,11 @@ public final class SpreadEngine implements Engine {
   }
 
   @Override
+  public long queueNanos() {
+    return engines.stream().mapToLong(DiskEngine::queueNanos).max().orElse(0);
+  }
+
+  @Override
   public boolean isSaturated() {
     for (DiskEngine engine : engines) {
       if (engine.isSaturated()) {

@@ -31,6 +31,9 @@ public interface Engine {
   /** As {@link NodeState#isSaturated}. */
   boolean isSaturated();
 
+  /** As {@link NodeState#queueNanos}. */
+  long queueNanos();
+
   /** As {@link NodeState#isFailing}. */
   default boolean isFailing() {
     return false;

@@ -77,6 +77,11 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
+  public long queueNanos() {
+    return queue.lastingNanos();
+  }
+
+  @Override
   public boolean isSaturated() {
     return queue.isFull();
   }
