@@ -2,42 +2,44 @@ package dev.understudy.simulation;
 
 import static java.time.Duration.ofMillis;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event;
-import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node whose loop and log are quick, but which cannot apply writes as fast as they come. */
 class SlowWorkerTest {
   private static final int USERS = 200;
 
-  @ParameterizedTest
-  @CsvSource({"3, true", "4, false"})
-  void itLosesItsPrimariesAndItsReplicasOnlyIfAMachineCouldTakeThem(int nodes, boolean keeps) {
+  @Test
+  void itLosesItsPrimariesAndItsReplicasOnlyIfThatIsNotEnough() {
     try (Story story =
         Story.withSmallLog(
-            1, "disk", "1MB", "fleet.nodes", nodes, "fleet.racks", nodes, "fleet.partitions", 48)) {
+            1, "disk", "1MB", "fleet.nodes", 4, "fleet.racks", 4, "fleet.partitions", 48)) {
       story.run(ofMillis(5000));
-      story.cluster.nodes.get(0).stores.forEach(store -> store.slow(ofMillis(40).toNanos()));
-      for (int write = 0; write < 3000 && holdsAny(story); write++) {
-        story.client.send("append", "u" + write % USERS, "x".repeat(40_000));
-        story.run(ofMillis(10));
-      }
-      assertTrue(configs(story).stream().noneMatch(config -> config.primary().node() == 0));
-      assertEquals(keeps, holdsAny(story));
+      writeUntilNone(story, 40, config -> config.primary().node() == 0);
+      assertFalse(any(story, config -> config.members().size() < 3));
+
+      writeUntilNone(story, 80, config -> config.member(0) != null);
       assertEquals(0, story.count(Seen.decided(Event.Kind.DISK_STOPPED)));
     }
   }
 
-  private static boolean holdsAny(Story story) {
-    return IntStream.range(0, USERS).anyMatch(user -> story.config("u" + user).member(0) != null);
+  private static void writeUntilNone(Story story, int accessMillis, Predicate<Config> role) {
+    long accessNanos = ofMillis(accessMillis).toNanos();
+    story.cluster.nodes.get(0).stores.forEach(store -> store.slow(accessNanos));
+    for (int write = 0; write < 2000 && any(story, role); write++) {
+      story.client.send("append", "u" + write % USERS, "x".repeat(40_000));
+      story.run(ofMillis(10));
+    }
+    assertFalse(any(story, role));
   }
 
-  private static List<Config> configs(Story story) {
-    return IntStream.range(0, USERS).mapToObj(user -> story.config("u" + user)).toList();
+  private static boolean any(Story story, Predicate<Config> test) {
+    return IntStream.range(0, USERS).mapToObj(user -> story.config("u" + user)).anyMatch(test);
   }
 }
