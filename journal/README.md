@@ -35,6 +35,7 @@ One file for each design decision: the problem, the options tried with their num
 - [A failover at 70% of peak](failover-under-load.md)
 - [Why a node's return cost seconds](returning-node.md)
 - [Moving work off a node that cannot keep up](shedding-load.md)
+- [Busy is not broken](busy-is-not-broken.md)
 - [Packet loss: the model was wrong before the system was](packet-loss.md)
 - [Refusing a burst quickly](overload.md)
 - [Restarting a large node](large-restart.md)

@@ -1,5 +1,7 @@
 # Moving work off a node that cannot keep up
 
+This is the first design. [Busy is not broken](busy-is-not-broken.md) replaced its levels and thresholds.
+
 ## The problem
 
 On 124 uneven machines at 1.5 million writes/s, writes waited 17 s with no fault and 43 s after one ([real-fleet.md](real-fleet.md)). The median machine had a third to spare.
