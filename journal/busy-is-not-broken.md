@@ -58,7 +58,7 @@ The old test of shedding failed with any change of timing. It allowed 50 ms, whi
 | Every copy over 200 KB was ingested on the worker, with several syncs. | Copies of up to 3 MB go in as batches, and files are ingested beside the worker. RocksDB still holds writes while it records them. | Not measured alone. |
 | A full queue cut the store's allowed stall from 3 s to 0.5 s. | Only a store that refuses writes gets the short limit. | A store that hangs while the log syncs is given up after 3 s, as it was at light load. |
 | Beside spinning processes, compactions at the lowest priority starved: 35 files in level 0 after a preload of about a minute, where 64 stop all writes. | They run at normal priority, within the throttle as before. | Not measured alone. |
-| With two programs syncing on the same disk, three nodes were said to have stopped disks. The logs did not say whether by log or store. | A disk that has lately stalled and gone on gets three times that long, up to 1.5 s. The node now logs the cause. | Not measured alone. |
+| With two programs syncing on the same disk, three nodes were said to have stopped disks. The logs did not say whether by log or store. | The node now logs the cause. | We tried more patience with a disk that had lately stalled. That delayed real verdicts, failed `EarlyVerdictTest` and `HungDiskTest`, and was dropped. |
 | Small copies spent their time in a busy sender's queues: 40 a second, on a busy machine. | Up to eight small copies share a place. | About 95 a second, which is the pace's floor. |
 
 ## Left as it was

@@ -22,7 +22,6 @@ final class DiskWatch {
   private static final int STORE_STALLS = 2;
   private static final int RECOVERY_STALLS = 4;
   private static final int MOST_HABIT_STALLS = 8;
-  private static final int NOISE_MEMORY_STALLS = 14;
   private static final int HOPELESS_STALLS = 20;
 
   /** A peer that is out of sight may do better, and must be able to go on alone within P4. */
@@ -52,11 +51,6 @@ final class DiskWatch {
 
   private long storeNanos;
   private long patienceNanos;
-
-  /** The longest wait that has lately ended by itself, and until when it is remembered. */
-  private long noiseNanos;
-
-  private long noiseEndsAt;
   private boolean missesAPeer;
   private boolean logStopped;
   private boolean storeStopped;
@@ -97,7 +91,7 @@ final class DiskWatch {
     List<Link> peers = links.stream().filter(Link::isUp).toList();
     timeSyncs(awake, peers);
     missesAPeer = waitNanos >= limitNanos && (missesAPeer || peers.size() < links.size());
-    logStopped |= waitNanos >= patienceNanos(awake) && isLogOutdone(awake, peers);
+    logStopped |= waitNanos >= patienceNanos && isLogOutdone(awake, peers);
     logStopped |= waitNanos >= (missesAPeer ? UNSEEN_PEER_STALLS : HOPELESS_STALLS) * limitNanos;
     long fadedNanos =
         Math.min(recentLagNanos - (awake < fadesAt ? 0 : tickNanos / 2), 2 * limitNanos);
@@ -115,12 +109,6 @@ final class DiskWatch {
           "the disk counts as stopped, since the %s has waited %d ms for it"
               .formatted(logStopped ? "log" : "store", (logStopped ? waitNanos : stalledNanos) / 1_000_000));
     }
-  }
-
-  /** A disk that others keep busy is late again and again, as is a busy peer. */
-  private long patienceNanos(long awake) {
-    noiseNanos = awake < noiseEndsAt ? noiseNanos : 0;
-    return Math.max(patienceNanos, Math.min(BETTER_FACTOR * noiseNanos, limitNanos));
   }
 
   private void timeSyncs(long awake, List<Link> peers) {
@@ -153,10 +141,6 @@ final class DiskWatch {
     }
     if (waitNanos >= limitNanos) {
       fadesAt = clock.awakeNanos() + RECOVERY_STALLS * limitNanos;
-    }
-    if (!logStopped && waitNanos >= noiseNanos) {
-      noiseNanos = waitNanos;
-      noiseEndsAt = clock.awakeNanos() + NOISE_MEMORY_STALLS * limitNanos;
     }
     tookNanos = waitNanos;
     timings++;
