@@ -76,11 +76,15 @@ class Services(Lasting):
         self._note("overload", slow)
         self.cluster.slow_down_service(self.busiest)
         with self._answers_take_long():
+            # Only an overload that lasts moves roles.
+            for _ in range(40):
+                if self.cluster.managers_have_logged(f"{slow[0]} cannot keep up"):
+                    self._note("shed load", slow)
+                    break
+                time.sleep(1)
             time.sleep(self.random.uniform(2, 6))
             self._lose_for_long([self.random.choice([name for name in self.cluster.nodes if name not in slow])])
             self._any_passing_fault()
-        if self.cluster.managers_have_logged(f"{slow[0]} cannot keep up"):
-            self._note("shed load", slow)
         self.blackout()
 
     def bad_call_and_crash(self):

@@ -110,7 +110,8 @@ final class Tuning implements AutoCloseable {
 
   /**
    * A process's stores share RocksDB's threads, of which it would start enough for one. They keep
-   * their priority: at a low one a busy machine would starve them, until RocksDB stopped all writes.
+   * their priority: at a low one a busy machine would starve them, until RocksDB stopped all
+   * writes.
    */
   private static synchronized void countStores(int change) {
     openStores += change;

@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
@@ -9,7 +10,6 @@ import dev.understudy.protocol.operations.Event;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node whose loop and log are quick, but which cannot apply writes as fast as they come. */
 class SlowWorkerTest {
@@ -20,7 +20,7 @@ class SlowWorkerTest {
     try (Story story =
         Story.withSmallLog(
             1, "disk", "1MB", "fleet.nodes", 4, "fleet.racks", 4, "fleet.partitions", 48)) {
-      story.run(ofMillis(5000));
+      story.run(ofSeconds(5));
       writeUntilNone(story, 40, config -> config.primary().node() == 0);
       assertFalse(any(story, config -> config.members().size() < 3));
 

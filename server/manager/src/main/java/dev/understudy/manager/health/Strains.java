@@ -7,7 +7,8 @@ import java.util.Set;
 
 /**
  * Finds the nodes that have long had more work than they can do, while their peers had less. The
- * greater the difference, the sooner it counts. The measurements are in journal/busy-is-not-broken.md.
+ * greater the difference, the sooner it counts. The measurements are in
+ * journal/busy-is-not-broken.md.
  */
 public final class Strains {
   /** A node with less to do than this keeps up. */

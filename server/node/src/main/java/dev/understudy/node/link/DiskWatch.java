@@ -99,7 +99,8 @@ final class DiskWatch {
     // A wait that began before this node's own pause says nothing about its store.
     long stalledNanos = clock.justWoke() ? 0 : state.stalledNanos();
     storeNanos = Math.max(stalledNanos, storeNanos - tickNanos);
-    // A store stalls for its compactions under load, so it gets longer than the log unless it fails.
+    // A store stalls for its compactions under load, so it gets longer than the log unless it
+    // fails.
     storeStopped =
         stalledNanos > (state.isFailing() ? earliestNanos : STORE_STALLS * limitNanos)
             && (storeStopped || isStoreOutdone(stalledNanos, peers));
@@ -107,7 +108,9 @@ final class DiskWatch {
       env.log(
           Environment.Level.WARN,
           "the disk counts as stopped, since the %s has waited %d ms for it"
-              .formatted(logStopped ? "log" : "store", (logStopped ? waitNanos : stalledNanos) / 1_000_000));
+              .formatted(
+                  logStopped ? "log" : "store",
+                  (logStopped ? waitNanos : stalledNanos) / 1_000_000));
     }
   }
 

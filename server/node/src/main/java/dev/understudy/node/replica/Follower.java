@@ -236,7 +236,10 @@ final class Follower {
         && link.isUp()
         && link.remote().sameDisk(member)
         && !primary.proposesAnotherThan(link.remote())
-        && (role != Role.LEARNER || isAwaited() || !primary.isServing() || replica.node.catchUps.tryOpen(this))) {
+        && (role != Role.LEARNER
+            || isAwaited()
+            || !primary.isServing()
+            || replica.node.catchUps.tryOpen(this))) {
       stage = Stage.OPENING;
       ticket = replica.node.nextTicket();
       link.send(new PeerMessage.Open(replica.news(), ticket, primary.needsEvidence()));
