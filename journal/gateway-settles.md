@@ -46,3 +46,31 @@ The closings could have been kept as the floors of made-up clients, with no new 
 
 A chain goes on behind an expired write, so that each later one is refused by the partition. Closing the connection there instead would never end for redis-py, which resends its whole pipeline.
 
+## How it was checked
+
+`GatewayUnderFaultsTest` runs the pipelines in the emulator, between a whole cluster and clients that pause and resend as ioredis and redis-py do. Seeds 1 to 1,000 hold, and it finds three planted bugs.
+It also found two real ones.
+
+- A read in a chain ran, lost its answer and was told `REFUSED`, though the write behind it took effect. It now gets `UNKNOWN`.
+- A closing that was forgotten held for all keys, but refused their old ids without closing those keys, so later writes passed: 5 seeds in 1,000. It now lifts the horizon of the ids.
+  The first guess was that the checker was too strict. The seeds failed with a milder one too, and the strict one stayed.
+
+On real processes, clients pipelined 20,000 appends through an outage of 35 s, a SIGTERM and a SIGKILL of the gateway. Every answer was right with ioredis and redis-py 7.4, and with
+node-redis and redis-py 4.3, whose programs did the resending. ioredis itself failed the rest of a partly answered `pipeline()`. No server can prevent that, so the manual warns of it.
+
+## Overload
+
+`checks/bench/gateway/run` offers appends on 64 connections. Each closes at a time-out of 1 s and resends. The figures are leads: three nodes, the gateway and the load shared three cores of a busy machine,
+and the peak varied from 29,000 to 52,000 writes/s. They give the goodput in percent of the peak, at twice and at ten times the peak.
+
+| Gateway | Clients with 256 commands open | Clients that fill their sockets |
+|---|---|---|
+| 31de97cf | Not run | 6; 0 |
+| Drops a closed connection's work, and shares 4,096 unanswered commands evenly | 75; 78 | 26; 25 |
+| **The same, with a receive buffer of 64 KiB** | 88, 100, 100; 86, 87, 100 | 80, 69, 67, 40; 94, 44, 69, 53 |
+
+Clients that fill their sockets miss the targets of 90 and 75. Their commands age in their own kernel, and the gateway does not know their time-out.
+The next idea is to let a client state it, and to close a connection whose next id is already too old.
+
+**Wrong guesses.** The first runs gave 30% or less whatever was changed: 16,384 open calls, then 4,096, then a count of unanswered commands. So the gain of each of those is not known.
+That load's ids all had one identity, as those from `NEWID` do, and came out of order. A partition searches one identity's ids in a line (`ClientRecord.find`), which halved the nodes' rate. That is still so, and UUIDs avoid it.

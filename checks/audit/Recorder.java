@@ -281,8 +281,8 @@ public final class Recorder {
       } else if (failure instanceof CallFailedException failed) {
         onFailure(client, failed.outcome() == Outcome.UNKNOWN, failed.reason());
       } else if (failure.getCause() instanceof Gateway.Failure failed
-          && failed.getMessage().matches("(REFUSED|UNKNOWN|EXPIRED)\\b.*")) {
-        onFailure(client, !failed.getMessage().startsWith("REFUSED"), failed.getMessage());
+          && failed.getMessage().matches("(REFUSED|UNKNOWN)\\b.*")) {
+        onFailure(client, failed.getMessage().startsWith("UNKNOWN"), failed.getMessage());
       } else if (wasDropped(failure)) {
         finish("dropped", failure.toString());
       } else {

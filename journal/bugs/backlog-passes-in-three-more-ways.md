@@ -11,3 +11,5 @@
 **Why the third stays.** Withholding that reply was the earlier bug, in which an applied write looked as if it had not run. That needed no unusual setting, and this needs `--allow-writes-without-id` with a library that resends. Reading on, and refusing all that comes, might mend both, and was not tried.
 
 **Cost.** In a long outage, a key is refused until 10 s after the last failure.
+
+**Later.** [One rule](../gateway-settles.md) has replaced this fix, and ended what it left open.

@@ -29,3 +29,5 @@ Another tester showed the same with a pipeline on a slow link whose later part w
 A random load of a resending client on a real gateway, with pauses, expired ids, a small heap and commands that were too large, left no gap on 7,800 keys, of which 3,000 had a failure.
 
 **Tests.** `FailedCommandTest`, from `commandsBehindAToldFailureAreRefusedEvenWithoutRoom` to `aProgramThatOnlyReadsOrRepeatsAfterAFailureIsNotShutOut`, and `FailedKeysTest`. An earlier attempt never freed its failed connections, so both check that too.
+
+**Later.** [One rule](../gateway-settles.md) has replaced this fix, and ended what it left open.

@@ -22,3 +22,5 @@ A stop, or too many failed keys, no longer drops commands at once behind a failu
 A second tester showed that one case was left: after an outage, on a 50 Mbit/s link, 4,160 writes took effect behind 5,840 failed ones. The gateway called the connection calm after 2 s and closed it,
 though it was still refusing thousands of commands a second. A refusal now counts like a failure. The cost is that a client which keeps trying a closed key holds its connection for up to a minute.
 `FailedKeysTest` failed before. The rest is in [a later entry](backlog-resent-behind-a-failure.md).
+
+**Later.** [One rule](../gateway-settles.md) has replaced this fix, and ended what it left open.

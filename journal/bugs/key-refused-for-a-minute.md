@@ -11,3 +11,5 @@
 **Still open.** Without ids, a busy writer looks like a backlog on a slow link, and order comes first. `FailedKeysTest.soDoesABusyOneWithoutIds` is expected to fail.
 
 **Test.** `FailedKeysTest.aProgramThatKeepsMakingWritesGetsANewConnectionInTime` and `soDoesOneWithoutIds`.
+
+**Later.** [One rule](../gateway-settles.md) has replaced this fix, and ended what it left open.

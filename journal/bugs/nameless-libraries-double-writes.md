@@ -23,3 +23,5 @@ That misses a killed gateway, which is the case that was found, and a second gat
 **Cost.** `redis-cli -3 COMMAND` and nameless libraries that open in these ways without resending need ids too, or `--allow-writes-without-id`.
 
 **Test.** `RequestIdSyntaxTest`, where `aLibraryThatSaysNothingAndResendsAppliesAWriteOnce` is expected to fail.
+
+**Later.** [One rule](../gateway-settles.md) has replaced this fix, and ended what it left open.

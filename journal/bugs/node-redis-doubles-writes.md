@@ -11,3 +11,5 @@
 **Cost.** Programs that write through plain node-redis without ids need `--allow-writes-without-id`, or ids.
 
 **Test.** `RequestIdSyntaxTest.aLibraryOfWhichOneClientResendsNeedsIds`.
+
+**Later.** [One rule](../gateway-settles.md) has replaced this fix, and ended what it left open.

@@ -19,3 +19,5 @@
 Now such a connection must also have sent nothing for 2 s. A pipeline with a longer pause after its very first failure cannot be told from a client that has read the error.
 
 **Test.** `FailedCommandTest`.
+
+**Later.** [One rule](../gateway-settles.md) has replaced this fix, and ended what it left open.

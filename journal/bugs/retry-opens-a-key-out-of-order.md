@@ -14,3 +14,5 @@ The same tester found that `UNKNOWN` for a command of a version that the gateway
 **Cost.** A client that pipelines commands without ids behind a failed write now waits for a new connection, about 2 s.
 
 **Tests.** `FailedCommandTest.aRetryDoesNotOpenTheKeyForWhatIsBehindOtherFailures` and the two after it; `NewVersionTest.nothingTakesEffectBehindACommandThatMayBeNewAndMayHaveRun`.
+
+**Later.** [One rule](../gateway-settles.md) has replaced this fix, and ended what it left open.

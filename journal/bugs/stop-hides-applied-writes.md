@@ -12,3 +12,5 @@ The reset that should say so came right behind the last replies, and a busy Node
 **Cost.** Such a connection ends 2 s later.
 
 **Test.** `PlannedStopTest.aWriteWithoutAnIdNeverLosesItsReplyWithAFailure` and `thatResetLeavesTimeToReadTheRepliesBeforeIt`.
+
+**Later.** [One rule](../gateway-settles.md) has replaced this fix, and ended what it left open.
