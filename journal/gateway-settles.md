@@ -74,3 +74,6 @@ The next idea is to let a client state it, and to close a connection whose next 
 
 **Wrong guesses.** The first runs gave 30% or less whatever was changed: 16,384 open calls, then 4,096, then a count of unanswered commands. So the gain of each of those is not known.
 That load's ids all had one identity, as those from `NEWID` do, and came out of order. A partition searches one identity's ids in a line (`ClientRecord.find`), which halved the nodes' rate. That is still so, and UUIDs avoid it.
+
+**Chains for every service.** Once a heap service's writes on one key started together, their large results no longer fitted: 48 of 400 got `UNKNOWN`, even with a bound on each key.
+Now a write joins a chain only while all its connection's open writes are likely to bring at most 8 MiB, judged by the latest result on each key. None got `UNKNOWN` in three runs.

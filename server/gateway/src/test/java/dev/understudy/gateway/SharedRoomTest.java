@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -69,6 +70,31 @@ class SharedRoomTest extends GatewayFixture {
     }
     first.returns("first");
     assertEquals(40, Collections.frequency(client.read(41), mebibyte));
+  }
+
+  @Test
+  void norDoThoseThatWaitOnSeveralKeys() throws Exception {
+    warmUp();
+    RespClient client = connect();
+    String round =
+        IntStream.range(0, 6)
+            .mapToObj(key -> "\nDOCS.PUT d" + key + " large")
+            .collect(Collectors.joining());
+    client.send("DOCS.PUT first x" + round.repeat(10));
+    StubCluster.Call first = cluster.nextCall();
+    List<StubCluster.Call> leading = new ArrayList<>();
+    while (leading.size() < 6) {
+      leading.add(cluster.nextCall());
+    }
+    String mebibyte = "r".repeat(1 << 20);
+    cluster.script = call -> call.returns(call.arguments.contains("large") ? mebibyte : "");
+    leading.forEach(cluster.script);
+    RespClient other = connect();
+    for (int i = 0; i < 200; i++) {
+      other.ask("DOCS.PUT other x");
+    }
+    first.returns("first");
+    assertEquals(60, Collections.frequency(client.read(61), mebibyte));
   }
 
   @Test

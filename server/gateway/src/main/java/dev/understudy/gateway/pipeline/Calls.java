@@ -40,6 +40,9 @@ final class Calls {
   /** The open reads in chains whose key has not shown how much they return, on all keys. */
   private int untriedReads;
 
+  /** What the open writes bring, if each returns as much as the latest on its key did. */
+  private long comingResultBytes;
+
   /** No command starts behind this position. */
   private long lastToStart = Long.MAX_VALUE;
 
@@ -116,6 +119,7 @@ final class Calls {
     private final Catalog.Invocation invocation;
     private final Signature method;
     private final KeyQueue<Call> queue;
+    private long likelyResultBytes;
     private boolean untried;
     private boolean repeatable;
     private boolean expired;
@@ -136,7 +140,7 @@ final class Calls {
     public boolean fitsInChain() {
       if (writes()) {
         // The results of those that are open together must all be held.
-        return queue.expectedWriteResultBytes() <= exchanges.fewResultBytes();
+        return comingResultBytes <= exchanges.fewResultBytes();
       }
       return budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES
           && Objects.requireNonNullElse(
@@ -154,6 +158,8 @@ final class Calls {
       Chain chain = needsOne ? Chain.ofOne() : shared;
       untried = chain != null && !writes() && queue.hasReturnedLittle(method.id()) == null;
       untriedReads += untried ? 1 : 0;
+      likelyResultBytes = writes() ? queue.latestWriteResultBytes() : 0;
+      comingResultBytes += likelyResultBytes;
       // Commands behind a chained read may have run by the time that it could run again.
       repeatable = chain == null && !writes();
       exchange.unrepeatable = writes() && invocation.id() == null;
@@ -181,6 +187,7 @@ final class Calls {
     @Override
     public void onDone(Outcome outcome, byte[] body) {
       untriedReads -= untried ? 1 : 0;
+      comingResultBytes -= likelyResultBytes;
       try {
         if (outcome == Outcome.OK) {
           onResult(body);

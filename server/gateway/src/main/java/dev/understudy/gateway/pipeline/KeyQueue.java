@@ -75,9 +75,8 @@ final class KeyQueue<T extends KeyQueue.Member> {
     latestWriteResultBytes = resultBytes;
   }
 
-  /** What the open commands bring, if each returns as much as the latest write. */
-  long expectedWriteResultBytes() {
-    return open * latestWriteResultBytes;
+  long latestWriteResultBytes() {
+    return latestWriteResultBytes;
   }
 
   void onRead(int method, boolean small) {
