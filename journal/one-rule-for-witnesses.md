@@ -68,7 +68,8 @@ recovers a partition only once, which is the likely cause. With `disk_faults=any
 - That `recover` could simply take the place of `write-off`. It went on from a whole copy only, and so dropped what a live stand-in had logged after a former's
   copy. It now takes that log too. It also overlooked a copy that a waiting partition could not name yet, and offered an empty start.
 - That the scenario of a slow stand-in was unaffected. Its wipe beside a power loss now needed three recoveries, whose drawn crashes fell on an 800 ms disk:
-  up to 6 of 24 seeds missed P4. Its power loss became a kill, so that the partitions go on unaided as they did.
+  up to 6 of 24 seeds missed P4. [That is open](bugs/recovery-on-a-slow-disk.md).
+- That a recovery under restored managers kept every copy that they did not know of. It kept only those of a later term. A node now also looks at its stored version.
 
 ## What is left
 

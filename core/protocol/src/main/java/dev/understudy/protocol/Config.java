@@ -175,12 +175,6 @@ public record Config(
             .anyMatch(gap -> gap.contains(lastTerm) && !gap.waived().contains(node));
   }
 
-  /** Whether an operator has given up a copy on that node, from the gap that has that term. */
-  public boolean hasWaived(int node, long term) {
-    return evidence.gaps().stream()
-        .anyMatch(gap -> gap.contains(term) && gap.waived().contains(node));
-  }
-
   /** Every node that the configuration names in any role, each once. */
   public List<Integer> nodes() {
     List<Integer> nodes = new ArrayList<>();

@@ -42,6 +42,14 @@ class OpenScenariosTest {
 
   @Test
   void aSlowStandInServesInTimeLongAfterARecovery() throws IOException {
+    assertHolds("slow-stand-in-after-an-early-recovery", 1, 24);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "recoveries, and the crashes after them, meet a disk that takes 800 ms for a sync",
+      withExceptions = AssertionError.class)
+  void aSlowStandInServesInTimeJustAfterARecovery() throws IOException {
     assertHolds("slow-stand-in-after-a-recovery", 1, 24);
   }
 

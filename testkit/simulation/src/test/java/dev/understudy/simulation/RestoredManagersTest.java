@@ -180,14 +180,16 @@ class RestoredManagersTest {
     }
   }
 
-  @Test
-  void forgottenCopiesAreKeptIfARecoveryHasLetTheOthersGoOn() {
+  /** Whether the forgotten writes are of the image's term depends on whose primary is left. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forgottenCopiesAreKeptIfARecoveryHasLetTheOthersGoOn(boolean sameTerm) {
     try (Story story = new Story(1, "fleet.nodes", 6, "settings.copy_delay", "1s")) {
       story.client.append("before");
       story.run(ofSeconds(2));
       List<Drive.Snapshot> images = images(story);
       List<Integer> first = story.config().nodes();
-      int third = story.backups().get(0);
+      int third = sameTerm ? story.primary() : story.backups().get(0);
       List<Integer> stale = first.stream().filter(node -> node != third).toList();
       stale.forEach(node -> story.stop(node, Machine::kill));
       story.client.append("after the image");

@@ -78,7 +78,8 @@ final class Backup implements Role {
   }
 
   private void onAlign(Align align) {
-    if (align.how() == PeerMessage.Alignment.CONFLICT) {
+    if (align.how() == PeerMessage.Alignment.CONFLICT
+        || replica.node.divergences.holdsForgottenHistory(replica.config())) {
       replica.node.divergences.onDiverged(replica.partition, true);
       return;
     }
