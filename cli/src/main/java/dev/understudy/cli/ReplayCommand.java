@@ -17,6 +17,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Signature;
+import dev.understudy.state.machine.SystemCommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -157,18 +158,19 @@ final class ReplayCommand implements Callable<Integer> {
 
   private void print(BoundService service, Entry entry, Outcome outcome, long committedIndex) {
     Write write = Objects.requireNonNull(entry.write());
+    byte[] call = Objects.requireNonNull(SystemCommand.callOf(entry));
     writes++;
     unchecked += outcome.verdict() instanceof Outcome.Unchecked ? 1 : 0;
     Signature method;
     try {
-      method = service.contract().methodOf(write.command()).signature();
+      method = service.contract().methodOf(call).signature();
     } catch (MalformedException unknown) {
       throw new Failure(
           "request %s at entry %d calls a method that this version lacks"
               .formatted(Replay.idOf(write), entry.index()));
     }
     if (key != null
-        && !key.equals(method.key(write.command()))
+        && !key.equals(method.key(call))
         && !(outcome.verdict() instanceof Outcome.Differs)) {
       return;
     }
@@ -176,9 +178,9 @@ final class ReplayCommand implements Callable<Integer> {
     line.put("index", entry.index());
     line.put("term", entry.term());
     line.put("wall_ms", entry.wallMillis());
-    line.put("id", Replay.idOf(write).toString());
+    line.put("id", SystemCommand.isIn(write) ? null : Replay.idOf(write).toString());
     line.put("op", method.name());
-    line.put("args", method.plainArguments(write.command()));
+    line.put("args", method.plainArguments(call));
     line.putAll(describe(method, outcome.status(), outcome.result()));
     if (outcome.verdict() instanceof Outcome.Unchecked verdict) {
       line.put("unchecked", verdict.reason());

@@ -3,9 +3,12 @@ package dev.understudy.cli.backup;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.DueIndex;
 import dev.understudy.service.Names;
 import dev.understudy.service.Shape;
+import dev.understudy.service.Signature;
 import dev.understudy.service.SystemGroups;
+import dev.understudy.service.TimerRow;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.saved.HeapRows;
 import dev.understudy.state.saved.KeyMachine;
@@ -14,6 +17,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +34,15 @@ public final class Exporter {
   private record Line(int partition, String group, byte[] key, byte[] value) {}
 
   private record TableLine(int partition, String key, String table, byte[] row, byte[] value) {}
+
+  private record TimerLine(
+      int partition,
+      String key,
+      String timer,
+      String at,
+      String op,
+      List<@Nullable Object> args,
+      boolean dropped) {}
 
   private record KeyLine(int partition, String key, @Nullable Object state) {}
 
@@ -72,13 +85,14 @@ public final class Exporter {
   private synchronized Manifest.Part print(SnapshotFile file) throws IOException {
     int partition = file.partition();
     Map<byte[], byte[]> heapRows = new TreeMap<>(Arrays::compare);
+    byte[] dueGroup = DueIndex.group();
     byte[] heapGroup = SystemGroups.heapState();
     SnapshotFile.Contents contents =
         file.read(
             (group, key, value) -> {
               if (Arrays.equals(group, heapGroup)) {
                 heapRows.put(key, value);
-              } else {
+              } else if (!Arrays.equals(group, dueGroup)) {
                 printLine(lineOf(partition, group, key, value));
               }
             });
@@ -100,6 +114,8 @@ public final class Exporter {
     }
     return switch (owner.space()) {
       case TABLE -> new TableLine(partition, owner.key(), owner.table(), key, value);
+      case TIMERS -> timerLine(partition, owner.key(), Names.decode(key), TimerRow.decode(value));
+      case DUE -> throw new MalformedException("a key has a due index");
       case SAVED_STATE -> {
         Shape shape = Objects.requireNonNull(partitions.schema.keyState());
         yield new KeyLine(partition, owner.key(), decode(shape, KeyMachine.stateIn(value)));
@@ -107,13 +123,33 @@ public final class Exporter {
     };
   }
 
+  private TimerLine timerLine(int partition, String key, String name, TimerRow timer) {
+    if (partitions.schema.unknownIn(timer.call()) != null) {
+      throw ofLaterVersion("a timer");
+    }
+    Signature method = partitions.schema.methodOf(timer.call());
+    return new TimerLine(
+        partition,
+        key,
+        name,
+        Instant.ofEpochMilli(timer.atMillis()).toString(),
+        method.name(),
+        method.plainArguments(timer.call()),
+        timer.dropped());
+  }
+
   private static @Nullable Object decode(Shape shape, byte[] state) {
     try {
       return shape.plain(state);
     } catch (MalformedException later) {
-      throw new Failure(
-          "a state holds what only a later version of the service knows. What was printed is only a part. Run the command again once every node has that version.");
+      throw ofLaterVersion("a state");
     }
+  }
+
+  private static Failure ofLaterVersion(String what) {
+    return new Failure(
+        what
+            + " holds what only a later version of the service knows. What was printed is only a part. Run the command again once every node has that version.");
   }
 
   private void printLine(Record line) {

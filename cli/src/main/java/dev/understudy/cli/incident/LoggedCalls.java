@@ -7,6 +7,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
+import dev.understudy.state.machine.SystemCommand;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -66,6 +67,7 @@ public final class LoggedCalls {
       takeovers.computeIfAbsent(entry.wallMillis(), absent -> new ArrayList<>()).add(partition);
     }
     if (write == null
+        || SystemCommand.isIn(write)
         || !Replay.isCall(entry)
         || (effect != null && effect.kind() != Effect.Kind.RAN)) {
       return;

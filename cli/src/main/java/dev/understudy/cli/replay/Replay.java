@@ -239,24 +239,18 @@ public final class Replay {
 
   private String nameOf(Entry entry) {
     Write write = entry.write();
-    return write == null
+    byte[] call = SystemCommand.callOf(entry);
+    return write == null || call == null
         ? "entry " + entry.index()
         : "%s (request %s) at entry %d"
-            .formatted(
-                service.methodOf(write.bytes(), write.offset(), write.length()),
-                idOf(write),
-                entry.index());
+            .formatted(service.methodOf(call, 0, call.length), idOf(write), entry.index());
   }
 
   /**
-   * Whether the service runs it. System commands are the framework's, and a repeat has no command.
+   * Whether the service runs it. A repeat has no command, and most system commands have no call.
    */
   public static boolean isCall(Entry entry) {
-    Write write = entry.write();
-    Effect effect = entry.effect();
-    return write != null
-        && (effect == null || effect.kind() != Effect.Kind.REPEATED)
-        && !SystemCommand.isIn(write);
+    return SystemCommand.callOf(entry) != null;
   }
 
   public static RequestId idOf(Write write) {

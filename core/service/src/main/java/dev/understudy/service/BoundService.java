@@ -180,7 +180,8 @@ public final class BoundService implements Service {
 
     Machine(Store store, Runnable onContextUsed) {
       WriteContext offered = new WriteContext(onContextUsed);
-      instances = () -> factory.create(store, offered, guard, () -> rules);
+      ServiceTimers timers = new ServiceTimers(BoundService.this, store, offered);
+      instances = () -> factory.create(store, timers, offered, guard, () -> rules);
       instance = instances.get();
       context = factory.usesContext() ? offered : null;
     }

@@ -3,6 +3,7 @@ package dev.understudy.service;
 import dev.understudy.api.Codec;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
+import dev.understudy.api.Timers;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.lang.reflect.AnnotatedParameterizedType;
@@ -10,6 +11,8 @@ import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.Type;
 import java.time.Clock;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -33,6 +36,7 @@ final class Factory {
   private final List<StoredType> codecs = new ArrayList<>();
   private boolean usesStore;
   private boolean usesContext;
+  private final List<Type> timed = new ArrayList<>(0);
 
   /** Whose codecs a call gets: this build's, those of 31de97cf, or those from before that. */
   enum Rules {
@@ -41,7 +45,8 @@ final class Factory {
     EARLIER
   }
 
-  private record Offers(Store store, WriteContext context, RowGuard guard, Supplier<Rules> rules) {}
+  private record Offers(
+      Store store, Timers<?> timers, WriteContext context, RowGuard guard, Supplier<Rules> rules) {}
 
   Factory(Class<?> type, Map<String, String> settings) {
     this.type = type;
@@ -102,11 +107,17 @@ final class Factory {
     } else if (wanted == RandomGenerator.class) {
       usesContext = true;
       return Offers::context;
+    } else if (wanted == Timers.class
+        && parameter.getParameterizedType() instanceof ParameterizedType generic) {
+      usesContext = true;
+      timed.add(generic.getActualTypeArguments()[0]);
+      codecs.add(StoredType.TIMERS);
+      return Offers::timers;
     }
     throw mistake(
         "asks for a "
             + wanted.getName()
-            + ". Its constructor may take a Store, a Codec<T>, a Clock, a"
+            + ". Its constructor may take a Store, a Codec<T>, Timers<S>, a Clock, a"
             + " RandomGenerator and values marked @Setting; a nested class must be static");
   }
 
@@ -139,7 +150,13 @@ final class Factory {
     return usesStore;
   }
 
-  /** Whether the service asks for a clock or for random numbers. */
+  void requireTimersOf(Class<?> contract) {
+    if (!timed.stream().allMatch(contract::equals)) {
+      throw mistake("may ask only for Timers<" + contract.getSimpleName() + ">");
+    }
+  }
+
+  /** Whether the service asks for a clock, random numbers or timers. */
   boolean usesContext() {
     return usesContext;
   }
@@ -152,8 +169,9 @@ final class Factory {
     return codecs.stream().distinct().toList();
   }
 
-  Object create(Store store, WriteContext context, RowGuard guard, Supplier<Rules> rules) {
-    Offers offers = new Offers(store, context, guard, rules);
+  Object create(
+      Store store, Timers<?> timers, WriteContext context, RowGuard guard, Supplier<Rules> rules) {
+    Offers offers = new Offers(store, timers, context, guard, rules);
     Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
     try (ContextLoader unused = new ContextLoader(type.getClassLoader())) {
       return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));

@@ -92,6 +92,11 @@ public record Schema(
     return state.equals(Shape.VOID);
   }
 
+  /** Whether a partition may have anything in its {@link DueIndex}. */
+  public boolean hasDueWork() {
+    return codecs != null && codecs.contains(StoredType.TIMERS);
+  }
+
   /** What each key saves, or null unless the service is a {@code KeyState}. */
   public @Nullable Shape keyState() {
     return codecs == null

@@ -119,6 +119,9 @@ public final class Schemas {
   }
 
   static String lacksCodec(Schema node, StoredType stored) {
+    if (stored.equals(StoredType.TIMERS)) {
+      return "the cluster may hold timers, but this node's service has none. Keep Timers in its constructor.";
+    }
     return ("the cluster may hold rows from a Codec of %s, but this node's codecs are %s. A new"
             + " version may add optional fields at the end, and enum constants; it must keep"
             + " the rest, and the order of the constants in a set or among a map's keys. For"

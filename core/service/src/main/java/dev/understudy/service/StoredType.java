@@ -14,6 +14,9 @@ public record StoredType(String name, Shape shape) {
   /** The name under which what a {@code KeyState} saves is listed. No Java type has it. */
   static final String KEY_STATE = "(KeyState)";
 
+  /** Listed for a service that asks for timers, so that no later version leaves them unfired. */
+  static final StoredType TIMERS = new StoredType("(Timers)", Shape.of(Shape.Kind.INSTANT));
+
   boolean isKeyState() {
     return name.equals(KEY_STATE);
   }
@@ -25,6 +28,7 @@ public record StoredType(String name, Shape shape) {
   List<StoredType> candidates(List<StoredType> peers, List<StoredType> others) {
     return others.stream()
         .filter(other -> other.isKeyState() == isKeyState())
+        .filter(other -> other.equals(TIMERS) == equals(TIMERS))
         .filter(other -> other.name.equals(name) || !isNamedIn(others) || !other.isNamedIn(peers))
         .toList();
   }

@@ -24,7 +24,11 @@ public final class SystemGroups {
     /** What a service keeps in {@code Store.own}. */
     TABLE,
     /** What a {@code KeyState} or a {@code HeapState} has saved. */
-    SAVED_STATE
+    SAVED_STATE,
+    /** A key's {@link TimerRow}s, by name. */
+    TIMERS,
+    /** The partition's {@link DueIndex}. */
+    DUE
   }
 
   /** What the name of a key's group says. The table is empty outside its space. */

@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The time and randomness of the write that is being applied, as the primary logged them. */
 final class WriteContext implements RandomGenerator {
+  private static final String OFFERED = "the clock or random numbers";
+
   private final Runnable onUse;
   private boolean writing;
   private long wallMillis;
@@ -33,7 +35,7 @@ final class WriteContext implements RandomGenerator {
 
   @Override
   public long nextLong() {
-    checkWriting();
+    use(OFFERED);
     if (random == null) {
       random = new SplittableRandom(seed);
     }
@@ -44,9 +46,10 @@ final class WriteContext implements RandomGenerator {
     return new LoggedClock(ZoneOffset.UTC);
   }
 
-  private void checkWriting() {
+  /** Throws outside a write. */
+  void use(String what) {
     if (!writing) {
-      throw new Misuse("only a @Write method may use the clock or random numbers");
+      throw new Misuse("only a @Write method may use " + what);
     }
     onUse.run();
   }
@@ -60,7 +63,7 @@ final class WriteContext implements RandomGenerator {
 
     @Override
     public Instant instant() {
-      checkWriting();
+      use(OFFERED);
       return Instant.ofEpochMilli(wallMillis);
     }
 

@@ -290,6 +290,9 @@ public final class Node {
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
       Schema own = service.description();
+      if (own.hasDueWork()) {
+        replicas.expectDueWork();
+      }
       calls =
           new Calls(
               parts,

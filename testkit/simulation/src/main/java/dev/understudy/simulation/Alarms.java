@@ -4,6 +4,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor.Harm;
 import dev.understudy.log.SharedLog;
 import dev.understudy.node.Node;
+import dev.understudy.node.replica.DueQueue;
 import dev.understudy.protocol.Config;
 import dev.understudy.simulation.check.Configurations;
 import dev.understudy.simulation.check.Prospects;
@@ -43,8 +44,10 @@ final class Alarms {
 
   private final Cluster cluster;
   private final Configurations configurations;
+  private final boolean hasClockJumps;
 
-  Alarms(Cluster cluster, Configurations configurations) {
+  Alarms(Cluster cluster, Configurations configurations, boolean hasClockJumps) {
+    this.hasClockJumps = hasClockJumps;
     this.cluster = cluster;
     this.configurations = configurations;
   }
@@ -53,6 +56,11 @@ final class Alarms {
     Host host = cluster.hostOf(machine);
     if (alarm.contains(GAP)) {
       return false;
+    } else if (alarm.startsWith(DueQueue.JUMP_ALARM)) {
+      return hasClockJumps;
+    } else if (alarm.contains(DueQueue.DROP_ALARM)) {
+      // The check of the history objects to a dropped call.
+      return true;
     } else if (OF_OWN_DAMAGE.stream().anyMatch(alarm::contains)) {
       return host != null && host.mayHalt && host.harms.contains(Harm.DAMAGED);
     } else if (alarm.equals(SharedLog.OLD_IMAGE_ALARM)) {

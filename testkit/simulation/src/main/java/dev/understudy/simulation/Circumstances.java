@@ -102,6 +102,20 @@ final class Circumstances implements Conditions {
         && hindrances.stream().allMatch(each -> each.nanos < from);
   }
 
+  /** Whether the partition's members can commit as they are, with no fault on any of them. */
+  boolean canCommit(int partition) {
+    Config config = checkers.configurations().of(partition);
+    return config != null
+        && config.primary().node() != NodeIds.NONE
+        && config.allowsCommits()
+        && config.members().stream()
+            .allMatch(
+                member ->
+                    cluster.node(member.node()).isRunning()
+                        && cluster.node(member.node()).faults.isEmpty()
+                        && areLinked(config.primary().node(), member.node()));
+  }
+
   private void look() {
     world.after(PERIOD, this::look);
     world.deliverKeyed();

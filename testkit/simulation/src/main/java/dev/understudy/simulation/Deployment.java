@@ -7,11 +7,15 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Admissions;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.Dropped;
 import dev.understudy.service.ForwardingMachine;
+import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
 import dev.understudy.service.WrappedService;
+import dev.understudy.simulation.check.SystemWrites;
+import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.workload.check.HostedMachine;
 import dev.understudy.workload.check.Reruns;
 import dev.understudy.workload.history.Request;
@@ -23,6 +27,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +50,15 @@ final class Deployment implements Reruns {
   /** Without the id's date, which a client renews if it has expired unused. */
   private final Map<RequestId, Applied> byId = new ConcurrentHashMap<>();
 
+  private final SystemCalls systemCalls = new SystemCalls();
+
   private record Applied(long term, Inputs inputs) {}
 
   Deployment(BoundService service, boolean records, boolean misbehaves, CallWatch calls) {
     this.misbehaves = misbehaves;
     this.calls = calls;
     versions.add(service);
-    this.records = records;
+    this.records = records || service.description().hasDueWork();
   }
 
   /**
@@ -93,17 +100,25 @@ final class Deployment implements Reruns {
   }
 
   /** Only an entry that was applied counts: a deposed primary may have run the same id in vain. */
-  void onApplied(Entry entry) {
-    entry.carried().forEach(this::onApplied);
+  void onApplied(int partition, Entry entry, long nanos) {
+    entry.carried().forEach(each -> onApplied(partition, each, nanos));
     Write write = entry.write();
-    if (write == null || bySeed.isEmpty()) {
+    if (write == null || !records) {
       return;
+    }
+    Write named = SystemWrites.named(partition, entry);
+    if (SystemCommand.isIn(write) && SystemCommand.callOf(entry) != null) {
+      byte[] result = Objects.requireNonNull(entry.effect()).result();
+      if (!(misbehaves && Dropped.is(result))) {
+        systemCalls.onApplied(
+            named, result, versions.get(versions.size() - 1).description(), nanos);
+      }
     }
     Inputs inputs = bySeed.get(dev.understudy.state.machine.PartitionMachine.seedOf(entry, write));
     if (inputs != null) {
       // An id takes effect twice only if an operator gave up the first time.
       byId.merge(
-          new RequestId(write.client(), write.sequence(), 0),
+          new RequestId(named.client(), named.sequence(), 0),
           new Applied(entry.term(), inputs),
           (one, other) -> one.term >= other.term ? one : other);
     }
@@ -124,6 +139,16 @@ final class Deployment implements Reruns {
     RequestId id = RequestId.parse(write.id());
     Applied applied = byId.get(new RequestId(id.client(), id.sequence(), 0));
     return applied == null ? null : applied.inputs;
+  }
+
+  @Override
+  public List<Request> systemCalls(String key) {
+    return systemCalls.of(key);
+  }
+
+  @Override
+  public boolean claim(Request write, KeyedStore model) {
+    return systemCalls.claim(write, model);
   }
 
   @Override

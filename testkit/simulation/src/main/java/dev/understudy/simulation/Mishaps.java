@@ -31,7 +31,7 @@ final class Mishaps implements Monitor {
     this.cluster = cluster;
     this.watch = watch;
     this.tracing = tracing;
-    alarms = new Alarms(cluster, watch.checkers.configurations());
+    alarms = new Alarms(cluster, watch.checkers.configurations(), watch.hasClockJumps);
   }
 
   @Override

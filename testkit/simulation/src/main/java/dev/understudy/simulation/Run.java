@@ -5,6 +5,7 @@ import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
+import dev.understudy.simulation.check.TimersOnce;
 import dev.understudy.simulation.check.Violation;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
@@ -39,6 +40,7 @@ final class Run implements Injector.Listener {
   /** The workload ends its own phases, unless a client has been frozen for good. */
   private static final Duration OVERTIME = Duration.ofMinutes(10);
 
+  private static final Duration TIMERS_LIMIT = Duration.ofSeconds(30);
   private static final Duration STORM_PERIOD = Duration.ofMillis(100);
   private static final long PROGRESS_NANOS = 5_000_000_000L;
 
@@ -55,6 +57,7 @@ final class Run implements Injector.Listener {
   private final Meter meter;
   private final Harms harms;
   private final Circumstances circumstances;
+  private final @Nullable TimersOnce timers;
   private final Map<Fault, ArrayDeque<List<LongConsumer>>> drawnFaults = new HashMap<>();
   private final List<Fault> unfired;
   private long reportedAt = startedAt;
@@ -75,6 +78,8 @@ final class Run implements Injector.Listener {
     load = new Load(scenario, service, options.subject.workload(service), Part.WHOLE, options.seed);
     load.rerunWith(watch.deployment);
     load.hint(watch.checkers.trueOrder());
+    BoundService latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
+    timers = latest.description().hasDueWork() ? watch.checkers.expectTimers() : null;
     if (recovers()) {
       watch.checkers.expectRecoveries();
       load.revise(
@@ -240,7 +245,25 @@ final class Run implements Injector.Listener {
     }
     clients.begin(LoadDriver::readBack);
     world.runUntil(() -> mustStop() || clients.areDone(), OVERTIME);
+    if (timers != null && !watch.hasClockJumps) {
+      awaitTimers(timers);
+    }
     return !mustStop();
+  }
+
+  /** Those that were due during the workload must fire wherever a write could be committed. */
+  private void awaitTimers(TimersOnce set) {
+    long endMillis = set.wallMillis();
+    world.runUntil(
+        () -> mustStop() || set.partitionsDueBy(endMillis).findAny().isEmpty(), TIMERS_LIMIT);
+    if (!mustStop() && (disturbedAt == 0 || circumstances.hasOwedAll())) {
+      set.partitionsDueBy(endMillis)
+          .filter(circumstances::canCommit)
+          .findFirst()
+          .ifPresent(
+              partition ->
+                  watch.verdicts.broken(TimersOnce.RULE, partition, "a timer has not fired"));
+    }
   }
 
   private void watchForStorm() {

@@ -72,11 +72,12 @@ public final class Subject {
   }
 
   private static Class<?> inboxOf(Scenario scenario) {
+    boolean timed = scenario.settings().flag("inbox_timers", false);
     return switch (scenario.settings().text("inbox_state", "store")) {
-      case "own" -> OwnInbox.class;
-      case "key" -> KeyInbox.class;
-      case "heap" -> PartitionInbox.class;
-      default -> StoredInbox.class;
+      case "own" -> timed ? TimedInbox.InTables.class : OwnInbox.class;
+      case "key" -> timed ? TimedInbox.ByKey.class : KeyInbox.class;
+      case "heap" -> timed ? TimedInbox.OnHeap.class : PartitionInbox.class;
+      default -> timed ? TimedInbox.InTables.class : StoredInbox.class;
     };
   }
 

@@ -21,6 +21,7 @@ import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.simulation.trace.Sighting;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
+import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fleet;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class Watch {
   final Verdicts verdicts;
   final Checkers checkers;
   final Deployment deployment;
+  final boolean hasClockJumps;
 
   /** Null unless the run makes backups. */
   final @Nullable ArchiveCheck archive;
@@ -73,6 +75,8 @@ final class Watch {
     this.service = service;
     this.trace = trace;
     this.timeline = timeline;
+    hasClockJumps =
+        scenario.faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.CLOCK_JUMP);
     Fleet fleet = scenario.fleet();
     verdicts = new Verdicts(world::nanos);
     checkers =
@@ -219,7 +223,7 @@ final class Watch {
     public void onApplied(int partition, Entry entry, CallMessage.Status status, byte[] result) {
       super.onApplied(partition, entry, status, result);
       env.did(Work.WRITE);
-      deployment.onApplied(entry);
+      deployment.onApplied(partition, entry, machine.trueNanos());
       checks.onApplied(partition, entry, status, result);
       if (archive != null) {
         machine.tell(() -> archive.onApplied(partition, entry));

@@ -10,6 +10,8 @@ import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.state.machine.Fire;
+import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Upgrade;
@@ -114,7 +116,11 @@ public class OwnRowsTest {
   @Test
   void aClientsSystemCommandIsRefusedAsAWriteAndAsARead() {
     for (SystemCommand command :
-        List.<SystemCommand>of(new Upgrade(), RestoreStep.bare(1, 0, false))) {
+        List.<SystemCommand>of(
+            new Upgrade(),
+            new ListDue(0),
+            new Fire(new byte[0], 0, TABLES.contract().method("add").encode("ann", "t", 1L)),
+            RestoreStep.bare(1, 0, false))) {
       byte[] bytes = command.encode();
       assertSays("not known", rig.await(rig.sendCommand(bytes, "add", "ann", "t", 1L)));
       assertSays("not known", rig.await(rig.sendCommand(bytes, "kept", "ann")));

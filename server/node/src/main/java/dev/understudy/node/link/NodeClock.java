@@ -3,10 +3,12 @@ package dev.understudy.node.link;
 import dev.understudy.env.Environment;
 import java.util.Arrays;
 
-/** A node's three notions of time beyond the monotonic clock. */
+/** A node's notions of time beyond the monotonic clock. */
 public final class NodeClock {
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final long LONG_PAUSE_NANOS = 500_000_000L;
+
+  public final SteadyTime steady;
 
   private final Environment env;
   private long turnNanos;
@@ -21,6 +23,7 @@ public final class NodeClock {
     this.env = env;
     lastTickNanos = env.nanos();
     wallOffsetMillis = offsetOf(env.wallMillis(), lastTickNanos);
+    steady = new SteadyTime(wallOffsetMillis, lastTickNanos / NANOS_PER_MILLI);
   }
 
   /** A reading shared by this turn's writes. It is too stale to check a lease against. */
@@ -43,6 +46,11 @@ public final class NodeClock {
   /** The cluster's wall time, which one wrong clock cannot move. */
   public long wallMillis() {
     return turnNanos() / NANOS_PER_MILLI + wallOffsetMillis;
+  }
+
+  /** The {@link SteadyTime}, which is never after {@link #wallMillis}. */
+  public long steadyMillis() {
+    return turnNanos() / NANOS_PER_MILLI + steady.offsetMillis();
   }
 
   /** Notes a tick that was due after that interval. */
@@ -76,6 +84,7 @@ public final class NodeClock {
     // With no majority, the clock that has not jumped is the better guess.
     boolean lowIsSteadier = Math.abs(low - wallOffsetMillis) < Math.abs(high - wallOffsetMillis);
     wallOffsetMillis = lowIsSteadier ? low : high;
+    steady.onCompared(low, peers, lastTickNanos / NANOS_PER_MILLI);
   }
 
   static long offsetOf(long wallMillis, long nanos) {

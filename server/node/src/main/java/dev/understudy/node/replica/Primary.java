@@ -181,8 +181,8 @@ final class Primary implements Role {
   }
 
   /**
-   * A read waits for one only behind an earlier term's write or a recovery, or behind a change of
-   * version.
+   * A read waits for one only behind an earlier term's write or a recovery, or behind a system
+   * write.
    */
   private boolean isCommitAwaited() {
     if (!writes.isEmpty()) {
@@ -190,10 +190,10 @@ final class Primary implements Role {
     } else if (!isServing()) {
       return isLeading() && !isHistorySettled();
     }
-    return writes.isUpgrading();
+    return writes.isReadBehindSystemWrite();
   }
 
-  private void noteCaller() {
+  void noteCaller() {
     if (askedNanos == 0 && isCommitAwaited()) {
       askedNanos = parts.clock().turnNanos();
     }

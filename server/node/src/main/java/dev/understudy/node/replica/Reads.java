@@ -96,7 +96,7 @@ final class Reads {
         .observer()
         .onRead(replica.partition, primary.term, state.appliedIndex(), leased);
     running.add(read);
-    primary.writes.upgradeIfDue();
+    primary.writes.onRead();
     state.read(read.request.command(), read);
     return true;
   }

@@ -54,6 +54,9 @@ public final class Replicas {
   /** The version of a heap service's code that the managers have enabled, if it has versions. */
   long enabledVersion = Versions.UNNAMED;
 
+  /** Null unless the service can have due work. */
+  @Nullable DueQueue dueQueue;
+
   boolean saturated;
   long writes;
   long reads;
@@ -101,6 +104,11 @@ public final class Replicas {
   /** The latest configuration known here. */
   public @Nullable Config configOf(int partition) {
     return assignments.configOf(partition);
+  }
+
+  /** Has each primary look for due work. It must come before any partition is assigned. */
+  public void expectDueWork() {
+    dueQueue = new DueQueue(parts);
   }
 
   /** Has the partitions led here move to the enabled version of a heap service's code. */

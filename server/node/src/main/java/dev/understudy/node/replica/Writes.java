@@ -50,7 +50,10 @@ final class Writes {
   /** Entries that the state has completed and that are not yet logged, or null if there is none. */
   private @Nullable List<Entry> ran;
 
-  private final PartitionState.Completed onRan = this::onRan;
+  /** Null unless the service can have any. */
+  private final @Nullable DueWork due;
+
+  private final PartitionState.Completed onCompleted = this::onCompleted;
   private long lastLoggedIndex;
 
   /** Writes that have run, and whose outcome the entry that carries them will bring. */
@@ -59,8 +62,11 @@ final class Writes {
   /** The version of a heap service's code to which the state has been asked to pass. */
   private long askedVersion = Versions.UNNAMED;
 
-  /** The last entry at which it did. */
-  private long upgradeIndex;
+  /** The last entry in which a system command has taken effect. */
+  private long lastSystemIndex;
+
+  /** The last entry that a caller's read may have to wait for. */
+  private long lastReadIndex;
 
   // One linked queue, whose numbered writes come before those that are not yet.
   private @Nullable Taken oldest;
@@ -83,6 +89,7 @@ final class Writes {
   Writes(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
+    due = replica.node.dueQueue == null ? null : new DueWork(primary, replica.node.dueQueue);
     idWindowMillis = replica.node.parts.state().idWindowMillis();
   }
 
@@ -171,21 +178,30 @@ final class Writes {
   private void upgrade() {
     if (askedVersion != replica.node.enabledVersion && canRun()) {
       askedVersion = replica.node.enabledVersion;
-      run(
-          new Upgrade().toWrite(),
-          entry -> {
-            upgradeIndex = entry.effect() == null ? upgradeIndex : entry.index();
-            onRan(entry);
-            replica.node.watch(primary);
-          });
+      runSystem(new Upgrade().encode());
     }
   }
 
-  boolean isUpgrading() {
-    return upgradeIndex > replica.commitIndex();
+  /** Logs an encoded {@link SystemCommand} if it {@link #canRun}, and returns its index. */
+  long runSystem(byte[] command) {
+    run(SystemCommand.writeOf(replica.partition, command), onCompleted);
+    return lastNumberedIndex;
   }
 
-  private boolean canRun() {
+  void onRead() {
+    upgradeIfDue();
+    lastReadIndex = lastNumberedIndex;
+    if (isReadBehindSystemWrite()) {
+      primary.noteCaller();
+    }
+  }
+
+  /** Nobody else waits for one, so by itself it never makes a partition go on with one copy. */
+  boolean isReadBehindSystemWrite() {
+    return Math.min(lastSystemIndex, lastReadIndex) > replica.commitIndex();
+  }
+
+  boolean canRun() {
     if (!primary.isLeading()) {
       return false;
     }
@@ -202,9 +218,10 @@ final class Writes {
     if ((millis != idWindowMillis || (mayHoldIds && allAreOld)) && canRun()) {
       idWindowMillis = millis;
       replica.state.run(
-          Entry.opening(primary.term, ++lastNumberedIndex, clock.wallMillis(), millis), onRan);
+          Entry.opening(primary.term, ++lastNumberedIndex, clock.wallMillis(), millis),
+          onCompleted);
       // Ids age only by logged time, and an idle partition would keep them all.
-      run(null, onRan);
+      run(null, onCompleted);
       mayHoldIds = !allAreOld;
       replica.node.watch(primary);
     }
@@ -228,6 +245,32 @@ final class Writes {
       replica.node.appends.add(primary);
     }
     ran.add(entry);
+    if (due != null) {
+      due.onRan(entry);
+    }
+  }
+
+  /** Takes an entry that was not numbered for a caller, or has no write of its own. */
+  private void onCompleted(Entry entry) {
+    for (Entry each : entry.writes()) {
+      if (SystemCommand.isIn(Objects.requireNonNull(each.write()))) {
+        onSystemOutcome(Objects.requireNonNull(each.effect()), entry.index());
+      } else {
+        awaitingCarrier.remove().settle(each, entry.index());
+      }
+    }
+    onRan(entry);
+    replica.node.watch(primary);
+  }
+
+  private void onSystemOutcome(Effect effect, long index) {
+    if (effect.kind() == Effect.Kind.RAN) {
+      lastSystemIndex = index;
+      primary.noteCaller();
+    }
+    if (due != null) {
+      due.onSystemOutcome(effect);
+    }
   }
 
   /** A turn's writes share a run, so that every later step visits the partition once for all. */
@@ -269,6 +312,9 @@ final class Writes {
     }
     upgradeIfDue();
     runWaiting();
+    if (due != null) {
+      due.onApplied(index);
+    }
   }
 
   /** Logs the parts of a released heap state's conversion that are due. No write runs meanwhile. */
@@ -288,6 +334,9 @@ final class Writes {
   /** Sends everyone elsewhere. The next primary may still commit a write that was logged. */
   void abandon() {
     firstUnnumbered = null;
+    if (due != null) {
+      due.abandon();
+    }
     replica.state.endTerm();
     while (oldest != null) {
       Taken taken = remove(oldest);
@@ -365,13 +414,11 @@ final class Writes {
     public void accept(Entry completed) {
       if (completed.write() != null) {
         settle(completed, index);
+        onRan(completed);
       } else {
         awaitingCarrier.add(this);
-        completed
-            .carried()
-            .forEach(each -> awaitingCarrier.remove().settle(each, completed.index()));
+        onCompleted(completed);
       }
-      onRan(completed);
     }
 
     private void settle(Entry own, long answerIndex) {

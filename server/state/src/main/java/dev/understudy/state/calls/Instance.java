@@ -38,13 +38,16 @@ final class Instance {
     Entry entry = request.entry();
     StateMachine target = machine();
     store.setWritable(true);
+    SystemHandler handler = request.handler();
     byte[] result =
-        target.write(
-            request.bytes(),
-            request.offset(),
-            request.length(),
-            entry.wallMillis(),
-            PartitionMachine.seedOf(entry, request.write()));
+        handler != null && !handler.claim(store)
+            ? new byte[0]
+            : target.write(
+                request.bytes(),
+                request.offset(),
+                request.length(),
+                entry.wallMillis(),
+                PartitionMachine.seedOf(entry, request.write()));
     store.setWritable(false);
     return result;
   }

@@ -135,11 +135,17 @@ final class Runner {
   }
 
   /** The same, and gives its outcome. */
-  Effect drop(RowCall call, Request request, Throwable failure) {
+  Effect drop(PartitionMachine machine, RowCall call, Request request, Throwable failure) {
     discard(call);
     return failure instanceof StoreCall.Crowded
         ? NO_ROOM
-        : dropped(request, Invocation.causeOf(failure));
+        : afterDrop(machine, request, dropped(request, Invocation.causeOf(failure)));
+  }
+
+  /** A system command may have to note that its call was dropped. */
+  Effect afterDrop(PartitionMachine machine, Request request, Effect dropped) {
+    SystemHandler handler = request.handler();
+    return handler == null ? dropped : handler.afterDrop(this, machine, dropped);
   }
 
   Effect dropped(Request request, String cause) {

@@ -66,8 +66,9 @@ final class SharedSaves {
       return Request.toWrite(draft, Objects.requireNonNull(draft.write()));
     }
 
+    /** A system command whose call was dropped has changes of its own to log. */
     private boolean isCall() {
-      return draft.write() != null && (command == null || command.call() != null);
+      return command == null ? draft.write() != null : command.call() != null && verdict == null;
     }
   }
 
@@ -147,7 +148,7 @@ final class SharedSaves {
     } else if (oldest.command instanceof Upgrade) {
       runner.shared.queue.add(new UpgradeJob(calls, runner, this, oldest.draft, turn != null));
     } else {
-      calls.runAlone(oldest.draft, entry -> onCompleted(List.of(entry), 0));
+      calls.runAlone(oldest.draft, oldest.verdict, entry -> onCompleted(List.of(entry), 0));
     }
   }
 

@@ -112,18 +112,19 @@ public final class StoreCalls {
   public void run(Entry draft, Completed then) {
     runnerTerm = draft.term();
     if (shared.host.service().usesStore()) {
-      runAlone(draft, then);
+      runAlone(draft, null, then);
     } else {
       saves().add(draft, then);
     }
   }
 
-  void runAlone(Entry draft, Completed then) {
+  /** With a verdict, its call has been dropped and does not run again. */
+  void runAlone(Entry draft, @Nullable Effect verdict, Completed then) {
     Write write = draft.write();
     if (write == null) {
       shared.queue.add(track, () -> draft, then);
     } else {
-      shared.queue.add(new Run(runner(), Request.toWrite(draft, write), then));
+      shared.queue.add(new Run(runner(), Request.toWrite(draft, write), verdict, then));
     }
   }
 
@@ -413,7 +414,8 @@ public final class StoreCalls {
         // It may have been revoked for that alone, and can be tried on the next primary.
         return;
       }
-      onOutcome(failure == null ? ended.effect() : by.drop(ended, request, failure));
+      onOutcome(
+          failure == null ? ended.effect() : by.drop(backing.machine(), ended, request, failure));
       if (failure != null && !(failure instanceof StoreCall.Crowded)) {
         warning = by.warningOf(request, failure);
       }
@@ -439,11 +441,18 @@ public final class StoreCalls {
 
   private final class Run extends Call {
     private final Completed then;
+    private final @Nullable Effect verdict;
     private @Nullable Entry ran;
 
-    Run(Runner by, Request request, Completed then) {
+    Run(Runner by, Request request, @Nullable Effect verdict, Completed then) {
       super(by, request, then.deadlineNanos());
+      this.verdict = verdict;
       this.then = then;
+    }
+
+    @Override
+    @Nullable Effect screen(PartitionMachine machine) {
+      return verdict == null ? super.screen(machine) : by.afterDrop(machine, request, verdict);
     }
 
     @Override
@@ -485,7 +494,7 @@ public final class StoreCalls {
 
     @Override
     @Nullable Effect screen(PartitionMachine machine) {
-      String bar = track.barOn(request.bytes(), queuedNanos);
+      String bar = request.handler() != null ? null : track.barOn(request.bytes(), queuedNanos);
       if (bar != null) {
         return by.dropped(request, bar);
       }

@@ -1,6 +1,9 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
+import dev.understudy.service.KeyedStore;
+import dev.understudy.state.machine.Fire;
+import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.SystemCommand;
@@ -14,10 +17,24 @@ interface SystemHandler {
   /** Its outcome, or null if that takes a run of its call. */
   @Nullable Effect screen(Runner by, PartitionMachine machine, Request request);
 
+  /** As {@link SystemCommand#claim}. */
+  default boolean claim(KeyedStore store) {
+    return true;
+  }
+
+  /** Its outcome if its call has been dropped, and the claim with it. */
+  default Effect afterDrop(Runner by, PartitionMachine machine, Effect dropped) {
+    return dropped;
+  }
+
   /** An upgrade is no request, and has an {@link UpgradeJob}. */
   static SystemHandler of(SystemCommand command) {
     if (command instanceof RestoreStep step) {
       return new RestoreHandler(step);
+    } else if (command instanceof ListDue list) {
+      return new ListDueHandler(list.throughMillis());
+    } else if (command instanceof Fire fire) {
+      return new FireHandler(fire);
     }
     throw new IllegalArgumentException(command + " is not run as a request");
   }

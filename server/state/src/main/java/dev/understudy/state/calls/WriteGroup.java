@@ -58,13 +58,16 @@ final class WriteGroup extends HeapJob {
               ? Runner.NO_ROOM
               : by.screen(machine, request, place != null && chains.isNext(0, 0, place));
       Id id = new Id(write.client(), write.sequence());
-      Integer first = runs.get(id);
+      boolean hasId = request.handler() == null;
+      Integer first = hasId ? runs.get(id) : null;
       if (known != null && known.kind() != Effect.Kind.RAN) {
         plans.add(new Plan(known, 0, false));
       } else if (first != null) {
         plans.add(new Plan(plans.get(first).known, plans.get(first).run, true));
       } else {
-        runs.put(id, plans.size());
+        if (hasId) {
+          runs.put(id, plans.size());
+        }
         Effect dropped = each.verdict != null ? each.verdict : known;
         plans.add(new Plan(dropped, running.size(), false));
         if (dropped == null) {

@@ -12,7 +12,11 @@ import org.jspecify.annotations.Nullable;
 /** A {@link SystemCommand} in bytes: four zeros, four letters for its kind, and its record. */
 final class SystemCodec {
   private static final List<Kind<?>> KINDS =
-      List.of(kind("RST1", RestoreStep.class), kind("UPG1", Upgrade.class));
+      List.of(
+          kind("RST1", RestoreStep.class),
+          kind("UPG1", Upgrade.class),
+          kind("DUE1", ListDue.class),
+          kind("FIR1", Fire.class));
 
   private record Kind<T extends SystemCommand>(long mark, Class<T> type, Codec<T> codec) {
     byte[] encode(SystemCommand command) {

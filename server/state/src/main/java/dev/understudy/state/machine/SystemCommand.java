@@ -1,8 +1,11 @@
 package dev.understudy.state.machine;
 
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.KeyedStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,19 +15,30 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It has no request id. Each kind is safe to repeat because of the state that it reads.
  */
-public sealed interface SystemCommand permits RestoreStep, Upgrade {
+public sealed interface SystemCommand permits RestoreStep, Upgrade, ListDue, Fire {
   /** The service's call that it runs, if it runs one. */
   default byte @Nullable [] call() {
     return null;
+  }
+
+  /**
+   * Comes just before that call, as a part of it. It changes the rows so that the call cannot run
+   * again, or returns false if they show that it must not run.
+   */
+  default boolean claim(KeyedStore store) {
+    return true;
   }
 
   default byte[] encode() {
     return SystemCodec.encode(this);
   }
 
-  /** The write with which a primary logs it of its own accord. */
-  default Write toWrite() {
-    return new Write(0, 0, 0, 0, encode());
+  /**
+   * The write with which a primary logs an encoded command of its own accord. The partition stands
+   * for the client, so that each has other random numbers.
+   */
+  static Write writeOf(int partition, byte[] command) {
+    return new Write(partition, 0, 0, 0, command);
   }
 
   static boolean isIn(Write write) {
@@ -43,9 +57,14 @@ public sealed interface SystemCommand permits RestoreStep, Upgrade {
         : null;
   }
 
-  /** The service's call that a write runs, whoever made it, or null if it runs none. */
-  static byte @Nullable [] callOf(Write write) {
-    SystemCommand command = in(write);
-    return command == null ? write.command() : command.call();
+  /** The service's call that an entry's write has run, whoever made it, or null if it ran none. */
+  static byte @Nullable [] callOf(Entry entry) {
+    Write write = entry.write();
+    Effect effect = entry.effect();
+    SystemCommand command = write == null ? null : in(write);
+    if (command == null) {
+      return write == null || write.length() == 0 ? null : write.command();
+    }
+    return effect == null || effect.result().length == 0 ? null : command.call();
   }
 }

@@ -110,6 +110,30 @@ public final class Changes {
     return slot;
   }
 
+  /** Shows the rows that an entry puts, and with a null value those that it deletes one by one. */
+  public static void forEachRow(Entry entry, RowWatcher watcher) {
+    Effect effect = Objects.requireNonNull(entry.effect());
+    Write write = Objects.requireNonNullElse(entry.write(), NO_WRITE);
+    Decoder in = new Decoder(effect.bytes(), effect.offset(), effect.length());
+    byte[] name = {};
+    while (in.remaining() > 0) {
+      int kind = in.getByte();
+      byte[] key = in.getBytes();
+      switch (kind) {
+        case GROUP -> name = key;
+        case PUT -> watcher.onRow(name, key, readValue(write, in));
+        case DELETE -> watcher.onRow(name, key, null);
+        default -> in.skip(in.getCount());
+      }
+    }
+  }
+
+  /** See {@link #forEachRow}. */
+  @FunctionalInterface
+  public interface RowWatcher {
+    void onRow(byte[] group, byte[] key, @Nullable Text value);
+  }
+
   private static int compareNext(Decoder in, byte[] other) {
     int from = in.skip(in.getCount());
     return Arrays.compareUnsigned(in.array(), from, in.position(), other, 0, other.length);

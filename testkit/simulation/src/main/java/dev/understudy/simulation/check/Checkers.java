@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Feeds what every process does to the checkers. An observer digests on its machine's thread, and
@@ -44,12 +45,15 @@ public final class Checkers {
   /** Empty unless an operator may recover partitions, because it keeps every entry. */
   private final List<AcceptedLosses> accepted = new ArrayList<>();
 
+  private final Function<Entry, String> describe;
+  private @Nullable TimersOnce timers;
   private final LongSupplier clock;
   private final Verdicts verdicts;
 
   public Checkers(
       Rules rules, Function<Entry, String> describe, LongSupplier clock, Verdicts verdicts) {
     int partitions = rules.partitions();
+    this.describe = describe;
     this.clock = clock;
     this.verdicts = verdicts;
     configurations = new Configurations(partitions, rules.replicas(), clock, verdicts);
@@ -101,6 +105,12 @@ public final class Checkers {
     for (int partition = 0; partition < configurations.partitions(); partition++) {
       accepted.add(new AcceptedLosses(partition, verdicts));
     }
+  }
+
+  /** To be called before anything is applied, if the service may set timers. */
+  public TimersOnce expectTimers() {
+    timers = new TimersOnce(configurations.partitions(), describe, verdicts);
+    return timers;
   }
 
   /** The operator is about to accept a dry run that keeps all through that entry. */
@@ -212,6 +222,9 @@ public final class Checkers {
               applied.nanos,
               applied.executed.stream().map(Execution::named).toList()));
     }
+    if (timers != null) {
+      timers.onFirstApplied(partition, entry);
+    }
     for (Execution each : applied.executed) {
       once.onExecuted(partition, entry, idDigestOf(each.write), each.resultDigest);
       if (!each.dropped) {
@@ -223,6 +236,9 @@ public final class Checkers {
   private void fork(int partition, Entry first, AcceptedLosses recovery) {
     replicas.forgetFrom(partition, first.index());
     once.forget(partition);
+    if (timers != null) {
+      timers.forget(partition);
+    }
     recovery.fork(first).forEach(kept -> once.remember(partition, kept.idDigest(), kept.result()));
     order.forget(recovery::hasLostUndated);
   }

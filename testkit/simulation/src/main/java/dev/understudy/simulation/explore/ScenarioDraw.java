@@ -229,14 +229,22 @@ final class ScenarioDraw {
     scenario = scenario.withBursts(List.of());
   }
 
-  /** A state that is saved whole at each write must stay small. */
+  /**
+   * A state that is saved whole at each write must stay small, and so must one that the model
+   * copies.
+   */
   private void inboxState(Dice kinds) {
-    if (scenario.workload().maxBodyBytes() <= 100
-        && scenario.workload().keep() <= 20
-        && kinds.oneIn(2)) {
+    if (scenario.workload().maxBodyBytes() > 100 || scenario.workload().keep() > 20) {
+      return;
+    } else if (kinds.oneIn(2)) {
       set("settings.inbox_state", kinds.pick("key", "heap", "heap"));
-    } else if (kinds.oneIn(6)) {
+    } else if (kinds.oneIn(3)) {
       set("settings.inbox_state", "own");
+    } else {
+      return;
+    }
+    if (kinds.oneIn(2)) {
+      set("settings.inbox_timers", true);
     }
   }
 

@@ -21,6 +21,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a history, key by key, starting from a service with no data. */
@@ -125,13 +126,22 @@ public final class Checker {
                   List<Finding> found = new ArrayList<>();
                   history.forEachKey(
                       shard,
-                      (key, requests) -> checkKey(key, preparation.apply(requests, found), found));
+                      (key, requests) ->
+                          checkKey(
+                              key,
+                              preparation.apply(withSystemCalls(key, requests), found),
+                              found));
                   return found;
                 })
             .flatMap(List::stream)
             .sorted(Comparator.comparingLong(Checker::time))
             .toList();
     return new Verdict(history.size(), findings);
+  }
+
+  private List<Request> withSystemCalls(String key, List<Request> requests) {
+    List<Request> added = reruns.systemCalls(key);
+    return added.isEmpty() ? requests : Stream.concat(requests.stream(), added.stream()).toList();
   }
 
   private void checkKey(String key, List<Request> requests, List<Finding> found) {

@@ -110,7 +110,8 @@ final class ModelJudge implements Judge {
         Finding.of(search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
     if (finding != null && trial.usedContext && !reruns.isComplete()) {
       return undecided(
-          finding, "a write's time or randomness, which only the emulator can give to the model");
+          finding,
+          "a timer, or a write's time or randomness, which only the emulator can give to the model");
     } else if (finding != null && finding.certain() && varies(trial)) {
       return undecided(
           finding,
@@ -238,7 +239,8 @@ final class ModelJudge implements Judge {
       Run run = new Run(trial, new Placed(placed), store.copy());
       run.heap = heap;
       Reruns.Inputs inputs = Objects.requireNonNullElse(write.inputs, GUESSED_INPUTS);
-      if (inputs.version() < version && !service.usesStore()) {
+      if ((inputs.version() < version && !service.usesStore())
+          || !reruns.claim(write.request, run.store)) {
         return null;
       }
       StateMachine machine = run.open(inputs.version());

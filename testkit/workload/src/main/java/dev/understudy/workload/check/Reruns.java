@@ -1,13 +1,14 @@
 package dev.understudy.workload.check;
 
 import dev.understudy.service.BoundService;
+import dev.understudy.service.KeyedStore;
 import dev.understudy.workload.history.Request;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What a model needs in order to run a write again, and a history does not hold. Only the emulator
- * knows it. It says nothing of the order of writes, or of their results.
+ * knows it. It says nothing of the order of clients' writes, or of their results.
  */
 public interface Reruns {
   /**
@@ -25,6 +26,16 @@ public interface Reruns {
 
   /** Whether the inputs of every write that took effect are known. */
   boolean isComplete();
+
+  /** The calls that the system has made with a key, as for its timers. No client records them. */
+  default List<Request> systemCalls(String key) {
+    return List.of();
+  }
+
+  /** Does to the model's rows what comes before a write, and returns whether they let it run. */
+  default boolean claim(Request write, KeyedStore model) {
+    return true;
+  }
 
   /** It hears of the model's calls. */
   default HostedMachine.Watcher watcher() {

@@ -1,0 +1,69 @@
+package dev.understudy.service;
+
+import dev.understudy.api.Rows;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lists, by time, those of a partition's rows that call for work. Whatever changes such a row
+ * changes its item in the same write.
+ */
+public final class DueIndex {
+  /** Later than any item. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private static final byte[] NOTHING = {};
+
+  private final Rows rows;
+
+  /** A row of a key's group, and when it is due. The time is not negative. */
+  public record Item(long atMillis, byte[] group, byte[] row) {
+    public static Item of(byte[] key) {
+      Decoder in = new Decoder(key);
+      in.skip(Long.BYTES);
+      return new Item(Rows.number(key), in.getBytes(), in.getBytes());
+    }
+
+    /** That of its row in the index. */
+    public byte[] key() {
+      return new Encoder(2 * Long.BYTES + group.length + row.length)
+          .putRaw(Rows.key(atMillis), 0, Long.BYTES)
+          .putBytes(group)
+          .putBytes(row)
+          .toBytes();
+    }
+  }
+
+  /** Takes the rows of its {@link #group}. */
+  public DueIndex(Rows rows) {
+    this.rows = rows;
+  }
+
+  public static byte[] group() {
+    return SystemGroups.ofPartition(SystemGroups.Space.DUE);
+  }
+
+  void add(Item item) {
+    rows.put(item.key(), NOTHING);
+  }
+
+  void remove(Item item) {
+    rows.delete(item.key());
+  }
+
+  /** The item that follows another, or with null the earliest. It is null at the end. */
+  public @Nullable Item after(@Nullable Item previous) {
+    byte[] passed = previous == null ? NOTHING : previous.key();
+    @Nullable Item[] next = new Item[1];
+    rows.ascend(
+        Arrays.copyOf(passed, passed.length + 1),
+        Rows.key(NEVER),
+        (key, value) -> {
+          next[0] = Item.of(key);
+          return false;
+        });
+    return next[0];
+  }
+}

@@ -1,0 +1,114 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.node.link.NodeClock;
+import dev.understudy.node.link.NodeParts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** The partitions led by one loop that have work waiting for its time. They share one timer. */
+public final class DueQueue {
+  public static final String JUMP_ALARM = "Most clocks have jumped ahead";
+  public static final String DROP_ALARM = "dropped the call of a timer";
+
+  private static final long NANOS_PER_MILLI = 1_000_000;
+  private static final int STARTS_IN_A_TURN = 4;
+
+  /** While callers queue for the worker, one partition starts in so long. */
+  private static final long CROWDED_PAUSE_MILLIS = 10;
+
+  /** The wall clock may be put right meanwhile. */
+  private static final long LONGEST_SLEEP_MILLIS = 1000;
+
+  private static final long ALARM_GAP_NANOS = 60_000_000_000L;
+
+  private final Environment env;
+  private final NodeClock clock;
+  private final TreeSet<DueWork> waiting =
+      new TreeSet<>(
+          Comparator.comparingLong(DueWork::dueMillis).thenComparingInt(DueWork::partition));
+  private final Map<String, Long> alarmedNanos = new HashMap<>(0);
+  private @Nullable Timer timer;
+  private long wakeNanos;
+  private long restsUntilNanos;
+
+  DueQueue(NodeParts parts) {
+    env = parts.env();
+    clock = parts.clock();
+    restsUntilNanos = env.nanos();
+  }
+
+  /** Its time must not change until it has been removed or started. */
+  void add(DueWork work) {
+    waiting.add(work);
+    setTimer();
+  }
+
+  void remove(DueWork work) {
+    waiting.remove(work);
+  }
+
+  private void setTimer() {
+    if (waiting.isEmpty()) {
+      return;
+    }
+    long leftMillis = waiting.first().dueMillis() - clock.steadyMillis();
+    long sleepNanos = Math.max(0, Math.min(leftMillis, LONGEST_SLEEP_MILLIS)) * NANOS_PER_MILLI;
+    long atNanos = Math.max(restsUntilNanos, clock.turnNanos() + sleepNanos);
+    if (timer != null && wakeNanos <= atNanos) {
+      return;
+    } else if (timer != null) {
+      timer.cancel();
+    }
+    wakeNanos = atNanos;
+    timer = env.schedule(atNanos - clock.turnNanos(), this::onTimer);
+  }
+
+  private void onTimer() {
+    timer = null;
+    long nowMillis = clock.steadyMillis();
+    List<DueWork> due = new ArrayList<>();
+    boolean isCrowded = false;
+    while (due.size() < STARTS_IN_A_TURN
+        && !isCrowded
+        && !waiting.isEmpty()
+        && waiting.first().dueMillis() <= nowMillis) {
+      isCrowded = waiting.first().isCrowded();
+      due.add(waiting.pollFirst());
+    }
+    restsUntilNanos = clock.turnNanos() + (isCrowded ? CROWDED_PAUSE_MILLIS : 1) * NANOS_PER_MILLI;
+    due.forEach(work -> work.start(nowMillis));
+    if (!waiting.isEmpty() && clock.steady.jumpedMillis() > 0 && mayRaise(JUMP_ALARM)) {
+      env.log(
+          Environment.Level.ALARM,
+          "%s by %d ms, and timers keep to the old time. If the new one is right, restart this node."
+              .formatted(JUMP_ALARM, clock.steady.jumpedMillis()));
+    }
+    setTimer();
+  }
+
+  void onDropped(int partition) {
+    env.reached("a timer's call is dropped");
+    if (mayRaise(DROP_ALARM)) {
+      env.log(
+          Environment.Level.ALARM,
+          "partition %d has %s, which will not fire again. `export` lists all such timers."
+              .formatted(partition, DROP_ALARM));
+    }
+  }
+
+  private boolean mayRaise(String alarm) {
+    Long last = alarmedNanos.get(alarm);
+    if (last != null && env.nanos() - last < ALARM_GAP_NANOS) {
+      return false;
+    }
+    alarmedNanos.put(alarm, env.nanos());
+    return true;
+  }
+}

@@ -1,0 +1,152 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.node.link.NodeClock;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.service.Dropped;
+import dev.understudy.service.DueIndex;
+import dev.understudy.state.machine.ListDue;
+import dev.understudy.state.rows.Changes;
+import java.util.Arrays;
+
+/**
+ * Does what a partition's {@link DueIndex} calls for, in one term. It lists a few commands, logs
+ * them, and looks again once they are committed. All that it keeps is when to look next.
+ */
+final class DueWork {
+  private static final byte[] INDEX = DueIndex.group();
+  private static final long PAUSE_MILLIS = 100;
+
+  private final Primary primary;
+  private final Replica replica;
+  private final DueQueue queue;
+  private final NodeClock clock;
+
+  /**
+   * No item of the index needs a look before then. A new primary knows of none, and looks at once.
+   */
+  private long dueMillis;
+
+  /** A round ends once this index is applied. The term's opening counts as one. */
+  private long roundIndex;
+
+  private boolean isInRound = true;
+  private boolean wasRefused;
+
+  DueWork(Primary primary, DueQueue queue) {
+    this.primary = primary;
+    this.queue = queue;
+    replica = primary.replica;
+    clock = replica.node.parts.clock();
+  }
+
+  long dueMillis() {
+    return dueMillis;
+  }
+
+  int partition() {
+    return replica.partition;
+  }
+
+  boolean isCrowded() {
+    return replica.state.queueNanos() > 0;
+  }
+
+  void start(long nowMillis) {
+    isInRound = true;
+    roundIndex = Long.MAX_VALUE;
+    dueMillis = DueIndex.NEVER;
+    if (canRun()) {
+      replica.state.read(new ListDue(nowMillis).encode(), this::onListed);
+    } else {
+      onRefused();
+    }
+  }
+
+  /** Reads would wait behind a command that cannot be committed. */
+  private boolean canRun() {
+    return primary.isServing()
+        && primary.isAllowedToCommit()
+        && primary.canTakeWrites()
+        && replica.state.exists()
+        && !replica.state.isBusy()
+        && primary.writes.canRun()
+        && (clock.steady.hasHeardAPeer() || replica.config().members().size() == 1);
+  }
+
+  private void onListed(Status status, byte[] result) {
+    if (status != Status.OK || !canRun()) {
+      onRefused();
+      return;
+    }
+    ListDue.Found found = ListDue.Found.CODEC.fromBytes(result);
+    lower(found.nextMillis());
+    if (found.commands().isEmpty()) {
+      endRound();
+    }
+    for (byte[] command : found.commands()) {
+      replica.node.parts.env().reached("due work is logged");
+      roundIndex = primary.writes.runSystem(command);
+    }
+  }
+
+  private void onRefused() {
+    wasRefused = true;
+    endRound();
+  }
+
+  /** Any entry of the term has been completed. */
+  void onRan(Entry entry) {
+    if (entry.effect() != null) {
+      Changes.forEachRow(
+          entry,
+          (group, key, value) -> {
+            if (value != null && Arrays.equals(group, INDEX)) {
+              lower(DueIndex.Item.of(key).atMillis());
+            }
+          });
+    }
+  }
+
+  void onSystemOutcome(Effect effect) {
+    if (effect.kind() == Effect.Kind.REFUSED) {
+      wasRefused = true;
+    } else if (Dropped.is(effect.result())) {
+      queue.onDropped(replica.partition);
+    }
+  }
+
+  void onApplied(long index) {
+    if (isInRound && index >= roundIndex) {
+      endRound();
+    }
+  }
+
+  /** A partition with a backlog goes behind the others that are due, however old that is. */
+  private void endRound() {
+    if (primary.isServing()) {
+      long nowMillis = clock.steadyMillis();
+      long nextMillis = wasRefused ? nowMillis + PAUSE_MILLIS : Math.max(nowMillis, dueMillis);
+      isInRound = false;
+      wasRefused = false;
+      dueMillis = DueIndex.NEVER;
+      lower(nextMillis);
+    }
+  }
+
+  private void lower(long atMillis) {
+    if (isInRound) {
+      dueMillis = Math.min(dueMillis, atMillis);
+    } else if (atMillis < dueMillis) {
+      queue.remove(this);
+      dueMillis = atMillis;
+      queue.add(this);
+    }
+  }
+
+  void abandon() {
+    queue.remove(this);
+    isInRound = true;
+  }
+}

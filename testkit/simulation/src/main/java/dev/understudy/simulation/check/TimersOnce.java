@@ -1,0 +1,115 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.protocol.Entry;
+import dev.understudy.service.Names;
+import dev.understudy.service.SystemGroups;
+import dev.understudy.service.TimerRow;
+import dev.understudy.state.machine.Fire;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.rows.Changes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A timer fires once, while it is set, and not before its time. This follows the timers' own rows
+ * in the log, and so does not rely on the due index.
+ */
+public final class TimersOnce {
+  public static final String RULE = "timers";
+
+  private final List<Followed> partitions;
+  private final Function<Entry, String> describe;
+  private final Verdicts verdicts;
+
+  private record Slot(String key, String name) {}
+
+  /** The call holds the key. */
+  private record Setting(String name, long atMillis, ByteBuffer call) {
+    static Setting of(byte[] name, TimerRow timer) {
+      return new Setting(Names.decode(name), timer.atMillis(), ByteBuffer.wrap(timer.call()));
+    }
+  }
+
+  private static final class Followed {
+    final Map<Slot, Setting> set = new HashMap<>(0);
+    long wallMillis;
+    boolean hasForked;
+  }
+
+  TimersOnce(int partitions, Function<Entry, String> describe, Verdicts verdicts) {
+    this.partitions = Stream.generate(Followed::new).limit(partitions).toList();
+    this.describe = describe;
+    this.verdicts = verdicts;
+  }
+
+  /** An operator has accepted a loss of writes, so it is no longer known what is set. */
+  void forget(int partition) {
+    partitions.get(partition).hasForked = true;
+    partitions.get(partition).set.clear();
+  }
+
+  void onFirstApplied(int partition, Entry entry) {
+    Followed followed = partitions.get(partition);
+    if (entry.effect() == null || followed.hasForked) {
+      return;
+    }
+    followed.wallMillis = entry.wallMillis();
+    List<Setting> removed = follow(entry, followed.set);
+    for (Entry each : entry.writes()) {
+      if (SystemCommand.in(Objects.requireNonNull(each.write())) instanceof Fire fire
+          && SystemCommand.callOf(each) != null) {
+        if (each.wallMillis() < fire.atMillis()) {
+          object(partition, each, "came " + (fire.atMillis() - each.wallMillis()) + " ms early");
+        } else if (!removed.remove(Setting.of(fire.name(), fire.timer()))) {
+          object(partition, each, "did not use up a timer that was set");
+        }
+      }
+    }
+  }
+
+  /** Returns the timers that the entry has removed. */
+  private static List<Setting> follow(Entry entry, Map<Slot, Setting> set) {
+    List<Setting> removed = new ArrayList<>();
+    Changes.forEachRow(
+        entry,
+        (group, name, value) -> {
+          SystemGroups.OfKey owner = SystemGroups.parse(group);
+          if (owner != null && owner.space() == SystemGroups.Space.TIMERS) {
+            Slot slot = new Slot(owner.key(), Names.decode(name));
+            TimerRow timer = value == null ? null : TimerRow.decode(value.toBytes());
+            if (timer != null && !timer.dropped()) {
+              set.put(slot, Setting.of(name, timer));
+            } else if (set.containsKey(slot)) {
+              removed.add(set.remove(slot));
+            }
+          }
+        });
+    return removed;
+  }
+
+  private void object(int partition, Entry entry, String how) {
+    verdicts.broken(
+        RULE, partition, "entry " + entry.index() + ", " + describe.apply(entry) + ", " + how);
+  }
+
+  /** The latest time at which any partition has logged its last write. */
+  public long wallMillis() {
+    return partitions.stream().mapToLong(each -> each.wallMillis).max().orElse(0);
+  }
+
+  /** Those that have a timer set for no later than that. */
+  public IntStream partitionsDueBy(long millis) {
+    return IntStream.range(0, partitions.size())
+        .filter(
+            at ->
+                partitions.get(at).set.values().stream()
+                    .anyMatch(timer -> timer.atMillis <= millis));
+  }
+}

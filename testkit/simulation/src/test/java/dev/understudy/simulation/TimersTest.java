@@ -1,0 +1,337 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.KeyState;
+import dev.understudy.api.Timers;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.DueIndex;
+import dev.understudy.service.Names;
+import dev.understudy.service.Schemas;
+import dev.understudy.service.Services;
+import dev.understudy.service.SystemGroups;
+import dev.understudy.service.TimerRow;
+import dev.understudy.simulation.Bell.Ring;
+import dev.understudy.state.ids.RequestIds;
+import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.workload.scenario.Scenario;
+import java.io.IOException;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TimersTest {
+  private static final BoundService STORED = Services.bind(Bell.InAStore.class);
+
+  static List<Class<?>> kinds() {
+    return List.of(Bell.InAStore.class, Bell.ByKey.class, Bell.OnTheHeap.class);
+  }
+
+  private static HeapRig rigOf(Class<?> kind) {
+    BoundService service = Services.bind(kind);
+    return new HeapRig(service, service);
+  }
+
+  private static List<Ring> rings(HeapRig rig) {
+    return ((List<?>) rig.call("rings", "ann")).stream().map(Ring.class::cast).toList();
+  }
+
+  private static List<String> rung(HeapRig rig) {
+    return rings(rig).stream().map(Ring::name).toList();
+  }
+
+  private static void assertSays(String expected, @Nullable Object text) {
+    assertTrue(String.valueOf(text).contains(expected), String.valueOf(text));
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void eachFiresOnceAtItsTimeThroughAFailoverAndARestart(Class<?> kind) {
+    try (HeapRig rig = rigOf(kind)) {
+      rig.call("set", "ann", "moved", 1000L);
+      long moved = (Long) rig.call("set", "ann", "moved", 20_000L) + 20_000;
+      long first = (Long) rig.call("set", "ann", "first", 5000L) + 5000;
+      rig.call("set", "ann", "cancelled", 1000L);
+      rig.call("cancel", "ann", "cancelled");
+      rig.call("cancel", "bob", "first");
+      rig.nodes.get(rig.primary()).kill();
+      rig.run(7);
+      rig.restartAll(Services.bind(kind));
+      rig.run(10);
+
+      assertEquals(List.of("first", "moved"), rung(rig));
+      assertEquals(first + 10.0, (double) rings(rig).get(0).millis(), 10);
+      assertEquals(moved + 10.0, (double) rings(rig).get(1).millis(), 10);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void anExceptionKeepsItsTimerAndAnErrorDoesNot(Class<?> kind) {
+    try (HeapRig rig = rigOf(kind)) {
+      assertEquals("thrown", rig.call("set", "ann", "throw", 100L));
+      assertSays("it changed nothing", rig.call("set", "ann", "crash", 100L));
+      rig.run(1);
+
+      assertEquals(List.of("throw"), rung(rig));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void aTimerThatIsCancelledAfterItWasFoundDueDoesNotFire(Class<?> kind) {
+    try (HeapRig rig = rigOf(kind)) {
+      var first = rig.send("set", "ann", "first", 100L);
+      assertEquals(rig.call("set", "ann", "victim", 100L), rig.await(first));
+      rig.run(1);
+
+      assertEquals(List.of("first"), rung(rig));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void aDroppedFiringRaisesAnAlarmAndIsNotRepeated(Class<?> kind) {
+    try (HeapRig rig = rigOf(kind)) {
+      Stream.of("before", "poison", "thereafter")
+          .map(name -> rig.send("set", "ann", name, 100L))
+          .toList()
+          .forEach(rig::await);
+      rig.run(1);
+      rig.restartAll(Services.bind(kind));
+
+      assertEquals(List.of("before", "thereafter"), rung(rig));
+      assertEquals(1, rig.alarms.size(), rig.alarms.toString());
+      assertSays("dropped the call of a timer", rig.alarms);
+    }
+  }
+
+  @Test
+  void aCallThatCouldNotRunIsRefusedAtOnce() {
+    try (HeapRig rig = rigOf(Bell.InAStore.class)) {
+      assertSays("must have the key", rig.call("set", "ann", "foreign", 0L));
+      assertSays("rings is none", rig.call("set", "ann", "read", 0L));
+      assertSays("surrogate", rig.call("set", "ann", "half", 0L));
+      assertSays("exactly one", rig.call("set", "ann", "nothing", 0L));
+      assertSays("may take 65535 bytes", rig.call("set", "ann", "n".repeat(65_530), 0L));
+      assertSays("may take 262144 bytes", rig.call("set", "ann", "n".repeat(300_000), 0L));
+      assertInstanceOf(Long.class, rig.call("setMany", "ann", 1, Instant.MAX));
+      rig.run(1);
+
+      assertEquals(List.of(), rung(rig));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void clocksThatJumpAheadFireNothingEarly(int jumping) {
+    try (HeapRig rig = rigOf(Bell.InAStore.class)) {
+      rig.call("set", "ann", "later", 20_000L);
+      int primary = rig.primary();
+      for (int i = 0; i < jumping; i++) {
+        rig.nodes.get((primary + i) % 3).clock().jump(Duration.ofHours(1));
+      }
+      rig.run(19);
+      assertEquals(List.of(), rung(rig));
+      rig.run(2);
+
+      assertEquals(List.of("later"), rung(rig));
+      assertEquals(jumping > 1, rig.alarms.toString().contains("have jumped ahead"));
+    }
+  }
+
+  @Test
+  void aPrimaryThatStartsWithAWrongClockFiresNothingEarly() {
+    try (HeapRig rig = rigOf(Bell.InAStore.class)) {
+      rig.call("set", "ann", "later", 40_000L);
+      for (var wrong : rig.nodes) {
+        wrong.kill();
+        wrong.clock().jump(Duration.ofHours(1));
+        rig.restartAll(STORED);
+        wrong.clock().jump(Duration.ofHours(-1));
+      }
+      assertEquals(List.of(), rung(rig));
+      rig.run(20);
+
+      assertEquals(List.of("later"), rung(rig));
+    }
+  }
+
+  @Test
+  void aBacklogDoesNotHoldUpACaller() {
+    try (HeapRig rig = rigOf(Bell.InAStore.class)) {
+      long start = (Long) rig.call("setMany", "bob", 10_000, Instant.MIN);
+      long called = (Long) rig.call("set", "ann", "last", 0L);
+      long calledAgain = (Long) rig.call("cancel", "ann", "none");
+      rig.run(5);
+
+      long drained = rings(rig).get(0).millis();
+      assertTrue(20 * (calledAgain - called) < drained - start, calledAgain - called + " ms");
+    }
+  }
+
+  @Test
+  void aTimerDoesNotMakeAPartitionGoOnWithOneCopy() {
+    try (HeapRig rig = rigOf(Bell.InAStore.class)) {
+      int primary = rig.primary();
+      long start = (Long) rig.call("set", "ann", "soon", 20L);
+      rig.nodes.get((primary + 1) % 3).powerLoss();
+      rig.nodes.get((primary + 2) % 3).powerLoss();
+      rig.run(30);
+
+      // A read that has seen it waits for its commit, and so does make the partition go on.
+      long asked = rig.world.nanos();
+      assertEquals(start + 30.0, (double) rings(rig).get(0).millis(), 10);
+      assertTrue(rig.world.nanos() - asked >= Duration.ofSeconds(8).toNanos());
+    }
+  }
+
+  @Test
+  void nothingFiresDuringARestore() {
+    byte[] group = SystemGroups.ofKey(Names.encode("ann"), SystemGroups.Space.TIMERS);
+    byte[] name = Names.encode("old");
+    byte[] call = STORED.contract().method("ring").encode("ann", "old");
+    List<RestoreStep.Run> rows =
+        List.of(
+            runOf(DueIndex.group(), new DueIndex.Item(1, group, name).key(), new byte[0]),
+            runOf(group, name, new TimerRow(1, call, false).encode()));
+    try (HeapRig rig = rigOf(Bell.InAStore.class)) {
+      restore(rig, new RestoreStep(1, 0, false, new RequestIds(1000).encode(), rows.subList(0, 1)));
+      rig.run(1);
+      restore(rig, new RestoreStep(1, 1, false, new byte[0], rows.subList(1, 2)));
+      rig.nodes.get(rig.primary()).kill();
+      rig.run(5);
+      restore(rig, RestoreStep.bare(1, 2, true));
+      long opened = (Long) rig.call("cancel", "ann", "none");
+      rig.run(1);
+
+      assertEquals(List.of("old"), rung(rig));
+      assertEquals((double) opened, (double) rings(rig).get(0).millis(), 150);
+    }
+  }
+
+  private static RestoreStep.Run runOf(byte[] group, byte[] key, byte[] value) {
+    return new RestoreStep.Run(group, List.of(new RestoreStep.Row(key, value, false)));
+  }
+
+  private static void restore(HeapRig rig, RestoreStep step) {
+    CompletableFuture<CallMessage> answer = new CompletableFuture<>();
+    Channel.Handler<CallMessage> handler =
+        new Channel.Handler<>() {
+          @Override
+          public void onOpen(Channel<CallMessage> opened, Hello hello) {
+            opened.send(
+                new CallMessage.WriteRequest(0, 0, false, new Write(0, 0, 0, 0, step.encode())));
+          }
+
+          @Override
+          public void onMessage(Channel<CallMessage> from, CallMessage message) {
+            answer.complete(message);
+          }
+
+          @Override
+          public void onClosed(Channel<CallMessage> closed, Channel.Ending ending, String reason) {}
+        };
+    new Switchboard(rig.world.add("restorer" + step.number()).start(), 0, Member.NOBODY)
+        .connect(
+            rig.nodes.get(rig.primary()).address(),
+            Hello.Purpose.BACKUPS,
+            CallMessage.CODEC,
+            handler);
+    assertEquals(CallMessage.Status.OK, ((CallMessage.Response) rig.await(answer)).status());
+  }
+
+  /** The next version of a service, whose timers call a method that the first lacks. */
+  static final class Next {
+    interface Bell extends dev.understudy.simulation.Bell {
+      @dev.understudy.api.Write
+      default long chime(@dev.understudy.api.Key String key) {
+        return ring(key, "chime");
+      }
+    }
+
+    static final class Chiming extends dev.understudy.simulation.Bell.InFields
+        implements Bell, KeyState<Map<String, List<Ring>>> {
+      private final Timers<Bell> timers;
+
+      @SuppressWarnings("unchecked") // Whatever calls the first version can call this one.
+      Chiming(Timers<Bell> timers, Clock clock) {
+        super((Timers<dev.understudy.simulation.Bell>) (Timers<?>) timers, clock);
+        this.timers = timers;
+      }
+
+      @Override
+      public long setMany(String key, int count, Instant at) {
+        timers.set("chime", at, later -> later.chime(key));
+        return 0;
+      }
+    }
+
+    private Next() {}
+  }
+
+  @Test
+  void aTimerThatOnlyTheNextVersionCanRunWaitsForIt() {
+    BoundService next = Services.bind(Next.Chiming.class);
+    try (HeapRig rig = rigOf(Bell.ByKey.class)) {
+      int old = rig.primary();
+      rig.restart((old + 1) % 3, next);
+      rig.restart((old + 2) % 3, next);
+      rig.nodes.get(old).kill();
+      long now = (Long) rig.call("set", "ann", "behind it", 2000L);
+      rig.call("setMany", "ann", 1, Instant.ofEpochMilli(now + 1000));
+      rig.restartAll(Services.bind(Bell.ByKey.class));
+      assertEquals(List.of("behind it"), rung(rig));
+      rig.restartAll(next);
+
+      assertEquals(List.of("behind it", "chime"), rung(rig));
+    }
+  }
+
+  @Test
+  void aVersionMayAddTimersButNotRemoveThem() {
+    byte[] plain = Services.bind(OwnInbox.class).schema();
+    byte[] timed = Services.bind(TimedInbox.InTables.class).schema();
+
+    assertNull(Schemas.objection(timed, plain));
+    assertSays("Keep Timers", Schemas.objection(plain, timed));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"own", "key", "heap"})
+  void theCheckersFollowFiringsThroughAFailover(String state) throws IOException {
+    Scenario scenario =
+        Scenario.parse(
+            """
+            fleet = { nodes = 3, partitions = 2 }
+            workload = { users = 5, rate = 100, duration = "5s", keep = 5, body_bytes = [20, 30] }
+            settings = { inbox_timers = true, inbox_state = "%s" }
+            fault = [{ at = "2s", do = "kill", target = "primary:u0", for = "1s" }]
+            """
+                .formatted(state));
+
+    Result result = new Simulation(scenario, Subject.inbox(), 1).run();
+
+    assertEquals(List.of(), result.report().violations());
+    assertEquals(0.0, result.report().number("undecided_keys"));
+    assertTrue(result.coverage().counts().getOrDefault("due work is logged", 0L) > 10);
+  }
+}
