@@ -22,6 +22,9 @@ One file for each design decision: the problem, the options tried with their num
 - [Leases: one epoch for each connection](leases.md)
 - [Reads under a lease, or confirmed by a round](lease-reads.md)
 - [Remembering request ids](request-ids.md)
+- [A manager's seat belongs to an incarnation](incarnations.md)
+- [One rule for witnesses](one-rule-for-witnesses.md)
+- [When a process is ready](readiness.md)
 
 ## Detecting failures, and the waits
 
@@ -43,6 +46,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Slow is not stopped](slow-disks.md)
 - [Counting the syncs of a failover](serial-syncs.md)
 - [A hot key and its neighbours](hot-keys.md)
+- [Deadlines, and refusing an overload](deadlines.md)
 
 ## Services and stores
 
@@ -61,6 +65,11 @@ One file for each design decision: the problem, the options tried with their num
 - [The disk store's tail](disk-store-tail.md)
 - [After an error in RocksDB's background](rocksdb-background-errors.md)
 - [Backups as copies, and restores as writes](backups.md)
+- [Checking the function of an asynchronous call](async-functions.md)
+- [Converting the heap data of the releases](converting-released-heap-data.md)
+- [The gateway answers only what is settled](gateway-settles.md)
+- [Rows of a key, system commands and due work](keyed-foundation.md)
+- [The encoding of saved states](state-codec.md)
 
 ## The cost of a write
 
@@ -102,3 +111,4 @@ One file for each design decision: the problem, the options tried with their num
 - [Judging recovery from what really happened](judging-recovery.md)
 - [Bringing a production bug to one box](replay.md)
 - [Ten bugs, from a real cluster to one box](ten-bugs.md)
+- [Running the checks side by side](quick-checks.md)
