@@ -89,7 +89,8 @@ class RebuildMemoryTest {
       story.run(ofSeconds(10));
 
       wipeManagers(story, 2);
-      new Command(story).order();
+      story.run(ofSeconds(8));
+      new Command(story, story.cluster.managerAddresses.subList(2, 3)).order();
       story.awaitEvent(decided(Event.Kind.LAID_OUT));
       for (int node = 0; node < 3; node++) {
         story.rollBack(node, images.get(node));
