@@ -44,6 +44,8 @@ We first wanted the 3 s alone, since a crawl of one second looks the same in a h
 **The cost.** The machine that is 2.5 times as slow keeps its primaries for about 30 s and not 1, and its calls take 100 to 200 ms meanwhile. A worker that is far too slow behind a quick loop keeps them for 10 s (`SlowWorkerTest`).
 That was 16 to 18 s until a queue of half a second counted as full, and peers as at least 25% busy and not 35%.
 
+On real processes, a node whose appends each took 15 ms was relieved after 13 s, in one run of the audit's `overloaded_node`. That episode had been slowing nothing, since it put its marker on a class path of which nodes keep a copy.
+
 The old test of shedding failed with any change of timing. It allowed 50 ms, while even counts refilled the slow node to 85%, where such waits are a matter of chance. Now it gets nothing back, and waits are 23 to 32 ms.
 
 ## What else passed for a fault

@@ -4,6 +4,7 @@ import dev.understudy.api.Store;
 import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
 import dev.understudy.inbox.StoredInbox;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -94,9 +95,10 @@ public abstract class Moody implements Inbox {
     return inbox.unread(user);
   }
 
-  /** A file on the class path names the process that is to be too slow for its load. */
+  /** A file in the audit's directory names the process that is to be too slow for its load. */
   private static void dawdleIfAsked() {
-    if (Moody.class.getResource("/slow-" + ProcessHandle.current().pid()) != null) {
+    String name = "slow-" + ProcessHandle.current().pid();
+    if (new File(System.getenv("AUDIT_DIRECTORY"), name).exists()) {
       LockSupport.parkNanos(DAWDLING_NANOS);
     }
   }

@@ -56,6 +56,7 @@ def listens(port):
 class Cluster:
     def __init__(self, directory, nodes, racks, loops, settings):
         self.root = directory / "cluster"
+        os.environ["AUDIT_DIRECTORY"] = str(self.root.parent.resolve())
         self.keys = directory / "keys"
         self.edition = 0
         self.launcher = LAUNCHER
@@ -170,8 +171,7 @@ class Cluster:
 
     def slow_down_service(self, name):
         """Of Moody.java, until that process ends."""
-        for classes in self.root.parent.glob("classes*"):
-            (classes / f"slow-{self._pid(name)}").touch()
+        (self.root.parent / f"slow-{self._pid(name)}").touch()
 
     def add_node(self):
         ever = json.loads((self.root / "cluster.json").read_text())["shape"]["nodes"]
