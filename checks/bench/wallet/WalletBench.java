@@ -15,7 +15,7 @@ import java.util.function.IntPredicate;
  */
 public final class WalletBench {
   private static final int IN_FLIGHT = Integer.getInteger("inFlight");
-  private static final int IN_FLIGHT_TO_FILL = 65_536;
+  private static final int IN_FLIGHT_TO_FILL = 8192;
   private static final int WARM_UP_SECONDS = 15;
   private static final int MEASURED_SECONDS = 8;
   private static final int PACED_CALLS = 3000;
