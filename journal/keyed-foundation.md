@@ -56,8 +56,15 @@ hold that expires. The price is that a true correction of most clocks needs a re
 The emulator names each system write by its place in the log, so the checks of order and of accepted losses treat it as a client's. A firing enters its key's history at the moment when it is first applied, and the model must hold that timer there.
 `TimersOnce` follows the timers' rows through the log, and at the end demands that none is overdue where a write could commit. It does not demand that in runs with a clock jump, and stops following a partition that an operator has recovered.
 
+Exploration finds the planted bugs after 6 seeds (a cancelled timer fires; a fired one stays set) and after 12 (a new one goes unnoticed). It did not find a new primary that ignores the index in 200 seeds, probably since the next
+timer that is set makes it look. A test guards that.
+
+A run of the plain inbox through a kill has the same trace hash, and the same 49,217 events, before and after these changes. So it makes no further read, message or wait.
+
 ## What went wrong
 
 - A command without a call has an empty request. Fetching ahead took its missing key for the key "" of a `KeyState`, and crashed the node. Exploration found it in 1 of 1,000 seeds, which is now a regression scenario.
 - A shared save took two firings for one request and its retry, since both had the id 0.
 - With that id, firings at one position in two partitions had the same random seed. The model found it, because it looks up a write's time by its seed. The id now holds the partition.
+- `replay` took any change in a shared save for a change of the heap state, and so objected to a write that only set a timer. The test on real processes found it. It now compares the other rows too.
+- The model's search took minutes on a few busy keys before it turned to the true order. It now tries that first for a key of over 200 requests. On a busy machine 500 seeds took 90 s, where two had not ended after 338 s.

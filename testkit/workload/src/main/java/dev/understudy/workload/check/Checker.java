@@ -29,6 +29,8 @@ public final class Checker {
   /** Below this, starting other threads costs more than it saves. */
   private static final long PARALLEL_FROM_REQUESTS = 200_000;
 
+  private static final int BUSY_KEY_REQUESTS = 200;
+
   private final Judge judge;
   private final Reruns reruns;
   private final Invariants invariants;
@@ -38,7 +40,7 @@ public final class Checker {
     this(service, invariants, null);
   }
 
-  /** The hints are used only for a key whose search gives up. */
+  /** The hints are used only for a key whose search gives up, or is likely to. */
   public Checker(BoundService service, Invariants invariants, @Nullable Hints hints) {
     this(Reruns.unknown(service), invariants, hints);
   }
@@ -146,7 +148,7 @@ public final class Checker {
 
   private void checkKey(String key, List<Request> requests, List<Finding> found) {
     Finding misbehaviour = misbehaviourIn(requests);
-    Finding finding = misbehaviour != null ? misbehaviour : judge.judge(requests);
+    Finding finding = misbehaviour != null ? misbehaviour : judge(requests);
     if (finding != null && (finding.certain() || !isOrderedWithHints(requests))) {
       found.add(finding);
     }
@@ -156,6 +158,12 @@ public final class Checker {
             message ->
                 found.add(
                     new Finding(key, true, "invariant of " + key + ": " + message, List.of())));
+  }
+
+  /** The model runs the service at each step, so its search may take minutes to give up. */
+  private @Nullable Finding judge(List<Request> requests) {
+    boolean hintsComeFirst = judge instanceof ModelJudge && requests.size() > BUSY_KEY_REQUESTS;
+    return hintsComeFirst && isOrderedWithHints(requests) ? null : judge.judge(requests);
   }
 
   /** The model would fail in the same way, and so agree. */
