@@ -52,3 +52,23 @@ In that last one a failover hid the backlog for 200 ms, so the client took the o
 
 We meant one rule to replace the crowd's share of a socket, `Pace` and the windows. None went. A call that waits in a socket is seen by no other rule until its deadline, `Pace` is about failures and not load, and the window is what keeps the queue in the client.
 The window's least fell from 16 to 4, which [had a price](bugs/refusing-partitions-starve-a-link.md).
+
+## The result
+
+31de97cf against ffbed844, three runs of each in turn, on a machine of 32 cores. The two time-outs and the crowd ran side by side, on cores of their own and one disk. The later commit also has the managers' new rule for load, so not all of the gain is from this work.
+Every answer was checked. Goodput over 100% means that the peak, taken with 4,096 calls in flight after 15 s, was not the most that the nodes can do.
+
+| | Before | After |
+|---|---|---|
+| Peak with the default time-out, thousands of writes/s | 67, 108, 92 | 107, 119, 126 |
+| Default time-out, twice: goodput; normal after, s | 142, 105, 101%; 8.3, 14.6, 10.4 | 153, 125, 97%; 0.05, 0.15, 0.07 |
+| Ten times | Did not end in the time allowed | 146, 146, 104%; 0.37, 0.49, 0.42 |
+| Time-out of 1 s, twice | 24, 29, 35%; 1.2, 1.6, 3.7 | 131%; 0.01 (one run) |
+| Ten times | 0, 0, 5%; 2.7, 2.6, 1.3 (under seven times could be offered) | 109%; 0.15 (one run) |
+| 1,000 clients with 64 calls each: thousands of writes/s | 155, 157, 190 | 268, 203, 232 |
+| Their time to refuse, p99, ms | 672, 844, 844 | 352, 606, 438 |
+
+**Two of the three later runs with a time-out of 1 s gave no figures**: a call of the closed loop before the overload failed, and the benchmark then stopped. That happened in none of the earlier three. The reason was not kept.
+A cold node's refusals may shrink a window so far that calls wait in the client for too long. The benchmark now counts such calls and goes on.
+
+The median time to refuse a crowd is 29 to 37 ms. Where its tail is spent was not looked into.

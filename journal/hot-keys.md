@@ -37,3 +37,32 @@ Under hot lists G1 stopped the node for 3 ms in every 200, which is over 1% of t
 | Memory store, ZGC | 1.2; 3.3 | 9.4; 7.0 | 3.8; 4.5 |
 
 Neither explains the appends. They raise the others' median from 0.7 to about 2 ms, as all share turns, frames and syncs. What makes the tail was not found.
+
+## Pacing the key
+
+A partition's share did nothing for the other keys of that partition, whose median was 25 ms beside hot appends and 250 to 1,000 beside hot lists. So a node now decodes the key of one call in 16, and lets a key with most of the work in a few calls a millisecond, before they are numbered.
+One run each on a machine of 32 cores, with hot appends from another client. With no hot key the others had a median of 1.0 ms, and mostly a p99 of 3 to 5. The runs at 48, 24 and 12 were disturbed by the host.
+
+| Calls a millisecond | The hot key's rate | Others' p50 and p99, ms |
+|---|---|---|
+| No limit | 159,000 | 2.4, 11.6 |
+| 48 | 51,000 | 1.8, 9.3 |
+| 24 | 27,000 | 1.7, 10.1 |
+| 12 | 15,000 | 1.3, 8.8 |
+| 6 | 9,000 | 1.1, 9.1 |
+| 48 in every fourth | 15,000 | 1.1, 8.4 |
+
+We took 16. The median follows the rate, but the tail does not. Much of it lay in a phase's first 300 ms, probably for compiling, so the benchmark now leaves out each phase's first second. With that, three runs of each in turn:
+
+| Others' p99, ms | 31de97cf | ffbed844 |
+|---|---|---|
+| No hot key, before and after | 3.9 and 189, 4.1 and 3.1, 3.1 and 2.0 | 5.0 and 3.0, 3.2 and 2.2, 3.1 and 2.2 |
+| Appends, another client | 59, 8.2, 8.7 | 6.8, 6.7, 5.3 |
+| Appends, the same client | 41, 22.7, 8.4 | 8.8, 7.1, 7.5 |
+| Lists, another client | 37, 7.3, 7.4 | 4.1, 3.7, 3.5 |
+| Lists, the same client | 210, 11.5, 7.2 | 5.3, 3.7, 3.2 |
+
+The first earlier run was disturbed by the host. The median in the hot key's own partition is now 0.9 to 1.9 ms. From the same client it was 74 ms and more, until the client let other keys pass a hot key's backlog.
+
+The hot key pays much: beside other traffic it gets 18,000 appends a second where it had 160,000, and 250 lists where it had 720. Twice the p99 is still missed for appends, and we still do not know what makes that tail.
+A limit on the key's open calls would suit any hardware, but one stuck partition would then hold up another's flooding key, so it was not built.

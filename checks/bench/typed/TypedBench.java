@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
@@ -59,6 +60,7 @@ public final class TypedBench {
   private static final long TIMEOUT_NANOS = Long.getLong("timeout", 30_000) * 1_000_000;
 
   private final AtomicIntegerArray unknown = new AtomicIntegerArray(USERS);
+  private final AtomicInteger failures = new AtomicInteger();
   private final String[] users = new String[USERS];
   private final BitSet[] ids = new BitSet[USERS];
   private final int[] draws = zipfDraws();
@@ -121,6 +123,9 @@ public final class TypedBench {
     running = false;
     callers.forEach(CompletableFuture::join);
     print(kind + ", " + inFlight + " in flight", lastRate, measured);
+    if (failures.get() > 0) {
+      System.out.printf("  and %d calls failed%n", failures.getAndSet(0));
+    }
   }
 
   /** Calls at a share of the last phase's rate, whatever the answers do. */
@@ -262,9 +267,9 @@ public final class TypedBench {
         .async(each -> each.append(users[user], body))
         .whenComplete(
             (id, failure) -> {
-              if (failure != null) {
+              if (failure != null && !isExcused(failure, user)) {
                 done.completeExceptionally(failure);
-              } else if (!record(user, id, start)) {
+              } else if (failure == null && !record(user, id, start)) {
                 done.completeExceptionally(givenTwice(user, id));
               } else if (running) {
                 keepCalling(inbox, done);
@@ -272,6 +277,18 @@ public final class TypedBench {
                 done.complete(null);
               }
             });
+  }
+
+  /** With a time-out of its own, a closed loop counts the calls that fail and goes on. */
+  private boolean isExcused(Throwable failure, int user) {
+    if (Long.getLong("timeout") == null || !(failure instanceof CallFailedException failed)) {
+      return false;
+    }
+    unknown.addAndGet(user, failed.outcome() == Outcome.UNKNOWN ? 1 : 0);
+    if (failures.getAndIncrement() == 0) {
+      System.out.println(failed.getMessage());
+    }
+    return true;
   }
 
   private void block(Remote<Inbox> inbox) {

@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check of each run's history also shows that no refused write took effect. */
 class OverloadScenariosTest {
@@ -55,6 +56,15 @@ class OverloadScenariosTest {
   void aDrawnOverloadEndsWithItsLoad(long seed) {
     Report report = run(new Explorer(Subject.inbox(), null).scenario(seed), seed);
     assertTrue(number(report, "refused") > 1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "with slow calls, the queues of nodes and clients together can hold over a second",
+      withExceptions = AssertionError.class)
+  void anOverloadOfSlowCallsOnManyPartitionsEndsWithinASecond() {
+    long seed = 35_005_199;
+    run(new Explorer(Subject.inbox(), null).scenario(seed), seed);
   }
 
   private static Report run(Scenario scenario, long seed) {
