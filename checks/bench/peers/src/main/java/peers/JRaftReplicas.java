@@ -47,8 +47,10 @@ final class JRaftReplicas implements Replicas {
   /** Null if the inboxes are on the heap. */
   private final RocksDB store;
 
-  JRaftReplicas(int self, int groups, int basePort, Path dir, boolean stored)
+  /** Each inbox keeps so many messages in RocksDB, or with 0 the inboxes are on the heap. */
+  JRaftReplicas(int self, int groups, int basePort, Path dir, int keptOnDisk)
       throws IOException, RocksDBException {
+    boolean stored = keptOnDisk > 0;
     for (int s = 0; s < SERVERS; s++) peers.add(new PeerId(HOST, basePort + s));
     tuneRocksDb(groups);
     store = stored ? StoredInboxes.open(Files.createDirectories(dir.resolve("store"))) : null;
@@ -66,7 +68,7 @@ final class JRaftReplicas implements Replicas {
     machines = new Machine[groups];
     for (int g = 0; g < groups; g++) {
       ThreadPoolsFactory.registerThreadPool("g" + g, closures);
-      machines[g] = new Machine(stored ? new StoredInboxes(store) : new Inboxes());
+      machines[g] = new Machine(stored ? new StoredInboxes(store, keptOnDisk) : new Inboxes());
       NodeOptions options = options(groups, Files.createDirectories(dir.resolve("g" + g)));
       options.setFsm(machines[g]);
       nodes[g] = new RaftGroupService("g" + g, peers.get(self), options, rpc, true).start(false);

@@ -1,40 +1,21 @@
 package peers;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.channel.Channel;
-import io.netty.channel.nio.NioEventLoopGroup;
-import io.netty.channel.socket.nio.NioSocketChannel;
-import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
+import peers.Traffic.Request;
 
-/**
- * The asynchronous client: draws users, routes to leaders, retries, checks ids and records latency.
- */
+/** Offers traffic to a client, records the latency of writes and has the answers checked. */
 final class Load {
   static final long LIMIT_MICROS = 20_000;
-  private static final int MAX_BATCH = 512;
-
-  private record Write(Traffic.Request request, long intendedNanos) {}
-
-  private record Call(List<Write> writes, int server) {}
-
-  /** A group's known leader and, when batching, the writes waiting for its one call to return. */
-  private static final class Lane {
-    final ArrayDeque<Write> waiting = new ArrayDeque<>();
-    boolean busy;
-    volatile int leader;
-  }
+  private static final int PRELOAD_IN_FLIGHT = 128;
 
   final AtomicLong acked = new AtomicLong();
   final AtomicLong reads = new AtomicLong();
@@ -42,32 +23,38 @@ final class Load {
   final AtomicLong duplicateIds = new AtomicLong();
   private final AtomicLong issued = new AtomicLong();
   private final AtomicLong late = new AtomicLong();
-  private final AtomicLong nextCall = new AtomicLong();
-  private final Map<Long, Call> calls = new ConcurrentHashMap<>();
   private final Recorder latency = new Recorder(3);
-  private final Channel[] servers = new Channel[Replicas.SERVERS];
-  private final Lane[] lanes;
   private final Traffic traffic;
+  private final Client client;
   private final BitSet[] seenIds;
-  private final boolean batching;
   private volatile boolean closedLoop;
 
-  Load(Traffic traffic, int groups, int basePort, boolean batching) throws InterruptedException {
-    this.batching = batching;
+  /** Null if the traffic has no reads. */
+  private final Answers answers;
+
+  Load(Traffic traffic, Client client, Answers answers) {
     this.traffic = traffic;
+    this.client = client;
+    this.answers = answers;
     seenIds = new BitSet[traffic.users];
     Arrays.setAll(seenIds, user -> new BitSet());
-    lanes = new Lane[groups];
-    Arrays.setAll(lanes, group -> new Lane());
-    for (int g = 0; g < groups; g++) lanes[g].leader = g % Replicas.SERVERS;
-    Bootstrap bootstrap =
-        new Bootstrap()
-            .group(new NioEventLoopGroup(Replicas.SERVERS))
-            .channel(NioSocketChannel.class)
-            .handler(Wire.pipeline(this::onReply));
-    for (int s = 0; s < servers.length; s++) {
-      servers[s] = bootstrap.connect(Replicas.HOST, Wire.port(basePort, s)).sync().channel();
+  }
+
+  void preload() throws InterruptedException {
+    for (Stream<Request> round : traffic.preloadRounds().toList()) {
+      Semaphore room = new Semaphore(PRELOAD_IN_FLIGHT);
+      for (Request fill : round.toList()) {
+        take(room, 1);
+        seenIds[fill.user()].set(1, fill.argument() + 1);
+        client.send(new Fill(fill, room));
+      }
+      take(room, PRELOAD_IN_FLIGHT);
     }
+  }
+
+  private static void take(Semaphore room, int places) throws InterruptedException {
+    if (!room.tryAcquire(places, 1, TimeUnit.MINUTES))
+      throw new IllegalStateException("the preload has stalled");
   }
 
   void startClosedLoop(int inFlight) {
@@ -99,7 +86,7 @@ final class Load {
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(30);
     while (unanswered() > 0) {
       if (System.nanoTime() > deadline)
-        throw new IllegalStateException(unanswered() + " writes unanswered after 30 s");
+        throw new IllegalStateException(unanswered() + " calls unanswered after 30 s");
       Thread.sleep(5);
     }
   }
@@ -121,58 +108,8 @@ final class Load {
   }
 
   private void issue(long intendedNanos) {
-    Write write = new Write(traffic.next(), intendedNanos);
-    int group = (int) ((write.request.user() * 0x9E3779B97F4A7C15L >>> 33) % lanes.length);
     issued.incrementAndGet();
-    if (batching) {
-      Lane lane = lanes[group];
-      synchronized (lane) {
-        if (lane.busy) {
-          lane.waiting.add(write);
-          return;
-        }
-        lane.busy = true;
-      }
-    }
-    send(group, List.of(write));
-  }
-
-  private void send(int group, List<Write> writes) {
-    ByteBuffer command =
-        ByteBuffer.allocate(writes.size() * writes.get(0).request.command().length);
-    for (Write write : writes) command.put(write.request.command());
-    long id = nextCall.incrementAndGet();
-    int server = lanes[group].leader;
-    calls.put(id, new Call(writes, server));
-    Wire.send(servers[server], id, group, command.array());
-  }
-
-  private void onReply(Channel from, long id, int group, byte[] payload) {
-    Call call = calls.remove(id);
-    if (payload.length == 0) {
-      retries.addAndGet(call.writes.size());
-      if (lanes[group].leader == call.server)
-        lanes[group].leader = (call.server + 1) % Replicas.SERVERS;
-      from.eventLoop().schedule(() -> send(group, call.writes), 20, TimeUnit.MILLISECONDS);
-      return;
-    }
-    long now = System.nanoTime();
-    ByteBuffer ids = ByteBuffer.wrap(payload);
-    for (Write write : call.writes) {
-      Traffic.Request request = write.request;
-      if (request.method().isRead()) {
-        if (closedLoop) issue(now);
-        reads.incrementAndGet();
-        continue;
-      }
-      if (request.method() == Traffic.Method.APPEND) onAppended(request.user(), ids.getInt());
-      long micros = (now - write.intendedNanos) / 1000;
-      latency.recordValue(micros);
-      if (micros > LIMIT_MICROS) late.incrementAndGet();
-      if (closedLoop) issue(now);
-      acked.incrementAndGet();
-    }
-    if (batching) sendWaiting(group);
+    client.send(new TimedCall(traffic.next(), intendedNanos));
   }
 
   private void onAppended(int user, int id) {
@@ -184,13 +121,51 @@ final class Load {
     traffic.onAppended(user, id);
   }
 
-  private void sendWaiting(int group) {
-    Lane lane = lanes[group];
-    List<Write> batch = new ArrayList<>();
-    synchronized (lane) {
-      while (batch.size() < MAX_BATCH && !lane.waiting.isEmpty()) batch.add(lane.waiting.poll());
-      lane.busy = !batch.isEmpty();
+  private record Fill(Request request, Semaphore room) implements Client.Call {
+    @Override
+    public void onRetry() {}
+
+    @Override
+    public void onAnswer(int number, List<Client.Message> page) {
+      room.release();
     }
-    if (!batch.isEmpty()) send(group, batch);
+  }
+
+  private final class TimedCall implements Client.Call {
+    private final Request request;
+    private final long intendedNanos;
+    private final Answers.Before before;
+
+    TimedCall(Request request, long intendedNanos) {
+      this.request = request;
+      this.intendedNanos = intendedNanos;
+      before = answers == null ? null : answers.onSent(request);
+    }
+
+    @Override
+    public Request request() {
+      return request;
+    }
+
+    @Override
+    public void onRetry() {
+      retries.incrementAndGet();
+      if (answers != null && client.mayApplyTwice()) answers.onSent(request);
+    }
+
+    @Override
+    public void onAnswer(int number, List<Client.Message> page) {
+      long now = System.nanoTime();
+      if (answers != null) answers.onAnswer(request, before, number, page);
+      if (request.method() == Traffic.Method.APPEND) onAppended(request.user(), number);
+      boolean isRead = request.method().isRead();
+      if (!isRead) {
+        long micros = (now - intendedNanos) / 1000;
+        latency.recordValue(micros);
+        if (micros > LIMIT_MICROS) late.incrementAndGet();
+      }
+      if (closedLoop) issue(now);
+      (isRead ? reads : acked).incrementAndGet();
+    }
   }
 }

@@ -43,7 +43,7 @@ public final class Server {
       Path dir = Path.of(args[4]);
       Replicas replicas =
           switch (args[0]) {
-            case "jraft" -> new JRaftReplicas(self, groups, port, dir, args[5].equals("disk"));
+            case "jraft" -> new JRaftReplicas(self, groups, port, dir, Integer.parseInt(args[5]));
             case "ratis" -> new RatisReplicas(self, groups, port, dir);
             default -> throw new IllegalArgumentException("unknown peer " + args[0]);
           };

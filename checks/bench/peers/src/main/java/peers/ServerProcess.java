@@ -6,61 +6,40 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntConsumer;
+import java.util.function.Consumer;
 
 /** The driver's handle on one server. */
 final class ServerProcess {
-  record Status(int led, int placed, long applied, long gcMs) {}
+  private final ProcessBuilder builder;
+  private final Consumer<String> onLine;
+  private volatile Process process;
+  private PrintStream commands;
 
-  private final Process process;
-  private final PrintStream commands;
-  private final BlockingQueue<Status> statuses = new LinkedBlockingQueue<>();
-
-  ServerProcess(List<String> command, Path log, IntConsumer onProbeWrite) throws IOException {
-    process =
+  ServerProcess(List<String> command, Path log, Consumer<String> onLine) throws IOException {
+    builder =
         new ProcessBuilder(command)
             .directory(log.getParent().toFile())
-            .redirectError(log.toFile())
-            .start();
-    commands = new PrintStream(process.getOutputStream(), true);
-    new Thread(
-            () ->
-                process
-                    .inputReader()
-                    .lines()
-                    .forEach(
-                        line -> {
-                          String[] f = line.split(" ");
-                          switch (f[0]) {
-                            case "wrote" -> onProbeWrite.accept(Integer.parseInt(f[1]));
-                            case "status" ->
-                                statuses.add(
-                                    new Status(
-                                        Integer.parseInt(f[1]),
-                                        Integer.parseInt(f[2]),
-                                        Long.parseLong(f[3]),
-                                        Long.parseLong(f[4])));
-                            default -> System.err.println(line);
-                          }
-                        }))
-        .start();
+            .redirectError(ProcessBuilder.Redirect.appendTo(log.toFile()));
+    this.onLine = onLine;
+    start();
+  }
+
+  /** Also brings it back after {@link #kill}. */
+  void start() throws IOException {
+    Process started = builder.start();
+    process = started;
+    commands = new PrintStream(started.getOutputStream(), true);
+    new Thread(() -> started.inputReader().lines().forEach(onLine)).start();
   }
 
   void tell(String command) {
     commands.println(command);
   }
 
-  Status awaitStatus(long deadlineNanos) throws InterruptedException {
-    while (System.nanoTime() < deadlineNanos) {
-      Status status = statuses.poll(100, TimeUnit.MILLISECONDS);
-      if (status != null) return status;
-      if (!process.isAlive())
-        throw new IllegalStateException("a server exited with " + process.exitValue());
-    }
-    throw new IllegalStateException("timed out waiting for the servers");
+  void requireAlive() {
+    if (!process.isAlive())
+      throw new IllegalStateException(
+          "a server exited with " + process.exitValue() + "; --keep true keeps its log");
   }
 
   /** User plus system time. */
@@ -80,9 +59,17 @@ final class ServerProcess {
   }
 
   void freeze() throws IOException, InterruptedException {
-    if (new ProcessBuilder("sh", "-c", "kill -STOP " + process.pid()).start().waitFor() != 0) {
-      throw new IOException("could not stop process " + process.pid());
-    }
+    signal("STOP");
+  }
+
+  void thaw() throws IOException, InterruptedException {
+    signal("CONT");
+  }
+
+  private void signal(String name) throws IOException, InterruptedException {
+    String command = "kill -" + name + " " + process.pid();
+    if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0)
+      throw new IOException("could not " + command);
   }
 
   void kill() {

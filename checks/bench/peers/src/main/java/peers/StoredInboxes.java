@@ -2,8 +2,11 @@ package peers;
 
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.rocksdb.BlockBasedTableConfig;
@@ -24,12 +27,12 @@ import peers.Traffic.Method;
  * open an iterator, and find their headers on the heap.
  */
 final class StoredInboxes implements GroupState {
-  static final int KEPT = 1000;
   private static final int HEADER = Integer.MAX_VALUE;
   private static final Method[] METHODS = Method.values();
   private static final byte[] NO_ROOM = {};
 
   private final RocksDB db;
+  private final int keep;
   private final WriteOptions withoutLog = new WriteOptions().setDisableWAL(true);
   private final WriteBatch batch = new WriteBatch();
   private final Map<Integer, Header> headers = new HashMap<>();
@@ -58,8 +61,9 @@ final class StoredInboxes implements GroupState {
     }
   }
 
-  StoredInboxes(RocksDB db) {
+  StoredInboxes(RocksDB db, int keep) {
     this.db = db;
+    this.keep = keep;
   }
 
   static RocksDB open(Path dir) throws RocksDBException {
@@ -84,6 +88,15 @@ final class StoredInboxes implements GroupState {
         dir.toString());
   }
 
+  static byte[] command(Traffic.Request request) {
+    return ByteBuffer.allocate(1 + 2 * Integer.BYTES + request.body().remaining())
+        .put((byte) request.method().ordinal())
+        .putInt(request.user())
+        .putInt(request.argument())
+        .put(request.body().duplicate())
+        .array();
+  }
+
   static boolean isRead(byte[] command) {
     return METHODS[command[0]].isRead();
   }
@@ -92,12 +105,14 @@ final class StoredInboxes implements GroupState {
   public byte[] apply(ByteBuffer command) {
     Method method = METHODS[command.get()];
     Header header = headers.computeIfAbsent(command.getInt(), Header::new);
+    int argument = command.getInt();
     try {
       int result =
           switch (method) {
             case APPEND -> append(header, command);
-            case MARK_READ -> markRead(header, command.getInt());
-            case DELETE -> delete(header, command.getInt());
+            case MARK_READ -> markRead(header, argument);
+            case DELETE -> delete(header, argument);
+            case FILL -> fill(header, argument, new Bodies(command.getInt(), command.getInt()));
             default -> throw new IllegalArgumentException(method + " is not a write");
           };
       Inboxes.APPLIED.increment();
@@ -108,7 +123,7 @@ final class StoredInboxes implements GroupState {
   }
 
   private int append(Header header, ByteBuffer command) throws RocksDBException {
-    if (header.held == KEPT) {
+    if (header.held == keep) {
       do header.droppedUpTo++;
       while (!holds(header, header.droppedUpTo));
       remove(header, header.droppedUpTo);
@@ -120,6 +135,12 @@ final class StoredInboxes implements GroupState {
     batch.put(key(header.user, ++header.newest), body);
     batched.put(row(header.user, header.newest), true);
     changed.add(header);
+    return header.newest;
+  }
+
+  /** The bodies are made here, since a log that is never cut would double the data on disk. */
+  private int fill(Header header, int upTo, Bodies bodies) throws RocksDBException {
+    while (header.newest < upTo) append(header, bodies.preloaded(header.user, header.newest + 1));
     return header.newest;
   }
 
@@ -169,7 +190,7 @@ final class StoredInboxes implements GroupState {
     changed.clear();
   }
 
-  /** Any thread may read. The user must have had a message. */
+  /** Any thread may read. */
   static byte[] read(RocksDB db, byte[] bytes) throws RocksDBException {
     ByteBuffer command = ByteBuffer.wrap(bytes);
     Method method = METHODS[command.get()];
@@ -181,6 +202,7 @@ final class StoredInboxes implements GroupState {
     }
     try (RocksIterator rows = db.newIterator()) {
       rows.seek(header);
+      if (!rows.isValid() || !Arrays.equals(rows.key(), header)) return new byte[Integer.BYTES];
       ByteBuffer counts = ByteBuffer.wrap(rows.value());
       int wanted = Math.min(command.getInt(), counts.getInt(Integer.BYTES));
       int readUpTo = counts.getInt(2 * Integer.BYTES);
@@ -191,15 +213,28 @@ final class StoredInboxes implements GroupState {
         rows.next();
         ids[i] = HEADER - ByteBuffer.wrap(rows.key()).getInt(Integer.BYTES);
         bodies[i] = rows.value();
-        length += Integer.BYTES + 1 + Short.BYTES + bodies[i].length;
+        length += Integer.BYTES + 1 + Integer.BYTES + bodies[i].length;
       }
       ByteBuffer page = ByteBuffer.allocate(length).putInt(wanted);
       for (int i = 0; i < wanted; i++) {
         page.putInt(ids[i]).put((byte) (ids[i] <= readUpTo ? 1 : 0));
-        page.putShort((short) bodies[i].length).put(bodies[i]);
+        page.putInt(bodies[i].length).put(bodies[i]);
       }
       return page.array();
     }
+  }
+
+  /** Decodes the reply to a list. */
+  static List<Client.Message> page(ByteBuffer reply) {
+    List<Client.Message> page = new ArrayList<>();
+    for (int left = reply.getInt(); left > 0; left--) {
+      int id = reply.getInt();
+      boolean read = reply.get() == 1;
+      int length = reply.getInt();
+      page.add(new Client.Message(id, read, reply.slice(reply.position(), length)));
+      reply.position(reply.position() + length);
+    }
+    return page;
   }
 
   private static long row(int user, int id) {

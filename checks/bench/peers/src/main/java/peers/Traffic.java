@@ -8,27 +8,35 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Draws the requests of one of the two scenarios. Any thread may draw. */
+/** Draws requests. Any thread may draw. */
 abstract class Traffic {
   enum Method {
     APPEND,
     MARK_READ,
     DELETE,
     LIST,
-    UNREAD;
+    UNREAD,
+    /**
+     * Preloads a run of messages, up to the id in the argument. The body has their least and most
+     * bytes.
+     */
+    FILL;
 
     boolean isRead() {
       return this == LIST || this == UNREAD;
     }
   }
 
-  record Request(int user, Method method, byte[] command) {}
+  record Request(int user, Method method, int argument, ByteBuffer body) {}
+
+  static final int PAGE = 20;
+  private static final int FILL_RUN = 100;
+  private static final ByteBuffer NO_BODY = ByteBuffer.allocate(0);
 
   final int users;
-  private final byte[] noise = new byte[1 << 20];
   private final double[] cumulative;
   private final int[] userOfRank;
 
@@ -40,7 +48,6 @@ abstract class Traffic {
     List<Integer> scrambled = new ArrayList<>(IntStream.range(0, users).boxed().toList());
     Collections.shuffle(scrambled, new Random(1));
     userOfRank = scrambled.stream().mapToInt(Integer::intValue).toArray();
-    new Random(2).nextBytes(noise);
   }
 
   abstract Request next();
@@ -54,16 +61,23 @@ abstract class Traffic {
     return userOfRank[at < 0 ? -at - 1 : at];
   }
 
-  /** Fills the rest of a command with a body. */
-  final Request append(int user, ByteBuffer command) {
-    int length = command.remaining();
-    command.put(noise, ThreadLocalRandom.current().nextInt(noise.length - length), length);
-    return new Request(user, Method.APPEND, command.array());
+  final Request append(int user, Bodies bodies) {
+    return new Request(user, Method.APPEND, 0, bodies.draw(ThreadLocalRandom.current()));
+  }
+
+  /** What must be answered, round by round, before the first draw. */
+  Stream<Stream<Request>> preloadRounds() {
+    return Stream.empty();
+  }
+
+  static int firstOfFill(int upTo) {
+    return (upTo - 1) / FILL_RUN * FILL_RUN + 1;
   }
 
   /** As cost-per-write.toml, for {@link Inboxes}. */
   static final class Appends extends Traffic {
     private static final int USERS_PER_GROUP = 200;
+    private static final Bodies BODIES = new Bodies(Inboxes.BODY, Inboxes.BODY);
 
     Appends(int groups) {
       super(groups * USERS_PER_GROUP, 0.99);
@@ -71,48 +85,67 @@ abstract class Traffic {
 
     @Override
     Request next() {
-      int user = drawUser();
-      return append(user, ByteBuffer.allocate(Inboxes.RECORD).putInt(user));
+      return append(drawUser(), BODIES);
     }
   }
 
-  /** As full-inboxes.toml, for {@link StoredInboxes}. Its first requests fill every inbox. */
+  /** As Understudy's load: marks and deletes name one of the newest messages seen. */
   static final class Chat extends Traffic {
-    private static final int USERS = 6_000;
-    static final long FILLING_WRITES = (long) USERS * StoredInboxes.KEPT;
+    private final Workload workload;
+    private final double totalWeight;
+    private final AtomicIntegerArray newest;
 
-    private final AtomicLong drawn = new AtomicLong();
-    private final AtomicIntegerArray newest = new AtomicIntegerArray(USERS);
+    Chat(Workload workload) {
+      super(workload.users(), workload.zipf());
+      this.workload = workload;
+      totalWeight = workload.mix().values().stream().mapToDouble(Double::doubleValue).sum();
+      newest = new AtomicIntegerArray(users);
+    }
 
-    Chat() {
-      super(USERS, 0.7);
+    @Override
+    Stream<Stream<Request>> preloadRounds() {
+      return IntStream.iterate(0, held -> held < workload.preload(), held -> held + FILL_RUN)
+          .mapToObj(held -> fillAll(Math.min(held + FILL_RUN, workload.preload())));
+    }
+
+    private Stream<Request> fillAll(int upTo) {
+      ByteBuffer sizes = ByteBuffer.allocate(2 * Integer.BYTES);
+      sizes.putInt(workload.bodies().minBytes()).putInt(workload.bodies().maxBytes()).flip();
+      return IntStream.range(0, users)
+          .mapToObj(user -> new Request(user, Method.FILL, upTo, sizes));
     }
 
     @Override
     Request next() {
-      Random random = ThreadLocalRandom.current();
-      long number = drawn.getAndIncrement();
-      int user = number < FILLING_WRITES ? (int) (number % USERS) : drawUser();
-      int percent = number < FILLING_WRITES ? 0 : random.nextInt(100);
-      if (percent < 48) return append(user, begin(Method.APPEND, user, random.nextInt(20, 401)));
-      if (percent < 72) return call(Method.MARK_READ, user, newest.get(user) - random.nextInt(3));
-      if (percent < 75) return call(Method.DELETE, user, newest.get(user) - random.nextInt(20));
-      return percent < 90 ? call(Method.LIST, user, 20) : call(Method.UNREAD, user, 0);
+      int user = drawUser();
+      Method method = drawMethod();
+      return switch (method) {
+        case APPEND -> append(user, workload.bodies());
+        case MARK_READ -> new Request(user, method, recentId(user, 3), NO_BODY);
+        case DELETE -> new Request(user, method, recentId(user, PAGE), NO_BODY);
+        default -> new Request(user, method, PAGE, NO_BODY);
+      };
+    }
+
+    private Method drawMethod() {
+      double left = ThreadLocalRandom.current().nextDouble(totalWeight);
+      Method drawn = null;
+      for (Method method : workload.mix().keySet()) {
+        drawn = method;
+        left -= workload.mix().get(method);
+        if (left < 0) break;
+      }
+      return drawn;
+    }
+
+    private int recentId(int user, int few) {
+      int known = Math.max(Math.max(1, workload.preload()), newest.get(user));
+      return known - ThreadLocalRandom.current().nextInt(Math.min(few, known));
     }
 
     @Override
     void onAppended(int user, int id) {
       newest.accumulateAndGet(user, id, Math::max);
-    }
-
-    private static Request call(Method method, int user, int argument) {
-      return new Request(user, method, begin(method, user, Integer.BYTES).putInt(argument).array());
-    }
-
-    private static ByteBuffer begin(Method method, int user, int moreBytes) {
-      return ByteBuffer.allocate(1 + Integer.BYTES + moreBytes)
-          .put((byte) method.ordinal())
-          .putInt(user);
     }
   }
 }
