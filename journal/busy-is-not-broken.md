@@ -63,6 +63,21 @@ The old test of shedding failed with any change of timing. It allowed 50 ms, whi
 | With two programs syncing on the same disk, three nodes were said to have stopped disks. The logs did not say whether by log or store. | The node now logs the cause. | We tried more patience with a disk that had lately stalled. That delayed real verdicts, failed `EarlyVerdictTest` and `HungDiskTest`, and was dropped. |
 | Small copies spent their time in a busy sender's queues: 40 a second, on a busy machine. | Up to eight small copies share a place. | About 95 a second, which is the pace's floor. |
 
+## Measured
+
+These are single runs of b357f3a3 on `many-users.toml`, three at a time on one machine of 32 cores. They shared its disk, so none was truly quiet. Only the last had its answers checked, and it passed.
+
+| Command in `checks/bench` | Writes/s | Outcome |
+|---|---|---|
+| `busy quiet` | 46,194 | No verdict for load. **One of a stopped disk**, as the preload ended: the log had waited 784 ms. |
+| `busy hogs`, twice | 17,079; 31,431 | No verdict, and no member lost. |
+| `busy wipe`, partly beside the hogs' writes | 22,427 | Whole after about 135 s, with no verdict on another node. |
+| `busy-kill` at twice 70,000 requests/s | | The light client waited **1,522 ms**, against an aim of 1 s, and about 450 ms just before. Its preload also met a verdict of a stopped disk. |
+
+Those two verdicts came within 2 s of each other, in two clusters, and one's managers changed their leader just after. So the shared disk had stalled, probably under the three preloads.
+
+An earlier try, with compactions still at low priority and on a starved host, timed out. It had three verdicts of a stopped disk and two of silence. Not run: `fleet-failover`, and the steady p99 with compactions at normal priority.
+
 ## Left as it was
 
 A primary asks to drop a backup only after 2.8 s without any ack. Acks follow syncs, so load did not cause that in any run. The rules for congested links, for patience with a noisy network, and for hot partitions did not fire either.
@@ -70,6 +85,7 @@ The managers' balancing scans a node's partitions for each handover, which was 2
 
 ## Limits
 
+- A disk that load stalls for over 0.5 s, while the peers' disks go on, still costs its node's roles. Nothing tells that from a hung disk in time.
 - Turns are still not bounded by time, and the first configurations after a start or a rebuild are taken in one turn.
 - A node that is too slow ever to catch up stays a learner, and is not replaced.
 - A process that stands still for longer than the suspicion time loses its roles, whatever the cause.
