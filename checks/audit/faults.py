@@ -105,8 +105,8 @@ class Faults(Injector):
             self._cut_power(everyone)
             self.cluster.impose(self.cluster.nodes, sync_nanos=None)
             self._bring_back(everyone, old=old)
-            if old:
-                self._recover_what_waits()
+        if old:
+            self._recover_what_waits()
 
     def blackout_with_old_disk(self):
         node = self._nodes()
@@ -135,7 +135,7 @@ class Faults(Injector):
             self._linger()
             lost = self.random.choice(order[-3:])
             self._bring_back(order, empty=[lost])
-            self._recover_what_waits()
+        self._recover_what_waits()
 
     def _reboot(self, names):
         """Refused connections give it away sooner than silence would."""
@@ -161,14 +161,14 @@ class Faults(Injector):
         with self._window("outage"):
             order = self._crash_in_turn(self._reboot, late_last=False)
             self._bring_back(order, empty=[self.random.choice(order[-4:])])
-            self._recover_what_waits()
+        self._recover_what_waits()
 
     def last_to_reboot(self):
         """The node that outlived all others loses its disk, so it must not have become the only holder."""
         with self._window("outage"):
             order = self._crash_in_turn(self._reboot, late_last=True)
             self._bring_back(order, empty=order[-1:])
-            self._recover_what_waits()
+        self._recover_what_waits()
 
     def lone_node(self):
         """It must wait before it goes on alone. Once it has, the others return first, and must not serve without it."""
@@ -200,7 +200,7 @@ class Faults(Injector):
         with self._window("outage"):
             self._cut_power(lost)
             self._bring_back(victims + lost, empty=lost)
-            self._recover_what_waits()
+        self._recover_what_waits()
 
     def _damage(self, node, kinds):
         self._any_crash(node)
@@ -224,7 +224,7 @@ class Faults(Injector):
             self._cut_power([repaired] + others)
             self.cluster.impose([repaired], sync_nanos=None)
             self._bring_back([repaired] + others, empty=others)
-            self._recover_what_waits()
+        self._recover_what_waits()
 
     def one_bad_disk(self):
         fault, key, value = self.random.choice(
@@ -371,7 +371,7 @@ class Faults(Injector):
         with self._window("outage"):
             self._cut_power([receiver] + senders)
             self._bring_back([receiver] + senders, empty=senders)
-            self._recover_what_waits()
+        self._recover_what_waits()
 
     def during_drain(self):
         leaving, other = self._nodes(2)

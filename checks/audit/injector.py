@@ -82,13 +82,14 @@ class Injector:
 
     def _recover_what_waits(self):
         """A witness is gone, so a partition may wait. Another has every write, so `recover` must lose nothing."""
-        with self._window("outage"):
-            time.sleep(OPERATOR_ARRIVES_SECONDS)
-            offer = json.loads(self.cluster.ask("recover", "--json").splitlines()[-1])
-            for each in offer["sample"]:
-                self._note("recover", f"{each['partition']}: {each['loss']}")
-            if offer["remaining"]:
-                self.cluster.ask("recover", "--accept-loss", offer["version"])
+        start = time.time_ns()
+        time.sleep(OPERATOR_ARRIVES_SECONDS)
+        offer = json.loads(self.cluster.ask("recover", "--json").splitlines()[-1])
+        for each in offer["sample"]:
+            self._note("recover", f"{each['partition']}: {each['loss']}")
+        if offer["remaining"]:
+            self.cluster.ask("recover", "--accept-loss", offer["version"])
+            self.windows.append(Window("outage", start, time.time_ns()))
 
     def _all_but(self, names):
         return [name for name in self.cluster.everyone if name not in names]

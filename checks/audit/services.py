@@ -12,6 +12,7 @@ class Services(Lasting):
     OWN = [
         "behaviour_changes", "half_an_upgrade", "bad_calls", "slow_calls", "nagging_reader", "bad_call_and_crash",
         "overloaded_node",
+        "relieved_node",
     ]
 
     def _upgrade(self, name):
@@ -70,14 +71,17 @@ class Services(Lasting):
         self.tell_recorder("stop nagging")
         self.blackout()
 
-    def overloaded_node(self):
-        """Its roles should move. Others fail meanwhile, and at the end it loses power with whatever it is behind."""
+    def relieved_node(self):
+        """Only an overload that lasts moves roles."""
+        self.overloaded_node(seconds_for_relief=40)
+
+    def overloaded_node(self, seconds_for_relief=0):
+        """Others fail meanwhile, and at the end it loses power with whatever it is behind."""
         slow = [self.busiest]
         self._note("overload", slow)
         self.cluster.slow_down_service(self.busiest)
         with self._answers_take_long():
-            # Only an overload that lasts moves roles.
-            for _ in range(40):
+            for _ in range(seconds_for_relief):
                 if self.cluster.managers_have_logged(f"{slow[0]} cannot keep up"):
                     self._note("shed load", slow)
                     break

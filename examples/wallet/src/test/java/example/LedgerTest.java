@@ -4,7 +4,7 @@ import dev.understudy.simulation.junit.Trial;
 import dev.understudy.simulation.junit.UnderFaults;
 
 class LedgerTest {
-  @UnderFaults(service = Ledger.class, seeds = 3)
+  @UnderFaults(service = Ledger.class, seeds = 10)
   void keepsEveryPromise(Trial trial) {
     trial.run();
   }

@@ -240,6 +240,11 @@ class RoundTripTest {
       second.asReleased().load(saved);
       assertEquals(expected, call(second, "held", "k"), "seed " + seed);
       assertArrayEquals(saved, second.asReleased().save(), "seed " + seed);
+
+      StateMachine third = service.open(BindingTest.NO_STORE);
+      third.loadState(first.saveState());
+      assertEquals(expected, call(third, "held", "k"), "seed " + seed);
+      assertArrayEquals(first.saveState(), third.saveState(), "seed " + seed);
     }
   }
 

@@ -33,12 +33,14 @@ public class HeapMendingTest {
   }
 
   /** It takes what the earlier version saves, and not what it saves itself. */
-  public static class LoadedOnlyOnce extends Plain {
+  public static class LoadedOnlyOnce extends NoZeros {
     @Override
     public List<Integer> save() {
       return Stream.concat(deposits.stream(), Stream.of(0)).toList();
     }
+  }
 
+  public static class NoZeros extends Plain {
     @Override
     public void load(List<Integer> state) {
       if (state.contains(0)) {
@@ -79,6 +81,32 @@ public class HeapMendingTest {
 
     assertEquals(199L, rig.call("deposit", "k", 100));
     assertSays("a bad migration", rig.alarms);
+  }
+
+  @Test
+  void aChangeOfVersionThatFailsOnlyOnThePrimaryIsMadeByNoBackup() {
+    rig = new HeapRig(PLAIN, keeping(Plain.class));
+    rig.call("give", "k", 100);
+    rig.restart(0, keeping(Plain.class, HeapReplicasTest.Unloadable.class));
+    rig.restart(1, keeping(Plain.class, HeapReplicasTest.Unloadable.class));
+    rig.restart(2, keeping(Plain.class, WithFee.class));
+    rig.run(5);
+
+    assertSays("a bad migration", rig.alarms);
+    assertEquals(200L, rig.call("deposit", "k", 100));
+    rig.awaitWhole();
+  }
+
+  @Test
+  void aStateThatCannotBeLoadedFailsOnlyItsOwnPartition() {
+    rig = HeapRig.inPairs(PLAIN, 24);
+    rig.call("deposit", "bad", 0);
+    rig.call("deposit", "good", 100);
+
+    rig.restartAll(Services.bind(NoZeros.class));
+
+    assertSays("a bad migration", rig.call("balance", "bad"));
+    assertEquals(101L, rig.call("deposit", "good", 1));
   }
 
   /** On real threads, those that began together would all be set aside, each with its copies. */

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import java.util.concurrent.atomic.AtomicLong;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -364,5 +365,31 @@ public class HeapReplicasTest {
     rig.restartAll(keeping(PLAIN, migrating, PLAIN));
 
     assertEquals(1001L, rig.call("balance", "k"));
+  }
+
+  /** The reads of the instances that exist at some moment need a broken class from then on. */
+  public static class Outdating extends Plain {
+    static final AtomicLong RELOADS = new AtomicLong();
+
+    private final long reloads = RELOADS.get();
+
+    @Override
+    public long balance(String key) {
+      if (reloads != RELOADS.get()) {
+        throw new NoClassDefFoundError("Words");
+      }
+      return super.balance(key);
+    }
+  }
+
+  @Test
+  void aReadThatNeedsNewClassesGetsTheNextOneANewInstance() {
+    rig = new HeapRig(PLAIN, Services.bind(Outdating.class));
+    rig.call("deposit", "k", 1);
+    Outdating.RELOADS.incrementAndGet();
+
+    assertSays("Words", rig.call("balance", "k"));
+    assertEquals(1L, rig.call("balance", "k"));
+    assertEquals(2L, rig.call("deposit", "k", 1));
   }
 }

@@ -50,7 +50,7 @@ import org.jspecify.annotations.Nullable;
 final class HeapRig implements AutoCloseable {
   private static final Settings SETTINGS = Scenario.parse("").settings();
 
-  final World world;
+  final World world = new World(1);
   final Machine manager;
   final List<Machine> nodes = new ArrayList<>();
 
@@ -67,42 +67,16 @@ final class HeapRig implements AutoCloseable {
   private final Operator operator;
 
   HeapRig(BoundService contract, Service first) {
-    this(contract, first, new World(1), machine -> {}, 1, 3);
+    this(contract, first, 1, 3);
   }
 
   /** With so many partitions, each on two of the nodes. */
   static HeapRig inPairs(BoundService service, int partitions) {
-    return new HeapRig(service, service, new World(1), machine -> {}, partitions, 2);
+    return new HeapRig(service, service, partitions, 2);
   }
 
-  /** Starts on the disks of a release. Seed 1 made them, and would draw their ids again. */
-  static HeapRig onImage(String image, BoundService contract, Service first) {
-    return new HeapRig(contract, first, new World(2), machine -> unpack(image, machine), 1, 3);
-  }
-
-  private static void unpack(String image, Machine machine) {
-    String folder = machine.name().replace(':', '-') + "/";
-    String resource = "/heap-left-by-6434e623/" + image + ".zip";
-    try (var zip = new ZipInputStream(HeapRig.class.getResourceAsStream(resource))) {
-      for (ZipEntry entry = zip.getNextEntry(); entry != null; entry = zip.getNextEntry()) {
-        if (entry.getName().startsWith(folder)) {
-          machine.drive().write(entry.getName().substring(folder.length()), zip.readAllBytes());
-        }
-      }
-    } catch (IOException failure) {
-      throw new UncheckedIOException(failure);
-    }
-  }
-
-  private HeapRig(
-      BoundService contract,
-      Service first,
-      World world,
-      Consumer<Machine> prepare,
-      int partitions,
-      int replicas) {
+  private HeapRig(BoundService contract, Service first, int partitions, int replicas) {
     this.contract = contract;
-    this.world = world;
     world.monitor(
         new Monitor() {
           @Override
@@ -113,7 +87,6 @@ final class HeapRig implements AutoCloseable {
           }
         });
     manager = world.add("manager:0");
-    prepare.accept(manager);
     managers = List.of(manager.address());
     Manager.start(
         manager.start(),
@@ -126,7 +99,6 @@ final class HeapRig implements AutoCloseable {
         Observer.NONE);
     for (int node = 0; node < 3; node++) {
       nodes.add(world.add("node:" + node, node));
-      prepare.accept(nodes.get(node));
       start(node, first);
     }
     operator = new Operator(world.add("operator").start(), managers);

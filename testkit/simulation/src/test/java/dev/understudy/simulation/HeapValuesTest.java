@@ -129,9 +129,10 @@ public class HeapValuesTest {
   }
 
   /** A hash table and a copy of a tree are saved alike, and would answer differently. */
-  private void assertTwinIsDropped() {
+  private void assertOnlyTheTwinIsDropped(String next, int answerToNext) {
     String answer = String.valueOf(rig.call("offer", "k", new BigDecimal("1.50")));
-    assertTrue(answer.contains("it changed nothing"), answer);
+    assertTrue(answer.contains("1.50") && answer.contains("it changed nothing"), answer);
+    assertEquals(answerToNext, rig.call("offer", "k", new BigDecimal(next)));
   }
 
   public interface Prices {
@@ -167,7 +168,7 @@ public class HeapValuesTest {
     rig.call("offer", "k", new BigDecimal("1.5"));
     replaceEveryDisk(adopting);
 
-    assertTwinIsDropped();
+    assertOnlyTheTwinIsDropped("1.6", 2);
   }
 
   @Test
@@ -177,7 +178,7 @@ public class HeapValuesTest {
     rig.call("offer", "k", new BigDecimal("1.5"));
     rig.restartAll(new Versions(List.of(1L, 2L), 2, name -> adopting, () -> {}));
 
-    assertTwinIsDropped();
+    assertOnlyTheTwinIsDropped("1.6", 2);
   }
 
   public static class AdoptingATree extends Adopting {
@@ -224,7 +225,7 @@ public class HeapValuesTest {
     rig.call("offer", "k", new BigDecimal("1.5"));
     replaceEveryDisk(adopting);
 
-    assertTwinIsDropped();
+    assertOnlyTheTwinIsDropped("1.6", 22);
     assertEquals(List.of(), rig.alarms);
   }
 
@@ -254,7 +255,7 @@ public class HeapValuesTest {
     rig.call("offer", "k", new BigDecimal("1.5"));
     replaceEveryDisk(copying);
 
-    assertTwinIsDropped();
+    assertOnlyTheTwinIsDropped("1.5", 2);
     assertEquals(List.of(), rig.alarms);
   }
 

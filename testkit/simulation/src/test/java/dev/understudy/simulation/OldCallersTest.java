@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.api.HeapState;
@@ -89,6 +90,23 @@ public class OldCallersTest {
     assertEquals(50, takeAtOnce(50));
 
     assertEquals(0, rig.call("taken", "k"));
+  }
+
+  @Test
+  void theirWritesReachNoCopyAndNoRestartWhileOthersDo() {
+    assertEquals(1, takeAtOnce(1));
+    int backup = (rig.primary() + 1) % 3;
+    rig.nodes.get(backup).wipe();
+    rig.start(backup, STICKERS);
+    rig.awaitWhole();
+    rig.run(3);
+    assertEquals(3, takeAtOnce(3));
+    assertEquals(Later.Kind.STICKER, rig.call("take", "k"));
+
+    rig.restartAll(STICKERS);
+
+    assertEquals(1, rig.call("taken", "k"));
+    assertEquals(List.of(), rig.alarms);
   }
 
   @Test

@@ -1,5 +1,10 @@
 package dev.understudy.simulation;
 
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.List;
+import org.junit.jupiter.api.Assertions;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -50,7 +55,12 @@ class OpenScenariosTest {
       value = "recoveries, and the crashes after them, meet a disk that takes 800 ms for a sync",
       withExceptions = AssertionError.class)
   void aSlowStandInServesInTimeJustAfterARecovery() throws IOException {
-    assertHolds("slow-stand-in-after-a-recovery", 1, 24);
+    assertEquals(List.of(), longWaits("slow-stand-in-after-a-recovery", 1, 24).toList());
+  }
+
+  @Test
+  void aConflictingCopyBesideACutHoldsNothingUp() throws IOException {
+    assertHolds("conflicting-copy-beside-a-cut", 1, 60);
   }
 
   @Test
@@ -72,7 +82,8 @@ class OpenScenariosTest {
   @Test
   @ExpectedToFail(value = "a write waits 16 s", withExceptions = AssertionError.class)
   void aMemberThatIsCutOffBesideAPausedAndARestartedOneGoesOnInTime() throws IOException {
-    assertHolds("cut-after-pauses-and-a-restart", 990432856, 600);
+    // One seed in 400 shows it.
+    assertHolds("cut-after-pauses-and-a-restart", 990433800, 3000);
   }
 
   @Test
@@ -83,18 +94,31 @@ class OpenScenariosTest {
     assertHolds("repaired-manager-beside-a-wiped-one", 990438264, 4);
   }
 
-  private static void assertHolds(String name, long firstSeed, int seeds) throws IOException {
-    for (long seed = firstSeed; seed < firstSeed + seeds; seed++) {
-      assertHolds(name, seed);
-    }
+  private static void assertHolds(String name, long seed) throws IOException {
+    assertHolds(name, seed, 1);
   }
 
-  private static void assertHolds(String name, long seed) throws IOException {
+  private static void assertHolds(String name, long firstSeed, int seeds) throws IOException {
+    longWaits(name, firstSeed, seeds).findFirst().ifPresent(Assertions::fail);
+  }
+
+  /** The reports of the seeds that break P4. Any other failure throws what no mark expects. */
+  private static Stream<String> longWaits(String name, long firstSeed, int seeds)
+      throws IOException {
     try (InputStream file =
         requireNonNull(OpenScenariosTest.class.getResourceAsStream("/open/" + name + ".toml"))) {
       Scenario scenario = Scenario.parse(new String(file.readAllBytes(), UTF_8));
-      Report report = new Simulation(scenario, Subject.inbox(), seed).run().report();
-      assertTrue(report.ok(), report.toText());
+      return LongStream.range(firstSeed, firstSeed + seeds)
+          .mapToObj(seed -> new Simulation(scenario, Subject.inbox(), seed).run())
+          .filter(result -> !result.report().ok())
+          .map(OpenScenariosTest::requireLongWait);
     }
+  }
+
+  private static String requireLongWait(Result failed) {
+    if (!failed.firstRule().equals("P4")) {
+      throw new IllegalStateException(failed.report().toText());
+    }
+    return failed.report().toText();
   }
 }

@@ -1,5 +1,8 @@
 package dev.understudy.simulation;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.logging.LogRecord;
+import java.util.logging.Level;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -69,6 +72,7 @@ public class RealClockTest {
         case "calendars" -> calendars.get().get(Calendar.YEAR);
         case "library" -> ReportEntry.from("any", "thing").getTimestamp().getYear();
 
+        case "jdk" -> new LogRecord(Level.INFO, "").getMillis() / DAY_MILLIS;
         case "millis" -> System.currentTimeMillis() / DAY_MILLIS;
         case "nanos" -> System.nanoTime() / 1_000_000 / DAY_MILLIS;
         case "reference" -> reference.getAsLong() / DAY_MILLIS;
@@ -122,6 +126,12 @@ public class RealClockTest {
       })
   void theirKeysAreUndecided(String source) {
     assertUndecided(run(source));
+  }
+
+  @Test
+  @ExpectedToFail(value = "The JDK cannot be loaded again", withExceptions = AssertionError.class)
+  void soAreThoseOfAClockInTheJdk() {
+    assertUndecided(run("jdk"));
   }
 
   @Test

@@ -119,7 +119,7 @@ class RebuildTest {
 
   /** With two nodes away, the third goes on alone. */
   @ParameterizedTest
-  @CsvSource({"2, 1", "3, 1", "3, 2"})
+  @CsvSource({"2, 1", "2, 2", "3, 1", "3, 2"})
   void aStaleCopyDoesNotPassForTheLatest(int wipedManagers, int staleNodes) {
     try (Story story = new Story(1)) {
       story.client.append("kept");

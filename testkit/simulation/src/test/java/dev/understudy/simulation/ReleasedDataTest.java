@@ -73,7 +73,11 @@ class ReleasedDataTest {
     rig.startAll(FIRST_INBOX);
     rig.settle();
     var offer = rig.ask(new OperatorMessage.RecoverAll(0), OperatorMessage.RecoveryOfAll.class);
-    rig.ask(new OperatorMessage.RecoverAll(offer.version()), OperatorMessage.Reply.class);
+    assertTrue(offer.remaining() > 0, "no partition waited");
+    rig.ask(new OperatorMessage.RecoverAll(offer.version()), OperatorMessage.RecoveryOfAll.class);
+    checkEachInboxAndAppend();
+    rig.blackOut();
+    rig.startAll(FIRST_INBOX);
     checkEachInboxAndAppend();
   }
 

@@ -153,7 +153,7 @@ public class ReleasedHeapTest {
   }
 
   private void assertWhole() {
-    assertEquals(List.of(), rig.awaitWhole());
+    assertEquals(List.of(), rig.settleWhole());
   }
 
   /** Has each node fail in turn, so that the others answer. */
@@ -219,6 +219,7 @@ public class ReleasedHeapTest {
     Service service = seed % 2 == 0 ? keeping(PLAIN) : PLAIN;
     unpack(seed % 2 == 0 ? "busy" : "busy-unnamed", seed);
     rig.world.takeRareBranches(seed % 3 == 0);
+    rig.backOff = Duration.ofSeconds(60);
     SplittableRandom random = new SplittableRandom(seed);
     rig.startAll(service);
     for (int fault = 0; fault < 5; fault++) {

@@ -63,6 +63,9 @@ final class ReleasedRig implements AutoCloseable {
   /** For the nodes that start from now on. */
   StateSettings state = StateSettings.DEFAULTS.withLoggedBy("");
 
+  /** How long a node may get no copies because it has failed often. */
+  Duration backOff = Duration.ZERO;
+
   private final BoundService contract;
   private final Map<Machine, StoreFaults> diskStores = new HashMap<>();
   private @Nullable Client client;
@@ -231,26 +234,16 @@ final class ReleasedRig implements AutoCloseable {
     return ask(new OperatorMessage.AskStatus(), OperatorMessage.Status.class);
   }
 
-  /** Returns the warnings that remain. A node that has failed often gets no copies for a while. */
-  List<String> awaitWhole() {
+  /** Returns the warnings that remain. */
+  List<String> settleWhole() {
     settle();
+    long endNanos = world.nanos() + backOff.toNanos();
     OperatorMessage.Status status = status();
-    for (int tries = 0;
-        tries < 20 && (status.serving() < status.partitions() || status.underReplicated() > 0);
-        tries++) {
+    while (world.nanos() < endNanos
+        && (status.serving() < status.partitions() || status.underReplicated() > 0)) {
       settle();
       status = status();
     }
-    return requireWhole(status);
-  }
-
-  /** The same, without such patience. */
-  List<String> settleWhole() {
-    settle();
-    return requireWhole(status());
-  }
-
-  private static List<String> requireWhole(OperatorMessage.Status status) {
     assertEquals(status.partitions(), status.serving(), status.toString());
     assertEquals(0, status.underReplicated(), status.toString());
     return status.warnings();

@@ -89,7 +89,11 @@ class SaturationTest {
   void aSlowMachineShedsPrimariesOnceAndGetsThemBackWhenItRecovers(long seed) {
     start(seed);
     story.node(0).scaleProcessorTime(250);
-    assertAtMost(1000, longestWaitMillis(45_000));
+    for (int second = 0; second < 40; second++) {
+      long ledBefore = led(0);
+      assertAtMost(1000, longestWaitMillis(1000));
+      assertAtMost(ledBefore, led(0));
+    }
     assertAtMost(EVEN_SHARE / 4, led(0));
     List<Config> relieved = configs();
     assertAtMost(50, longestWaitMillis(15_000));

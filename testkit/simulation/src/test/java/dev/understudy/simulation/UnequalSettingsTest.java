@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static dev.understudy.simulation.Seen.applied;
 import static dev.understudy.simulation.Seen.event;
 import static dev.understudy.simulation.Seen.logged;
@@ -26,10 +27,7 @@ class UnequalSettingsTest {
     try (Story story = Story.withSmallLog(1, store, "8KB")) {
       RequestId late = story.client.client.newId();
       RequestId retried = story.client.client.newId();
-      // Enough for checkpoints, so that the backups cannot take the window from the log again.
-      for (int i = 0; i < 100; i++) {
-        story.client.send("append", "bob", "x".repeat(1000)).result();
-      }
+      writeForCheckpoints(story);
       int first = story.primary();
       story.backups().forEach(backup -> restartWithWindow(story, backup, 1000));
       assertEquals(first, story.primary());
@@ -53,6 +51,33 @@ class UnequalSettingsTest {
                       event(
                           Step.Applied.class,
                           step -> step.status() == CallMessage.Status.EXPIRED))));
+    }
+  }
+
+  /** A backup takes its verdicts from the log, so what it has forgotten shows only once it leads. */
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void aBackupTakesEachTermsWindowFromItsOpening(String store) {
+    try (Story story = Story.withSmallLog(1, store, "8KB")) {
+      int first = story.primary();
+      int odd = story.backups().get(0);
+      int third = story.backups().get(1);
+      restartWithWindow(story, odd, 1000);
+      List.of(odd, first).forEach(node -> story.stop(node, Machine::kill));
+      story.start(first);
+      writeForSeconds(story, 1);
+      story.start(odd);
+      story.awaitWhole(3);
+      RequestId retried = story.client.client.newId();
+      assertEquals(1L, story.client.sendAppend(retried, "retried").result());
+      writeForSeconds(story, 4);
+      writeForCheckpoints(story);
+      assertNotEquals(odd, story.primary());
+
+      restartWith(story, odd, StateSettings.DEFAULTS);
+      List.of(first, third).forEach(node -> story.stop(node, Machine::kill));
+      assertEquals(1L, story.client.sendAppend(retried, "retried").result());
+      assertEquals(List.of("retried"), story.client.bodies());
     }
   }
 
@@ -99,6 +124,13 @@ class UnequalSettingsTest {
     for (int second = 0; second < seconds; second++) {
       story.run(ofSeconds(1));
       story.client.send("append", "bob", "tick").result();
+    }
+  }
+
+  /** After these, a restart cannot take the ids or their window from the log again. */
+  private static void writeForCheckpoints(Story story) {
+    for (int i = 0; i < 100; i++) {
+      story.client.send("append", "bob", "x".repeat(1000)).result();
     }
   }
 }
