@@ -325,3 +325,54 @@ A model that wrote none of these changes read them. No fault test's limits, timi
 Judged by reading up to `caf7ae77`, and nothing was run; not read: `HostedMachine`, most new tests, and the product's changes beyond excerpts.
 
 Changed after that reading, and read by nobody else: the planted bug `removed-node-invited` also undoes a new second safeguard in `Registrar`, with which its test had begun to pass. The test is the same.
+
+## Since 31de97cf
+
+A model that wrote none of these changes read them. It found no changed test that hides a loss or a wrong answer. Several had become weaker, and all but one of those pass with their strictness restored. Nobody else has read the restorations.
+
+### Still weaker
+
+| Change | Verdict |
+|---|---|
+| `slow-stand-in-after-a-recovery` is now marked | **A regression, which a mark does not fix.** Seeds 6, 17, 21 and 24 of its 24 break P4. By its author's account, the rule for witnesses adds three recoveries, whose crashes meet the slow disk. The scenario was first eased, and is back unchanged, with the eased one beside it. All 24 seeds run, and only P4 may fail. |
+| `Alarms` excuses the alarm of a last copy | **Wider than the rule.** Any fault of any process excuses it, so exploration would miss nearly every false alarm. That costs a spared disk. A missing alarm is caught where a roll is the only fault. |
+| The audit runs `recover` for whatever waits | **Looser.** It must lose nothing, but the audit does not ask whether the wait was due. Only the emulator's `Prospects` does. |
+| `OldDiskTest` runs `recover` if a mark gave the image away | **Slightly looser,** since the product's verdict picks the branch. Three of seven cases still resume unaided, and all demand every write. |
+| The planted bug `lost-member-stays` | A story finds it, and exploration is no longer said to. |
+
+### Restored
+
+| Change | What was wrong, and what holds now |
+|---|---|
+| Marked open scenarios look in many seeds | `cut-after-pauses-and-a-restart` **failed for the wrong reason**: none of its 600 seeds broke P4, and six left a key unread behind the lasting faults. A lost write would have satisfied any of these marks too. Now only P4 does. The bug is still there, in 15 of 6,000 further seeds, so the search starts near one. That scenario now allows its one key to stay unread, as others do; those runs were not traced. `only-whole-copy-hangs`, with its larger ballast, fails for the reason that it names. |
+| `conflicting-copy-beside-a-cut` was deleted | Its bug has a marked story. Its 60 seeds pass, and are a test again. |
+| `ReleasedHeapTest` waited 300 s for a whole cluster | That also covered moved tests, which had had 15 s. Three seeds of the test with faults need 20 s. It gets the 60 s of a failing node's back-off on top, and all others have 15 s. |
+| The released image with a wiped member | It had lost its second blackout, and did not demand the wait. |
+| `SaturationTest.aSlowMachineSheds...` allowed 45 s, not 1 | **Looser and justified,** as only a lasting imbalance may move roles. The limits on waits are the same, and it has three seeds. Relief takes 28 to 34 s, so it now has 40, in which the slow node may gain nothing. A wrong guess of the reader's: no role moves between healthy nodes. Four to eight do, with the relief, to even the counts, which the old test allowed at that moment too. |
+| Deleted heap tests of behaviour that remains | Back, for the new path: old callers' dropped writes across a copy and a restart, an upgrade that fails only on the primary, an unloadable state beside other partitions, and a read that needs new classes. That read now fails once, where it used to be answered. |
+| `HeapValuesTest`'s twin decimals | Any dropped call passed. The error must now name the decimal, and the next call must find the state whole. |
+| `RealClockTest` lost its marked clock inside the JDK | Replicas can no longer differ, but the check still blames such a service's answers. The mark and its known issue are back. |
+| `RoundTripTest`, the wallet's `LedgerTest` | The 500 random values went only through the format of earlier releases, and now go through today's too. The ledger has 10 seeds again, not 3. |
+| The audit's wait for an operator | It excused 8 s more even if no partition waited. |
+| The audit's `overloaded_node` waited for relief before its faults | That left the harder moment out. It has its old timing, and the new one is `relieved_node`. At 1,000 requests a second, their longest waits were 7.4 and 6.7 s. |
+| `RebuildTest.aStaleCopyDoesNotPassForTheLatest` | With no manager left, every partition now waits, so only one case tested its rule. The lone member's case now also runs with a manager left. |
+| `UnequalSettingsTest` | An old gap: a replica that went back to its own id window at each opening passed. A new story fails with that, on both stores. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| Stories that now run `recover` or wait for an absent node | **As strict.** `recover` first demands 10 s without an answer, and the same data is demanded after it. The tests of kept tails went with their mechanism, and `WitnessTest` demands that nothing is lost in their place. |
+| `Acknowledgements`, `ArchiveCheck`, the model's judge | **Stricter.** A wipe or a write-off excuses no loss. `Prospects` and `ManagerDisks` excuse just the new waits. |
+| The model's searches | **Stricter.** Those that must hold have grown. Two rules left the model, and six came, each with a search that must fail. The managers' assumption now also rules out a copied elector. |
+| The gateway's tests | **As strict.** Where an error became a close, they demand the exact replies and that no call follows. Four failed connections on three places still show a leak. |
+| `HeapOrderTest`, `HeapReplicasTest`, `HeapOnSlowDisksTest` | **Stricter.** They demand exact answers where they allowed an alarm or a stop. A `load` that sorts now shows in the first answer. |
+| `SlowCallTest`'s 16 call times, and two upgrades at a time | **Looser, as the product is.** Each still pins its limit. |
+| `SameEffects`, `LayoutTest`, `LoadedOrderTest`, `SaveBudgetTest`, `HeldWritesTest`, `FailedKeysTest`, `CopyCheckTest` | Deleted with what they tested. |
+| `CodecTest`, `MeaningTest`, `OneAddressTest`, `EvidenceTest`, `HelloTest`, the released clusters and backups | **Stricter.** Marks are gone, and each refusal has a case beside it that must pass. |
+| `TlsTest`, and tests side by side | **As strict.** Set-up moved, and no limit or assertion changed. |
+| Exploration | One seed in 20 now draws an overload, and about one in 32 only a roll, so as many seeds meet a little fewer storms. Quick refusals leave the percentiles only in a scenario with a time-out. |
+
+These fixes were undone, once each, and their tests failed: the wait for a lost witness, the wait after a rebuild with no manager left, incarnations, going on from what was loaded, dropping a write that cannot be saved, logging a large state, naming the jar that ran a log, an id on every write, telling no unsettled failure, and starting nothing behind one.
+
+Not read: most new tests, and the product's changes beyond excerpts. The model's changes were read in part, and not run.

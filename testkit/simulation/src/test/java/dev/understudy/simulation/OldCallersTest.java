@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import java.util.List;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.api.HeapState;
@@ -11,6 +10,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Contract;
 import dev.understudy.service.Services;
 import dev.understudy.service.TypedMethod;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

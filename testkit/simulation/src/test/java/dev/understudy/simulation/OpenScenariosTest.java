@@ -1,18 +1,16 @@
 package dev.understudy.simulation;
 
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import java.util.List;
-import org.junit.jupiter.api.Assertions;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 

@@ -1,8 +1,5 @@
 package dev.understudy.simulation;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.logging.LogRecord;
-import java.util.logging.Level;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -24,10 +21,13 @@ import java.util.UUID;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.engine.reporting.ReportEntry;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Answers that go by the real clock, however coarsely, have no model, and are not blamed. */
 public class RealClockTest {

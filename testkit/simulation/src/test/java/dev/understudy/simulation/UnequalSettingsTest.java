@@ -1,11 +1,11 @@
 package dev.understudy.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static dev.understudy.simulation.Seen.applied;
 import static dev.understudy.simulation.Seen.event;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
@@ -54,7 +54,9 @@ class UnequalSettingsTest {
     }
   }
 
-  /** A backup takes its verdicts from the log, so what it has forgotten shows only once it leads. */
+  /**
+   * A backup takes its verdicts from the log, so what it has forgotten shows only once it leads.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"memory", "disk"})
   void aBackupTakesEachTermsWindowFromItsOpening(String store) {
