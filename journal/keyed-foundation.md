@@ -46,7 +46,7 @@ A dropped call keeps no change, not even its claim. A second command could remov
 
 A limit on the partitions at work was rejected, since a few that cannot commit would hold all places. The limit is a rate: four partitions a millisecond, or one in 10 ms while callers queue, with 32 commands each.
 
-Checking a timer's call against the enabled schema when it is set would drop every such write during a rolling upgrade. Instead, a primary that lacks the method passes over the timer.
+Checking a timer's call against the enabled schema when it is set would drop every such write during a rolling upgrade. Instead, a primary that lacks the method puts the timer off: it logs a later place for it in the index.
 
 **Clocks.** The median of the clocks outvotes one that is wrong, but of two it may take the later. Due work takes the earlier, and follows no step ahead of over a second. Letting it creep after a jump would fire early, and so would a
 hold that expires. The price is that a true correction of most clocks needs a restart. A node that starts after such a jump, or that has the only copy and a wrong clock, has nothing to compare with.
@@ -67,4 +67,7 @@ A run of the plain inbox through a kill has the same trace hash, and the same 49
 - A shared save took two firings for one request and its retry, since both had the id 0.
 - With that id, firings at one position in two partitions had the same random seed. The model found it, because it looks up a write's time by its seed. The id now holds the partition.
 - `replay` took any change in a shared save for a change of the heap state, and so objected to a write that only set a timer. The test on real processes found it. It now compares the other rows too.
+- An independent check on real processes lost a timer in a rolling upgrade. An old primary fired it on a state with a later field, and that drop counted as final. A client would have tried again.
+  So a drop for the version, for a failed `load` or for a row that a `Codec` cannot decode now puts the timer off.
+- Timers of an unknown method were at first only passed over, up to 1,024 in a round. The same check showed that 1,100 of them blocked all later ones for good after a roll back. Putting them off replaced that.
 - The model's search took minutes on a few busy keys before it turned to the true order. It now tries that first for a key of over 200 requests. On a busy machine 500 seeds took 90 s, where two had not ended after 338 s.

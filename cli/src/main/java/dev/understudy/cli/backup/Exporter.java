@@ -40,8 +40,8 @@ public final class Exporter {
       String key,
       String timer,
       String at,
-      String op,
-      List<@Nullable Object> args,
+      @Nullable String op,
+      @Nullable List<@Nullable Object> args,
       boolean dropped) {}
 
   private record KeyLine(int partition, String key, @Nullable Object state) {}
@@ -124,17 +124,17 @@ public final class Exporter {
   }
 
   private TimerLine timerLine(int partition, String key, String name, TimerRow timer) {
-    if (partitions.schema.unknownIn(timer.call()) != null) {
-      throw ofLaterVersion("a timer");
-    }
-    Signature method = partitions.schema.methodOf(timer.call());
+    Signature method =
+        partitions.schema.unknownIn(timer.call()) == null
+            ? partitions.schema.methodOf(timer.call())
+            : null;
     return new TimerLine(
         partition,
         key,
         name,
         Instant.ofEpochMilli(timer.atMillis()).toString(),
-        method.name(),
-        method.plainArguments(timer.call()),
+        method == null ? null : method.name(),
+        method == null ? null : method.plainArguments(timer.call()),
         timer.dropped());
   }
 
@@ -142,14 +142,9 @@ public final class Exporter {
     try {
       return shape.plain(state);
     } catch (MalformedException later) {
-      throw ofLaterVersion("a state");
+      throw new Failure(
+          "a state holds what only a later version of the service knows. What was printed is only a part. Run the command again once every node has that version.");
     }
-  }
-
-  private static Failure ofLaterVersion(String what) {
-    return new Failure(
-        what
-            + " holds what only a later version of the service knows. What was printed is only a part. Run the command again once every node has that version.");
   }
 
   private void printLine(Record line) {

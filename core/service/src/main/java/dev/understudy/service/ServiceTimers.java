@@ -25,7 +25,8 @@ record ServiceTimers(BoundService service, Store store, WriteContext context)
               + " bytes, but this one takes "
               + command.length);
     }
-    new TimerTable(rows).set(Names.encode(name), new TimerRow(millisNotBefore(at), command, false));
+    long atMillis = millisNotBefore(at);
+    new TimerTable(rows).set(Names.encode(name), new TimerRow(atMillis, command, atMillis));
   }
 
   @Override

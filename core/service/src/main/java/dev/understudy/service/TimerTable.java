@@ -1,7 +1,6 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Rows;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The timers of the running call's key, kept in step with the {@link DueIndex}. */
@@ -20,7 +19,7 @@ public final class TimerTable {
     TimerRow old = get(name);
     // This has the longest key, so a name that is too long changes nothing.
     due.add(itemOf(name, timer));
-    if (old != null && old.atMillis() != timer.atMillis()) {
+    if (old != null && old.dueMillis() != timer.dueMillis()) {
       due.remove(itemOf(name, old));
     }
     rows.put(name, timer.encode());
@@ -34,12 +33,12 @@ public final class TimerTable {
   }
 
   /** Removes a timer that is about to fire. Returns false if it is not set just so. */
-  public boolean take(byte[] name, TimerRow timer) {
-    boolean isSet = Arrays.equals(rows.get(name), timer.encode());
-    if (isSet) {
+  public boolean take(byte[] name, long atMillis, byte[] call) {
+    TimerRow timer = TimerRow.ifSet(rows.get(name), atMillis, call);
+    if (timer != null) {
       remove(name, timer);
     }
-    return isSet;
+    return timer != null;
   }
 
   private void remove(byte[] name, TimerRow timer) {
@@ -53,6 +52,6 @@ public final class TimerTable {
   }
 
   private DueIndex.Item itemOf(byte[] name, TimerRow timer) {
-    return new DueIndex.Item(timer.atMillis(), group, name);
+    return new DueIndex.Item(timer.dueMillis(), group, name);
   }
 }

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  * @param types gives that of the release which logged the running write
  */
 record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nullable Object> {
+  static final String UNREADABLE = "those bytes are not a ";
+
   @Override
   public byte[] encode(@Nullable Object value) {
     JavaType type = types.get();
@@ -27,8 +29,7 @@ record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nu
       guard.onDecoded(type.shape(), bytes);
       return value;
     } catch (MalformedException bad) {
-      throw new IllegalArgumentException(
-          "those bytes are not a " + type.shape() + ": " + bad.getMessage(), bad);
+      throw new IllegalArgumentException(UNREADABLE + type.shape() + ": " + bad.getMessage(), bad);
     }
   }
 }

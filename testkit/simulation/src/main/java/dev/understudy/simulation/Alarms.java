@@ -58,8 +58,8 @@ final class Alarms {
       return false;
     } else if (alarm.startsWith(DueQueue.JUMP_ALARM)) {
       return hasClockJumps;
-    } else if (alarm.contains(DueQueue.DROP_ALARM)) {
-      // The check of the history objects to a dropped call.
+    } else if (alarm.contains(DueQueue.DROP_ALARM) || alarm.contains(DueQueue.PUT_OFF_ALARM)) {
+      // Other checks object to a dropped call, and to a timer that never fires.
       return true;
     } else if (OF_OWN_DAMAGE.stream().anyMatch(alarm::contains)) {
       return host != null && host.mayHalt && host.harms.contains(Harm.DAMAGED);

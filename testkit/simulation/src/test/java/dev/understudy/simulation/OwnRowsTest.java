@@ -119,7 +119,11 @@ public class OwnRowsTest {
         List.<SystemCommand>of(
             new Upgrade(),
             new ListDue(0),
-            new Fire(new byte[0], 0, TABLES.contract().method("add").encode("ann", "t", 1L)),
+            new Fire(
+                new byte[0],
+                new byte[0],
+                0,
+                TABLES.contract().method("add").encode("ann", "t", 1L)),
             RestoreStep.bare(1, 0, false))) {
       byte[] bytes = command.encode();
       assertSays("not known", rig.await(rig.sendCommand(bytes, "add", "ann", "t", 1L)));

@@ -15,11 +15,14 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.DueIndex;
+import dev.understudy.service.ForwardingMachine;
 import dev.understudy.service.Names;
 import dev.understudy.service.Schemas;
+import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.TimerRow;
+import dev.understudy.service.WrappedService;
 import dev.understudy.simulation.Bell.Ring;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.RestoreStep;
@@ -30,6 +33,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -212,7 +216,7 @@ class TimersTest {
     List<RestoreStep.Run> rows =
         List.of(
             runOf(DueIndex.group(), new DueIndex.Item(1, group, name).key(), new byte[0]),
-            runOf(group, name, new TimerRow(1, call, false).encode()));
+            runOf(group, name, new TimerRow(1, call, 1).encode()));
     try (HeapRig rig = rigOf(Bell.InAStore.class)) {
       restore(rig, new RestoreStep(1, 0, false, new RequestIds(1000).encode(), rows.subList(0, 1)));
       rig.run(1);
@@ -269,18 +273,20 @@ class TimersTest {
     }
 
     static final class Chiming extends dev.understudy.simulation.Bell.InFields
-        implements Bell, KeyState<Map<String, List<Ring>>> {
-      private final Timers<Bell> timers;
+        implements Next.Bell, KeyState<Map<String, List<Ring>>> {
+      private final Timers<Next.Bell> timers;
 
       @SuppressWarnings("unchecked") // Whatever calls the first version can call this one.
-      Chiming(Timers<Bell> timers, Clock clock) {
+      Chiming(Timers<Next.Bell> timers, Clock clock) {
         super((Timers<dev.understudy.simulation.Bell>) (Timers<?>) timers, clock);
         this.timers = timers;
       }
 
       @Override
       public long setMany(String key, int count, Instant at) {
-        timers.set("chime", at, later -> later.chime(key));
+        for (int i = 0; i < count; i++) {
+          timers.set("chime " + i, at, later -> later.chime(key));
+        }
         return 0;
       }
     }
@@ -292,18 +298,125 @@ class TimersTest {
   void aTimerThatOnlyTheNextVersionCanRunWaitsForIt() {
     BoundService next = Services.bind(Next.Chiming.class);
     try (HeapRig rig = rigOf(Bell.ByKey.class)) {
-      int old = rig.primary();
-      rig.restart((old + 1) % 3, next);
-      rig.restart((old + 2) % 3, next);
-      rig.nodes.get(old).kill();
+      passToNext(rig, next);
       long now = (Long) rig.call("set", "ann", "behind it", 2000L);
       rig.call("setMany", "ann", 1, Instant.ofEpochMilli(now + 1000));
+      rig.call("setMany", "bob", 1100, Instant.ofEpochMilli(now + 1000));
       rig.restartAll(Services.bind(Bell.ByKey.class));
       assertEquals(List.of("behind it"), rung(rig));
       rig.restartAll(next);
 
       assertEquals(List.of("behind it", "chime"), rung(rig));
     }
+  }
+
+  /** Stands for a version that cannot read what another has stored. */
+  private static Service unableToRead(BoundService service) {
+    return new WrappedService(
+        service,
+        store ->
+            new ForwardingMachine(service.open(store)) {
+              @Override
+              public void loadState(byte[] saved) {
+                throw new IllegalArgumentException("no such constant");
+              }
+
+              @Override
+              public byte[] write(byte[] command, long wallMillis, long seed) {
+                store.own("rings").put(new byte[0], new byte[] {99});
+                return super.write(command, wallMillis, seed);
+              }
+            });
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void aTimerWaitsForAVersionThatCanReadItsState(Class<?> kind) {
+    try (HeapRig rig = rigOf(kind)) {
+      rig.call("set", "ann", "first", 2000L);
+      rig.call("set", "ann", "second", 2000L);
+      rig.restartAll(unableToRead(Services.bind(kind)));
+      rig.restartAll(Services.bind(kind));
+
+      assertEquals(List.of("first", "second"), rung(rig).stream().sorted().toList());
+      assertSays("put off a timer", rig.alarms);
+    }
+  }
+
+  record Saved(List<Ring> rings) {}
+
+  record Noted(List<Ring> rings, Optional<String> note) {}
+
+  abstract static class OfOneKey extends Bell.Base {
+    List<Ring> kept = List.of();
+
+    OfOneKey(Timers<Bell> timers, Clock clock) {
+      super(timers, clock);
+    }
+
+    @Override
+    void keep(String key, List<Ring> rings) {
+      kept = rings;
+    }
+
+    @Override
+    public List<Ring> rings(String key) {
+      return kept;
+    }
+  }
+
+  static final class Plain extends OfOneKey implements KeyState<Saved> {
+    Plain(Timers<Bell> timers, Clock clock) {
+      super(timers, clock);
+    }
+
+    @Override
+    public Saved save() {
+      return new Saved(kept);
+    }
+
+    @Override
+    public void load(Saved state) {
+      kept = state.rings;
+    }
+  }
+
+  static final class WithNote extends OfOneKey implements KeyState<Noted> {
+    WithNote(Timers<Bell> timers, Clock clock) {
+      super(timers, clock);
+    }
+
+    @Override
+    public Noted save() {
+      return new Noted(kept, Optional.of("note"));
+    }
+
+    @Override
+    public void load(Noted state) {
+      kept = state.rings;
+    }
+  }
+
+  @Test
+  void anOldPrimaryDoesNotLoseTheTimerOfAKeyWithALaterField() {
+    BoundService next = Services.bind(WithNote.class);
+    try (HeapRig rig = rigOf(Plain.class)) {
+      passToNext(rig, next);
+      rig.call("set", "ann", "kept", 2000L);
+      rig.restartAll(Services.bind(Plain.class));
+      assertEquals(List.of(), rung(rig));
+      rig.restartAll(next);
+
+      assertEquals(List.of("kept"), rung(rig));
+    }
+  }
+
+  /** Has that version lead, although one node has never had it. */
+  private static void passToNext(HeapRig rig, BoundService next) {
+    int old = rig.primary();
+    rig.restart((old + 1) % 3, next);
+    rig.restart((old + 2) % 3, next);
+    rig.nodes.get(old).kill();
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class DueQueue {
   public static final String JUMP_ALARM = "Most clocks have jumped ahead";
   public static final String DROP_ALARM = "dropped the call of a timer";
+  public static final String PUT_OFF_ALARM = "put off a timer";
 
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final int STARTS_IN_A_TURN = 4;
@@ -100,6 +101,15 @@ public final class DueQueue {
           Environment.Level.ALARM,
           "partition %d has %s, which will not fire again. `export` lists all such timers."
               .formatted(partition, DROP_ALARM));
+    }
+  }
+
+  void onPutOff(int partition) {
+    if (mayRaise(PUT_OFF_ALARM)) {
+      env.log(
+          Environment.Level.ALARM,
+          "partition %d has %s until a version of the service leads it that has its method and can load its state"
+              .formatted(partition, PUT_OFF_ALARM));
     }
   }
 

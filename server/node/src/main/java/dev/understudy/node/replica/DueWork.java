@@ -6,9 +6,13 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.DueIndex;
+import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListDue;
+import dev.understudy.state.machine.PutOff;
+import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.rows.Changes;
 import java.util.Arrays;
+import java.util.Objects;
 
 /**
  * Does what a partition's {@link DueIndex} calls for, in one term. It lists a few commands, logs
@@ -109,11 +113,17 @@ final class DueWork {
     }
   }
 
-  void onSystemOutcome(Effect effect) {
+  void onSystemOutcome(Entry entry) {
+    Effect effect = Objects.requireNonNull(entry.effect());
     if (effect.kind() == Effect.Kind.REFUSED) {
       wasRefused = true;
     } else if (Dropped.is(effect.result())) {
       queue.onDropped(replica.partition);
+    } else if (effect.result().length == 0 && effect.length() > 0) {
+      SystemCommand command = SystemCommand.in(Objects.requireNonNull(entry.write()));
+      if (command instanceof Fire || command instanceof PutOff) {
+        queue.onPutOff(replica.partition);
+      }
     }
   }
 

@@ -254,7 +254,7 @@ final class Writes {
   private void onCompleted(Entry entry) {
     for (Entry each : entry.writes()) {
       if (SystemCommand.isIn(Objects.requireNonNull(each.write()))) {
-        onSystemOutcome(Objects.requireNonNull(each.effect()), entry.index());
+        onSystemOutcome(each, entry.index());
       } else {
         awaitingCarrier.remove().settle(each, entry.index());
       }
@@ -263,13 +263,13 @@ final class Writes {
     replica.node.watch(primary);
   }
 
-  private void onSystemOutcome(Effect effect, long index) {
-    if (effect.kind() == Effect.Kind.RAN) {
+  private void onSystemOutcome(Entry own, long index) {
+    if (Objects.requireNonNull(own.effect()).kind() == Effect.Kind.RAN) {
       lastSystemIndex = index;
       primary.noteCaller();
     }
     if (due != null) {
-      due.onSystemOutcome(effect);
+      due.onSystemOutcome(own);
     }
   }
 

@@ -3,16 +3,18 @@ package dev.understudy.state.calls;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.DueIndex;
 import dev.understudy.service.KeyedStore;
-import dev.understudy.service.SystemGroups;
 import dev.understudy.service.TimerRow;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Changes;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a timer. */
 record FireHandler(Fire fire) implements SystemHandler {
+  private static final long SHORTEST_DELAY_MILLIS = 1000;
+  private static final long LONGEST_DELAY_MILLIS = 30_000;
+  private static final int LATENESS_PER_DELAY = 4;
+
   /** The clock may have gone back since the timer was found due. */
   @Override
   public @Nullable Effect screen(Runner by, PartitionMachine machine, Request request) {
@@ -24,19 +26,31 @@ record FireHandler(Fire fire) implements SystemHandler {
     return fire.claim(store);
   }
 
-  /** It would most likely fail again, so it leaves the index and stays only to be seen. */
+  /** A call that is to blame would most likely fail again. Any other timer is put off. */
   @Override
-  public Effect afterDrop(Runner by, PartitionMachine machine, Effect dropped) {
-    byte[] key = by.shared.host.service().keyOf(fire.call(), 0, fire.call().length);
-    byte[] group = SystemGroups.ofKey(key, SystemGroups.Space.TIMERS);
+  public Effect afterDrop(Runner by, PartitionMachine machine, Request request, Effect dropped) {
+    byte[] group = fire.group();
     Changes changes = new Changes();
-    if (!Arrays.equals(by.latestRows(machine, group).get(fire.name()), fire.timer().encode())) {
+    TimerRow old =
+        TimerRow.ifSet(
+            by.latestRows(machine, group).get(fire.name()), fire.atMillis(), fire.call());
+    if (old == null) {
       return changes.toEffect(new byte[0]);
     }
-    changes.put(group, fire.name(), new TimerRow(fire.atMillis(), fire.call(), true).encode());
-    changes.delete(DueIndex.group(), new DueIndex.Item(fire.atMillis(), group, fire.name()).key());
-    // An instance knows only of the changes that its own calls make.
-    by.forgetInstance();
+    long dueMillis =
+        dropped.result().length == 0 ? nextTryAfter(request.entry().wallMillis()) : DueIndex.NEVER;
+    changes.put(group, fire.name(), new TimerRow(fire.atMillis(), fire.call(), dueMillis).encode());
+    changes.delete(DueIndex.group(), new DueIndex.Item(old.dueMillis(), group, fire.name()).key());
+    if (dueMillis != DueIndex.NEVER) {
+      changes.put(
+          DueIndex.group(), new DueIndex.Item(dueMillis, group, fire.name()).key(), new byte[0]);
+    }
+    by.onChangedOutsideCall(group, DueIndex.group());
     return changes.toEffect(dropped.result());
+  }
+
+  private long nextTryAfter(long nowMillis) {
+    long delayMillis = (nowMillis - fire.atMillis()) / LATENESS_PER_DELAY;
+    return nowMillis + Math.max(SHORTEST_DELAY_MILLIS, Math.min(delayMillis, LONGEST_DELAY_MILLIS));
   }
 }

@@ -1,7 +1,9 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
+import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
+import dev.understudy.service.Glance;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
@@ -10,6 +12,7 @@ import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapMachine;
 import dev.understudy.state.saved.KeyMachine;
+import dev.understudy.state.saved.UnreadableState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +52,12 @@ final class Instance {
                 entry.wallMillis(),
                 PartitionMachine.seedOf(entry, request.write()));
     store.setWritable(false);
+    // A client would get this exception, and could try again.
+    ServiceException thrown =
+        handler == null || result.length == 0 ? null : Glance.thrownIn(result);
+    if (thrown != null && Glance.isOfUnreadableRow(thrown)) {
+      throw new UnreadableState(thrown);
+    }
     return result;
   }
 

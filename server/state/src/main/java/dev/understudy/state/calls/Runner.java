@@ -5,8 +5,11 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
 import dev.understudy.service.Dropped;
+import dev.understudy.service.VersionGap;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.saved.UnreadableState;
 import dev.understudy.state.work.Invocation;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Runner {
   static final Effect NO_ROOM = new Effect(Effect.Kind.REFUSED, new byte[0]);
+
+  /** See {@link SystemHandler#afterDrop}. */
+  static final Effect BLAMELESS = new Effect(Effect.Kind.RAN, new byte[0]);
 
   final CallHost shared;
   final int partition;
@@ -139,13 +145,27 @@ final class Runner {
     discard(call);
     return failure instanceof StoreCall.Crowded
         ? NO_ROOM
-        : afterDrop(machine, request, dropped(request, Invocation.causeOf(failure)));
+        : afterDrop(machine, request, verdictOn(request, failure));
+  }
+
+  Effect verdictOn(Request request, Throwable failure) {
+    return request.handler() != null
+            && (failure instanceof VersionGap || failure instanceof UnreadableState)
+        ? BLAMELESS
+        : dropped(request, Invocation.causeOf(failure));
+  }
+
+  /** The write that is about to be kept has changed those groups without the service. */
+  void onChangedOutsideCall(byte[]... groups) {
+    for (byte[] group : groups) {
+      Objects.requireNonNull(instance).rows.onChanged(Uncommitted.bitsOf(group));
+    }
   }
 
   /** A system command may have to note that its call was dropped. */
   Effect afterDrop(PartitionMachine machine, Request request, Effect dropped) {
     SystemHandler handler = request.handler();
-    return handler == null ? dropped : handler.afterDrop(this, machine, dropped);
+    return handler == null ? dropped : handler.afterDrop(this, machine, request, dropped);
   }
 
   Effect dropped(Request request, String cause) {

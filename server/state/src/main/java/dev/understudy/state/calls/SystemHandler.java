@@ -5,6 +5,7 @@ import dev.understudy.service.KeyedStore;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.machine.PutOff;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.SystemCommand;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +23,12 @@ interface SystemHandler {
     return true;
   }
 
-  /** Its outcome if its call has been dropped, and the claim with it. */
-  default Effect afterDrop(Runner by, PartitionMachine machine, Effect dropped) {
+  /**
+   * Its outcome if its call has been dropped, and the claim with it.
+   *
+   * @param dropped has an empty result if the call is not to blame, and so may succeed later
+   */
+  default Effect afterDrop(Runner by, PartitionMachine machine, Request request, Effect dropped) {
     return dropped;
   }
 
@@ -35,6 +40,11 @@ interface SystemHandler {
       return new ListDueHandler(list.throughMillis());
     } else if (command instanceof Fire fire) {
       return new FireHandler(fire);
+    } else if (command instanceof PutOff putOff) {
+      return (by, machine, request) ->
+          by.isClosedByRestore(machine)
+              ? Runner.NO_ROOM
+              : new FireHandler(putOff.fire()).afterDrop(by, machine, request, Runner.BLAMELESS);
     }
     throw new IllegalArgumentException(command + " is not run as a request");
   }

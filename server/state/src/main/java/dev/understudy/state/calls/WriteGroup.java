@@ -7,7 +7,6 @@ import dev.understudy.protocol.Write;
 import dev.understudy.state.calls.SharedSaves.Waiting;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Changes;
-import dev.understudy.state.work.Invocation;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -116,19 +115,23 @@ final class WriteGroup extends HeapJob {
     int part = ended.part();
     if (part >= 0 || running.size() == 1) {
       Waiting culprit = running.get(Math.max(part, 0));
-      drop(culprit, failure);
+      drop(culprit, ended, failure);
       nextSize = writes.indexOf(culprit) + 1;
     } else if (ended.isLoading()) {
-      running.forEach(each -> drop(each, failure));
+      running.forEach(each -> drop(each, ended, failure));
       nextSize = writes.size();
     } else {
       nextSize = writes.size() / 2;
     }
   }
 
-  private void drop(Waiting write, Throwable failure) {
-    write.verdict = by.dropped(write.request(), Invocation.causeOf(failure));
-    warning = by.warningOf(write.request(), failure);
+  private void drop(Waiting write, HeapCall ended, Throwable failure) {
+    Request request = write.request();
+    write.verdict =
+        ended.isLoading() && request.handler() != null
+            ? Runner.BLAMELESS
+            : by.verdictOn(request, failure);
+    warning = by.warningOf(request, failure);
   }
 
   @Override

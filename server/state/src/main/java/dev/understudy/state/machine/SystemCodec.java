@@ -16,7 +16,8 @@ final class SystemCodec {
           kind("RST1", RestoreStep.class),
           kind("UPG1", Upgrade.class),
           kind("DUE1", ListDue.class),
-          kind("FIR1", Fire.class));
+          kind("FIR1", Fire.class),
+          kind("OFF1", PutOff.class));
 
   private record Kind<T extends SystemCommand>(long mark, Class<T> type, Codec<T> codec) {
     byte[] encode(SystemCommand command) {

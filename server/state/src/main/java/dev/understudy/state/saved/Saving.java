@@ -39,7 +39,7 @@ final class Saving {
     try {
       fresh.loadState(saved);
     } catch (Exception thrown) {
-      throw new Failed("found a state that cannot be loaded", thrown);
+      throw new UnreadableState(thrown);
     }
   }
 

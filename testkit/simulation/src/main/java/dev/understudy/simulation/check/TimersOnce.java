@@ -67,7 +67,8 @@ public final class TimersOnce {
           && SystemCommand.callOf(each) != null) {
         if (each.wallMillis() < fire.atMillis()) {
           object(partition, each, "came " + (fire.atMillis() - each.wallMillis()) + " ms early");
-        } else if (!removed.remove(Setting.of(fire.name(), fire.timer()))) {
+        } else if (!removed.remove(
+            Setting.of(fire.name(), new TimerRow(fire.atMillis(), fire.call(), fire.atMillis())))) {
           object(partition, each, "did not use up a timer that was set");
         }
       }
