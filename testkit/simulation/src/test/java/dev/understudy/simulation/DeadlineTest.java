@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call is not run once its caller has given up, wherever it has waited. */
 class DeadlineTest {
@@ -42,6 +44,23 @@ class DeadlineTest {
     hasty.append("timely");
     writeWhilePaused();
     assertEquals(List.of("first", "timely"), story.client.bodies());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the deadline is last checked when a batch is handed to the worker",
+      withExceptions = AssertionError.class)
+  void aWriteThatHasWaitedAtASlowWorkerIsNotRun() {
+    try (Story slow = new Story(1, "settings.cpu_call", "40ms")) {
+      StoryClient client = new StoryClient(slow, ofMillis(200).toNanos());
+      client.append("first");
+      for (int i = 0; i < 30; i++) {
+        client.sendAppend("burst " + i);
+      }
+      slow.run(ofSeconds(5));
+      int ran = slow.client.bodies().size() - 1;
+      assertTrue(ran <= 200 / 40 + 1, ran + " writes of 40 ms cannot all have begun in 200 ms");
+    }
   }
 
   private void writeWhilePaused() {
