@@ -11,8 +11,9 @@ At first the reading of the old archive moved too. A tester showed that the node
 The tester's script shows that; the repository has no test of it, since it takes a slow disk and a long archive.
 
 **Two more, on a node's disk.** A stored state from before its log's base was erased at the start, though a later one may have been lost and no other node may have any. It is now shelved: nothing serves it, a copy replaces it, and `recover` can go back to it.
-A file of checkpoints whose head was damaged in both halves was deleted as one that was never finished. Those have blank slots, so any other is now set aside.
+A file of checkpoints whose head was damaged in both halves was deleted as one that was never finished. Those had a head of zeros, which damage can make too. Keeping all such files would leak one at each crash during a save.
+So a save now begins with an empty head that has its owner and checksum, as a spare's has. A file with any other head that lists nothing is set aside, which includes one whose first write was torn.
 
-**Left as it is.** A head that damage has turned wholly into zeroes still passes for an unfinished one. No command reads what is set aside, and `recover` cannot use the tables of a store whose `MANIFEST` was cut: RocksDB's Java interface has no repair, and tables merged by hand would be a state that no position names.
+**Left as it is.** No command reads what is set aside, and `recover` cannot use the tables of a store whose `MANIFEST` was cut: RocksDB's Java interface has no repair, and tables merged by hand would be a state that no position names.
 
-**Tests.** `BackupHistoryTest.anArchiveThatCannotBeLookedAtIsNotReplacedAsAMissingOne`, `ShelvingTest.aStateFromBeforeItsLogIsNotServedButCanBeRecovered` and `ManyCheckpointsTest.aFileWhoseHeadIsDamagedInBothHalvesIsKept`.
+**Tests.** `BackupHistoryTest.anArchiveThatCannotBeLookedAtIsNotReplacedAsAMissingOne`, `ShelvingTest.aStateFromBeforeItsLogIsNotServedButCanBeRecovered` and `ManyCheckpointsTest`.

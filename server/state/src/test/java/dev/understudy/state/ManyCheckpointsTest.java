@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
+import org.junit.jupiter.params.provider.ValueSource;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.StateRig.Kind;
@@ -167,6 +169,34 @@ class ManyCheckpointsTest {
 
     assertTrue(rig.machine.drive().list().containsKey("damaged-checkpoints-v2-0"));
     assertArrayEquals(damaged, rig.machine.drive().read("damaged-checkpoints-v2-0"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Pack.HEAD_BYTES / 2 + 512, Pack.HEAD_BYTES})
+  void aFileWhoseHeadIsZeroedIsKept(int zeros) {
+    StateRig rig = new StateRig(new World(1), Kind.MEMORY);
+    checkpointAll(rig, 0, 1);
+    byte[] damaged = rig.machine.drive().read("checkpoints-v2-0");
+    Arrays.fill(damaged, 0, zeros, (byte) 0);
+    rig.machine.kill();
+    rig.machine.drive().write("checkpoints-v2-0", damaged);
+
+    rig.restart();
+
+    assertTrue(rig.machine.drive().list().containsKey("damaged-checkpoints-v2-0"));
+    assertArrayEquals(damaged, rig.machine.drive().read("damaged-checkpoints-v2-0"));
+  }
+
+  @Test
+  void anUnfinishedFileIsNotKept() {
+    StateRig rig = new StateRig(new World(1), Kind.MEMORY);
+    rig.add(0, 1);
+    rig.states.partition(0).checkpoint();
+    rig.world.await(() -> packs(rig).getOrDefault("checkpoints-v2-0", 0L) > Pack.HEAD_BYTES, StateRig.LIMIT);
+
+    rig.restart();
+
+    assertTrue(rig.machine.drive().list().keySet().stream().noneMatch(name -> name.contains("checkpoints")));
   }
 
   private static void checkpointAll(StateRig rig, int from, int to) {

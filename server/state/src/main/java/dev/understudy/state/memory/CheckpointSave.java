@@ -15,10 +15,9 @@ import java.util.List;
 final class CheckpointSave {
   private static final int PIECE_BYTES = 640 << 10;
 
-  private static final byte[] EMPTY_HEAD = new byte[Pack.HEAD_BYTES];
-
   private final Environment env;
   private final Pack pack;
+  private final byte[] emptyHead;
   private final List<Job> jobs;
   private final DiskFile file;
   private final Encoder buffer;
@@ -46,6 +45,7 @@ final class CheckpointSave {
     this.jobs = jobs;
     this.buffer = buffer;
     this.done = done;
+    emptyHead = pack.encodeHead();
     file = env.disk().openSequential(pack.name, Lane.BULK);
   }
 
@@ -62,7 +62,7 @@ final class CheckpointSave {
   private boolean encode(int pieceBytes) {
     buffer.clear();
     if (offset == 0) {
-      buffer.putRaw(EMPTY_HEAD, 0, EMPTY_HEAD.length);
+      buffer.putRaw(emptyHead, 0, emptyHead.length);
     }
     while (encodedJobs < jobs.size() && buffer.length() < pieceBytes) {
       Job job = jobs.get(encodedJobs);

@@ -8,7 +8,6 @@ import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
  * A file of checkpoints: one large one, or many small ones. A head lists them, and is written only
@@ -110,10 +109,11 @@ public final class Pack {
     System.arraycopy(fields.array(), 0, head, HEAD_BYTES / 2 + place, fields.length());
   }
 
-  /** As in a pack that is spare, or was never finished. */
-  static boolean hasOnlyBlankSlots(byte[] head) {
-    return IntStream.range(0, head.length)
-        .allMatch(at -> head[at] == 0 || at % (HEAD_BYTES / 2) >= OWNER_PLACE);
+  /** Whether both halves say that the pack is spare or unfinished. Mere zeros may be damage. */
+  static boolean isEmptyHead(byte[] head) {
+    Pack empty = new Pack("", 0);
+    empty.owner = decodeOwner(head);
+    return Arrays.equals(head, empty.encodeHead());
   }
 
   static Owner decodeOwner(byte[] bytes) {

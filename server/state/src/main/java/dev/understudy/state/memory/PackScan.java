@@ -105,7 +105,7 @@ final class PackScan {
   private void onHead(Pack pack, byte[] head) {
     Pack.decodeHead(head).forEach(pack::list);
     pack.owner = Pack.decodeOwner(head);
-    if (pack.listed.isEmpty() && !Pack.hasOnlyBlankSlots(head)) {
+    if (pack.listed.isEmpty() && pack.fileBytes > Pack.HEAD_BYTES && !Pack.isEmptyHead(head)) {
       // What it listed may be all that is left of those partitions.
       String name = "damaged-" + pack.name;
       env.log(
