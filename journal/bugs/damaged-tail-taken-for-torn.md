@@ -19,7 +19,13 @@ already there can: CRC32C locates a single wrong bit. Recovery now puts such a b
 A primary that commits on one machine now waits until a later batch is synced too. So an answered write is never in the last batch, and damage to it shows as damage.
 
 That costs a lone partition a second sync for each write, and others nothing. Under load the next batch is under way anyhow. Waiting after every bad tail was rejected again: a blackout
-of a cluster with one replica would need `recover`. Damage that runs from a write through the very end of the only log, before the managers have its mark, is the rollback of every disk that
-acknowledged it, which the promises exclude.
+of a cluster with one replica would need `recover`.
 
-**Test.** `LastDiskTest.damageToALoneNodesLastWriteDoesNotPassForATornOne`.
+**One bad sector** still took both the write and the batch behind it. Now only a batch that starts a block of 4 KB counts as the seal, and the batch before it is padded.
+Leaving a gap would have needed no new record, but the end mark and the mending of a bit both look where the last batch ends.
+The log pads ahead while seals are being asked for, so only the first of a run of lone writes costs more syncs, up to two. Each batch of such writes takes at least 4 KB of log. The effect on speed was not measured.
+
+Damage to several sectors that runs from a write through the very end of the only log, with the proof gone and before the managers have its mark, still looks torn.
+It is the rollback of every disk that acknowledged the write.
+
+**Test.** `LastDiskTest.damageToALoneNodesLastWriteDoesNotPassForATornOne` and `oneBadSectorCannotHideALoneNodesLastWrite`.

@@ -24,6 +24,9 @@ final class BatchWriter {
   /** A manifest is repeated after this many times its size, which confines damage. */
   private static final int MANIFEST_SPACING = 64;
 
+  /** After a call for a seal, so many batches of changes are padded in expectation of another. */
+  private static final int PADDED_AHEAD = 4;
+
   private static final int HINTED_PARTITIONS = 64;
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
 
@@ -40,6 +43,8 @@ final class BatchWriter {
   private boolean flushDue;
   private boolean backingOff;
   private boolean sealDue;
+  private boolean lastStartedSector;
+  private int paddingsLeft;
   private long sequence;
   private long position;
 
@@ -65,6 +70,8 @@ final class BatchWriter {
     boolean witnessed;
     boolean movesPosition;
     boolean endsLog;
+    boolean isAwaitedAsSeal;
+    boolean startsSector;
     long bytes;
 
     /** When the first change came, or 0 if there is none. */
@@ -136,13 +143,23 @@ final class BatchWriter {
     wake();
   }
 
-  /** Calls back once one more batch is durable. */
-  void afterNextBatch(Runnable done) {
+  /** Calls back once a batch is durable that shares no sector with those that are durable now. */
+  void afterSeal(Runnable done) {
+    paddingsLeft = PADDED_AHEAD;
+    Runnable check =
+        () -> {
+          if (lastStartedSector) {
+            done.run();
+          } else {
+            afterSeal(done);
+          }
+        };
     if (writing == null) {
-      waiting.whenDurable.add(done);
+      waiting.isAwaitedAsSeal = true;
+      waiting.whenDurable.add(check);
       wake();
     } else {
-      writing.whenDurable.add(done);
+      writing.whenDurable.add(check);
     }
   }
 
@@ -251,6 +268,12 @@ final class BatchWriter {
     if (changes.endsLog) {
       Proof.CODEC.encode(log.proofs.through(position), out.putByte(Batch.STOPPED));
     }
+    changes.startsSector = segment.usedBytes % Batch.SECTOR_BYTES == 0;
+    boolean expectsSeal = changed.length > 0 && paddingsLeft > 0;
+    paddingsLeft -= expectsSeal ? 1 : 0;
+    if (expectsSeal || (changes.isAwaitedAsSeal && !changes.startsSector)) {
+      Batch.pad(out, segment.usedBytes);
+    }
     Batch.finish(out);
     bytesSinceManifest += out.length();
     previous = new Batch.Footprint(changes.manifest, changed);
@@ -296,6 +319,7 @@ final class BatchWriter {
     long took = env.nanos() - lastStartNanos;
     syncNanos += syncNanos == 0 ? took : (took - syncNanos) / 8;
     position = issuedPosition;
+    lastStartedSector = changes.startsSector;
     log.proofs.onSynced(position);
     changes.partitions.forEach(Partition::onWritten);
     for (Carry carry : changes.carries) {

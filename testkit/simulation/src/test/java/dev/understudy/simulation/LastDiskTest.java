@@ -135,6 +135,21 @@ class LastDiskTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(bytes = {0, 0x55})
+  void oneBadSectorCannotHideALoneNodesLastWrite(byte filling) {
+    try (Story story = new Story(1, "fleet.replicas", 1)) {
+      int lone = story.primary();
+      story.client.append("x".repeat(5000));
+      story.client.append("the last write");
+      story.stop(lone, Machine::powerLoss);
+      story.spoilSector(lone, "the last write", filling);
+      story.start(lone);
+
+      story.assertWaits(ofSeconds(10));
+    }
+  }
+
   @Test
   void aPartitionThatIsOnlyReadNeverGoesOnAlone() {
     try (Story story = new Story(1)) {

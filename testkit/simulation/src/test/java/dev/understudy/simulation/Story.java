@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Arrays;
+import java.util.function.ObjIntConsumer;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
@@ -134,6 +136,26 @@ final class Story implements AutoCloseable {
 
   /** Flips a bit where the node's log holds the text. */
   void damage(int node, String text) {
+    damageAt(node, text, node(node).drive()::flipBit);
+  }
+
+  /** Overwrites the 4 KB of a node's log in which that text starts. */
+  void spoilSector(int node, String text, byte filling) {
+    Drive drive = node(node).drive();
+    damageAt(
+        node,
+        text,
+        (file, at) -> {
+          byte[] bytes = drive.read(file);
+          int start = at - at % 4096;
+          Arrays.fill(bytes, start, start + 4096, filling);
+          drive.write(file, bytes);
+          // Unlike a write, this tells the checkers of damage.
+          drive.flipBit(file, at);
+        });
+  }
+
+  private void damageAt(int node, String text, ObjIntConsumer<String> damage) {
     cluster.nodes.get(node).mayHalt = true;
     Drive drive = node(node).drive();
     for (String file : drive.list().keySet()) {
@@ -142,7 +164,7 @@ final class Story implements AutoCloseable {
               ? new String(drive.read(file), StandardCharsets.ISO_8859_1).indexOf(text)
               : -1;
       if (at >= 0) {
-        drive.flipBit(file, at);
+        damage.accept(file, at);
         return;
       }
     }
