@@ -56,7 +56,8 @@ It also found two real ones.
   The first guess was that the checker was too strict. The seeds failed with a milder one too, and the strict one stayed.
 
 On real processes, clients pipelined 20,000 appends through an outage of 35 s, a SIGTERM and a SIGKILL of the gateway. Every answer was right with ioredis and redis-py 7.4, and with
-node-redis and redis-py 4.3, whose programs did the resending. ioredis itself failed the rest of a partly answered `pipeline()`. No server can prevent that, so the manual warns of it.
+node-redis and redis-py 4.3, whose programs did the resending. ioredis itself failed the rest of a partly answered `pipeline()`. It still resends what was sent behind that pipeline, which then passes the failed part (`GatewayRestartTest`).
+The gateway cannot prevent that. Nothing on the wire says where a pipeline ends, a cut can split even replies that are sent together, and the dropped write may never have reached it. The manual warns of it.
 
 ## Overload
 

@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import dev.understudy.cli.calling.ServingCluster;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.cli.cluster.LocalProcess;
@@ -106,7 +108,7 @@ class GatewayRestartTest {
 
   @Test
   void librariesThatResendApplyEachWriteOnce() throws Exception {
-    assumeTrue(Files.exists(Path.of("src/test/node/node_modules/ioredis")), "needs npm ci");
+    assumeIoredis();
     assumeTrue(
         script(PYTHON, "-c", "import redis; assert redis.VERSION >= (6,)").waitFor() == 0,
         "needs redis-py 6 or later, in python3 or $REDIS_PY_PYTHON");
@@ -139,6 +141,28 @@ class GatewayRestartTest {
       writer.getOutputStream().close();
       assertEquals(0, writer.waitFor());
     }
+  }
+
+  @Test
+  void ioredisKeepsTheOrderOfPlainCallsAcrossACut() throws IOException {
+    assertEquals("1 2 3", repliesAcrossACut("calls"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "ioredis drops the rest of a partly answered pipeline, and resends what follows",
+      withExceptions = AssertionError.class)
+  void noWritePassesTheRestOfAnIoredisPipeline() throws IOException {
+    assertNotEquals("1 AbortError 2", repliesAcrossACut("pipeline"));
+  }
+
+  private String repliesAcrossACut(String style) throws IOException {
+    assumeIoredis();
+    return script("node", "src/test/node/cut.js", "" + port, style).inputReader(UTF_8).readLine();
+  }
+
+  private static void assumeIoredis() {
+    assumeTrue(Files.exists(Path.of("src/test/node/node_modules/ioredis")), "needs npm ci");
   }
 
   private Process script(String... command) throws IOException {
