@@ -14,6 +14,9 @@
 Now the enabled schema carries a `Lineage`: the versions that were admitted, and the codecs of each that has one which is not enabled. Charters and backups already hold the enabled schema, so their formats stay.
 `restore` hands the lineage to the new cluster's managers before it loads a row. Demanding the withdrawn codec of the restoring code would have been shorter, but would refuse the very jar that was in use.
 
-**Limits.** Nodes store their charter with their next report, so managers that are all lost within a moment of a version's first admission forget it. A backup of an earlier release has no lineage.
+**Also at once.** Nodes got their charter with their next report, so managers that were all lost within a moment of a version's first admission forgot it.
+Once a cluster has seen two versions, the charter now goes to each node ahead of the schema, and a new boot takes up no partition until a changed charter is synced.
+
+**Limits.** A backup of an earlier release has no lineage.
 
 **Tests.** `CodecUpgradeTest`, and `LineageTest` on real processes.

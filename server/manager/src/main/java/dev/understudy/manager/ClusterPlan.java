@@ -28,7 +28,7 @@ public record ClusterPlan(
     this(partitions, replicas, expectedNodes, 1, Layout.DEFAULT_COPYSETS);
   }
 
-  byte[] encode() {
+  public byte[] encode() {
     return Records.codec(ClusterPlan.class).toBytes(this);
   }
 

@@ -61,7 +61,7 @@ final class Leadership implements NodeLinks.Listener {
     fleet = new Fleet(state, agenda, links::of, raft.term());
     fleet.judgeOnlyWhile(raft::hearsMajority);
     judges = Judges.of(fleet);
-    pusher = new Pusher(state, agenda, fleet, raft.cluster(), raft.term());
+    pusher = new Pusher(state, agenda, fleet, raft.cluster(), raft.term(), this::charter);
     planner = new Planner(state, agenda, judges, raft::propose, options.policy(), pusher);
     planner.expectCommitsToTake(raft.syncNanos());
     departures = new Departures(state, agenda, fleet);
@@ -273,13 +273,7 @@ final class Leadership implements NodeLinks.Listener {
 
   private Charter charter() {
     if (charter == null) {
-      List<Integer> nodes = state.entries().stream().map(entry -> entry.record().node()).toList();
-      charter =
-          new Charter(
-              state.plan().encode(),
-              Charter.runsOf(nodes),
-              state.enabledSchema(),
-              state.schemaVersion());
+      charter = state.charter();
     }
     return charter;
   }

@@ -54,7 +54,7 @@ final class Rehearsal implements ClusterState.Listener {
     layOut(schema);
     agenda = new Agenda(env);
     judges = Judges.of(new Fleet(state, agenda, life -> null, 1));
-    pusher = new Pusher(state, agenda, judges.fleet(), 1, 1);
+    pusher = new Pusher(state, agenda, judges.fleet(), 1, 1, state::charter);
     planner = new Planner(state, agenda, judges, this::commit, Policy.DEFAULTS, pusher);
   }
 

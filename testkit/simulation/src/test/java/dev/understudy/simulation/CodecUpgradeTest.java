@@ -3,6 +3,8 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.time.Duration;
+import dev.understudy.emulator.Machine;
 import dev.understudy.api.Codec;
 import dev.understudy.api.Key;
 import dev.understudy.api.Store;
@@ -78,13 +80,31 @@ class CodecUpgradeTest {
     assertNull(objectionTo(WithPay.class));
     assertNull(objectionTo(Bare.class));
     rig.manager.wipe();
+
+    assertRefusedAfterRebuild(startsBeforeTheRebuild ? WithSwapped.class : Bare.class);
+  }
+
+  @Test
+  void norIfEverythingFailsAsSoonAsItRuns() {
+    rig.nodes.forEach(Machine::kill);
+    rig.nodes.get(0).drive().slow(Duration.ofMillis(50));
+    rig.start(0, Services.bind(WithPay.class));
+    rig.await(() -> rig.isRegistered(0));
+    rig.manager.wipe();
+    rig.nodes.get(0).powerLoss();
+    rig.restartAll(Services.bind(Bare.class));
+
+    assertRefusedAfterRebuild(Bare.class);
+  }
+
+  private void assertRefusedAfterRebuild(Class<?> meanwhile) {
     List<Address> managers = List.of(rig.manager.address());
     Manager.start(
         rig.manager.start(),
         new ManagerOptions(
             0, managers.get(0), managers, null, Tuning.policy(Scenario.parse("").settings())),
         Observer.NONE);
-    assertNull(objectionTo(startsBeforeTheRebuild ? WithSwapped.class : Bare.class));
+    assertNull(objectionTo(meanwhile));
     for (int tries = 0;
         !rig.ask(new RebuildManagers(managers, true), Progress.class).done();
         tries++) {

@@ -83,6 +83,17 @@ final class HeapRig implements AutoCloseable {
         });
     manager = world.add("manager:0");
     managers = List.of(manager.address());
+    startManagerWithInit(partitions, replicas);
+    for (int node = 0; node < 3; node++) {
+      nodes.add(world.add("node:" + node, node));
+      start(node, first);
+    }
+    operator = new Operator(world.add("operator").start(), managers);
+    client = connect("client");
+    awaitWhole();
+  }
+
+  void startManagerWithInit(int partitions, int replicas) {
     Manager.start(
         manager.start(),
         new ManagerOptions(
@@ -92,13 +103,10 @@ final class HeapRig implements AutoCloseable {
             Tuning.plan(SETTINGS, partitions, replicas, 3),
             Tuning.policy(SETTINGS)),
         Observer.NONE);
-    for (int node = 0; node < 3; node++) {
-      nodes.add(world.add("node:" + node, node));
-      start(node, first);
-    }
-    operator = new Operator(world.add("operator").start(), managers);
-    client = connect("client");
-    awaitWhole();
+  }
+
+  long readyNodes() {
+    return running.values().stream().filter(Node::isReady).count();
   }
 
   void start(int node, Service service) {
@@ -114,6 +122,10 @@ final class HeapRig implements AutoCloseable {
             Tuning.log(SETTINGS),
             state);
     running.put(node, Node.start(machine.start(), options, service, null, Observer.NONE));
+  }
+
+  boolean isRegistered(int node) {
+    return running.get(node).isRegistered();
   }
 
   /** Has a node hand its roles over, as at SIGTERM. */

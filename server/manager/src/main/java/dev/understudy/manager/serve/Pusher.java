@@ -1,5 +1,7 @@
 package dev.understudy.manager.serve;
 
+import java.util.function.Supplier;
+import dev.understudy.protocol.report.Charter;
 import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
@@ -42,6 +44,7 @@ public final class Pusher implements Planner.Replies {
   private final Fleet fleet;
   private final long cluster;
   private final long raftTerm;
+  private final Supplier<Charter> charter;
   private final NodeMap<Outbox> outboxes = new NodeMap<>();
   private final Set<Integer> queue = new LinkedHashSet<>();
   private boolean drainDue;
@@ -53,7 +56,8 @@ public final class Pusher implements Planner.Replies {
     @Nullable PartitionList changed;
   }
 
-  public Pusher(ClusterState state, Agenda agenda, Fleet fleet, long cluster, long raftTerm) {
+  public Pusher(ClusterState state, Agenda agenda, Fleet fleet, long cluster, long raftTerm, Supplier<Charter> charter) {
+    this.charter = charter;
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
@@ -273,6 +277,11 @@ public final class Pusher implements Planner.Replies {
       return;
     }
     outbox.used = true;
+    boolean withSchema = fromVersion < state.schemaVersion();
+    if (withSchema && state.isLaidOut() && state.schemas().size() > 1) {
+      // New code writes rows as soon as it runs, so rebuilt managers must learn that it did.
+      link.keepTold(charter.get());
+    }
     for (int from = 0; from < configs.size(); from += CONFIGS_PER_MESSAGE) {
       int to = Math.min(configs.size(), from + CONFIGS_PER_MESSAGE);
       link.send(new ReportMessage.Configs(configs.subList(from, to)));
@@ -286,7 +295,7 @@ public final class Pusher implements Planner.Replies {
             fromVersion == 0,
             state.plan().partitions(),
             state.addresses(configs),
-            fromVersion < state.schemaVersion() ? state.enabledSchema() : new byte[0],
+            withSchema ? state.enabledSchema() : new byte[0],
             fromVersion == 0 ? view.record().provenBoots() : List.of()));
   }
 

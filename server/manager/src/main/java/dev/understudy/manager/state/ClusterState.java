@@ -1,5 +1,6 @@
 package dev.understudy.manager.state;
 
+import dev.understudy.protocol.report.Charter;
 import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.index.NodeMap;
@@ -509,6 +510,11 @@ public final class ClusterState {
 
   public long schemaVersion() {
     return schemaVersion;
+  }
+
+  public Charter charter() {
+    List<Integer> ids = entries().stream().map(entry -> entry.record().node()).toList();
+    return new Charter(plan().encode(), Charter.runsOf(ids), enabledSchema(), schemaVersion());
   }
 
   public long reconfigurations() {

@@ -52,9 +52,14 @@ final class CharterFile {
     return contents.promised;
   }
 
-  void store(Charter next) {
+  boolean isStored() {
+    return file.isStored();
+  }
+
+  /** Calls back once it is durable, if it is a change. */
+  void store(Charter next, Runnable onChanged) {
     if (change(new Contents(next, contents.promised))) {
-      file.write(() -> {});
+      file.write(onChanged);
     }
   }
 

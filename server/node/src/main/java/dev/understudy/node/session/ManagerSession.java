@@ -364,6 +364,10 @@ public final class ManagerSession implements Managers {
   private void onSynced(
       ManagerLink link, ReportMessage.Synced synced, List<Config> configs, boolean last) {
     boolean registered = syncedVersion != 0;
+    if (!registered && !recollection.isStored()) {
+      link.send(new ReportMessage.Ack(0));
+      return;
+    }
     if (registered && synced.partitions() != partitions) {
       env.halt("this node has left an empty cluster for one with other partitions; start it again");
       return;

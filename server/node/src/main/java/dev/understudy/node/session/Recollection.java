@@ -49,6 +49,11 @@ final class Recollection {
     charter.read(then);
   }
 
+  /** Until then a new boot runs no code, since rebuilt managers might not learn that it had. */
+  boolean isStored() {
+    return charter.isStored();
+  }
+
   /** Managers of any earlier one are ignored. */
   long epoch() {
     long epoch = log.epoch();
@@ -79,7 +84,13 @@ final class Recollection {
     } else if (link.epoch() < epoch()) {
       refuse(link, message);
     } else if (message instanceof RebuildMessage.Keep keep) {
-      charter.store(keep.charter());
+      charter.store(
+          keep.charter(),
+          () -> {
+            if (ping.get().syncedVersion() == 0) {
+              link.ask(ping.get());
+            }
+          });
     } else {
       return false;
     }

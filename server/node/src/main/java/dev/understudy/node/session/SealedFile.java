@@ -25,6 +25,7 @@ final class SealedFile {
   private final String name;
   private final int format;
   private byte[] bytes = {};
+  private byte[] stored = {};
   private boolean retryDue;
 
   /** The format is the one that it writes. All earlier ones are read. */
@@ -66,11 +67,17 @@ final class SealedFile {
     return !Arrays.equals(before, bytes);
   }
 
+  boolean isStored() {
+    return Arrays.equals(stored, bytes);
+  }
+
   /** Calls back once it is durable. After a failure it is written again, without a call. */
   void write(Runnable then) {
+    byte[] written = bytes;
     Completion done =
         failure -> {
           if (failure == null) {
+            stored = written;
             then.run();
           } else if (!retryDue) {
             retryDue = true;
@@ -109,6 +116,7 @@ final class SealedFile {
       }
       reader.accept(in, written);
       bytes = Arrays.copyOf(found, length);
+      stored = bytes;
     }
   }
 
