@@ -27,10 +27,15 @@ A manager is ready once its vote is committed and it is confirmed, or if it has 
 The first manager of a new cluster is as blank as a replaced one. Three things must agree before it counts as ready: `--init`, no manager that answers is in a cluster, and each of the others
 refuses connections or has no address. Silence does not count. What is left is `--init` kept on, together with a name service that hides the old managers. The manual says to take it off.
 
+A supervisor that waits for all processes is then held up by the last old manager, which has lost its majority. If it outruns that, the blank managers become a new cluster. That alone loses no data,
+but the old nodes stayed ready, and their empty replacements would have been too. So a node that has no leader, and that a manager refuses, is now unready.
+A supervisor that looks only at the process that it has just replaced is not protected by this: to that process, it all looks like the start of a new cluster.
+
 ## The last copy
 
 A stop cannot be refused, so the node raises an alarm and exits with 1. Counting only running peers would end every orderly stop of a cluster with an alarm. Counting every member would miss two that have died,
-since nobody can drop them. So a member counts unless the leader says that it went down without announcing it. Without a leader the node has only its configurations.
+since nobody can drop them. So a member counts unless the leader says that it went down without announcing it. Without a leader the node has only its configurations, and may exit with 0 though its peers have died.
+Its replacement then cannot register and stays unready, so a supervisor takes no second disk.
 
 Exploration found one false alarm. With two replicas a leaving member was swapped for a stand-in at once, so a stop of all nodes could leave one whole member. The swap now waits a second,
 in which the member goes on working.

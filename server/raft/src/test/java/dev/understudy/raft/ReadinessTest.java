@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a supervisor may go on to the next manager. Each is always told to create a cluster. */
 class ReadinessTest {
@@ -40,6 +41,20 @@ class ReadinessTest {
     Group.Manager emptied = group.get(0);
     emptied.machine.wipe();
     emptied.machine.isolate();
+    emptied.start();
+
+    assertFalse(group.world.runUntil(emptied.raft::isReady, ofSeconds(30)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "with init, it looks like the first manager of a new cluster",
+      withExceptions = AssertionError.class)
+  void anEmptiedManagerWhosePeersAreDownIsNotReady() {
+    Group group = Group.running(1, 3);
+    group.managers.forEach(manager -> manager.machine.kill());
+    Group.Manager emptied = group.get(0);
+    emptied.machine.wipe();
     emptied.start();
 
     assertFalse(group.world.runUntil(emptied.raft::isReady, ofSeconds(30)));

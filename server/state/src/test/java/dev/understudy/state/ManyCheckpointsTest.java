@@ -4,13 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Arrays;
-import org.junit.jupiter.params.provider.ValueSource;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.StateRig.Kind;
 import dev.understudy.state.memory.Pack;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -20,6 +19,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The checkpoints of many small partitions. */
 class ManyCheckpointsTest {
@@ -192,11 +192,14 @@ class ManyCheckpointsTest {
     StateRig rig = new StateRig(new World(1), Kind.MEMORY);
     rig.add(0, 1);
     rig.states.partition(0).checkpoint();
-    rig.world.await(() -> packs(rig).getOrDefault("checkpoints-v2-0", 0L) > Pack.HEAD_BYTES, StateRig.LIMIT);
+    rig.world.await(
+        () -> packs(rig).getOrDefault("checkpoints-v2-0", 0L) > Pack.HEAD_BYTES, StateRig.LIMIT);
 
     rig.restart();
 
-    assertTrue(rig.machine.drive().list().keySet().stream().noneMatch(name -> name.contains("checkpoints")));
+    assertTrue(
+        rig.machine.drive().list().keySet().stream()
+            .noneMatch(name -> name.contains("checkpoints")));
   }
 
   private static void checkpointAll(StateRig rig, int from, int to) {

@@ -8,6 +8,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -37,6 +39,36 @@ class ReadinessTest {
           .roll(everyProcess(story), Duration.ZERO, () -> done.set(true));
 
       story.world.await(done::get, ofMinutes(3));
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void noNodeIsReadyOnceItsManagersHaveBecomeANewCluster() {
+    BoundService service = Services.bind(CodecUpgradeTest.Bare.class);
+    try (HeapRig rig = new HeapRig(service, service)) {
+      rig.await(() -> rig.readyNodes() == 3);
+      rig.manager.wipe();
+      rig.startManagerWithInit(1, 3);
+
+      // A node without a leader takes this long to stop.
+      rig.run(3);
+      assertEquals(0, rig.readyNodes());
+    }
+  }
+
+  @Test
+  void withoutALeaderTheFirstReplacedNodeHoldsTheSupervisorUp() {
+    try (Story story = withSlowCopies(3)) {
+      story.cluster.managers.forEach(host -> host.hold(Machine::kill));
+      assertEquals(0, stop(story, story.cluster.nodes.subList(0, 1)));
+      Host replaced = story.cluster.nodes.get(0);
+      wipe(replaced);
+      replaced.release();
+
+      assertFalse(story.world.runUntil(replaced::isReady, ofSeconds(20)));
+      story.cluster.managers.forEach(Host::release);
+      story.world.await(replaced::isReady, ofMinutes(2));
       assertEquals(List.of("kept"), story.client.bodies());
     }
   }

@@ -1,7 +1,5 @@
 package dev.understudy.manager.serve;
 
-import java.util.function.Supplier;
-import dev.understudy.protocol.report.Charter;
 import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
@@ -13,6 +11,7 @@ import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -20,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Sends each node the committed changes that concern it. */
@@ -56,7 +56,13 @@ public final class Pusher implements Planner.Replies {
     @Nullable PartitionList changed;
   }
 
-  public Pusher(ClusterState state, Agenda agenda, Fleet fleet, long cluster, long raftTerm, Supplier<Charter> charter) {
+  public Pusher(
+      ClusterState state,
+      Agenda agenda,
+      Fleet fleet,
+      long cluster,
+      long raftTerm,
+      Supplier<Charter> charter) {
     this.charter = charter;
     this.state = state;
     this.agenda = agenda;

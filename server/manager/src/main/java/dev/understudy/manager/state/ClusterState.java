@@ -1,6 +1,5 @@
 package dev.understudy.manager.state;
 
-import dev.understudy.protocol.report.Charter;
 import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.index.NodeMap;
@@ -12,6 +11,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.Charter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -105,6 +105,11 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     return channel != null && channel.isOpen();
   }
 
+  /** Whether the last greeting failed, as it does with a manager of another cluster. */
+  boolean isRejected() {
+    return rejected;
+  }
+
   /** Whether it has failed, or the manager's machine takes nothing. A slow manager is in reach. */
   boolean isOutOfReach() {
     if (channel == null || !channel.isOpen()) {

@@ -513,6 +513,9 @@ public final class ManagerSession implements Managers {
     @Override
     public void onClosed(ManagerLink link) {
       group.onNotLeader(link);
+      if (link.isRejected() && !group.hasLeader()) {
+        readiness().onRejected();
+      }
     }
 
     @Override

@@ -27,6 +27,11 @@ public final class Readiness {
     return debt == Debt.DEFERRED || (debt == Debt.NONE && serving);
   }
 
+  /** The managers may be a new cluster, in which a replacement would be ready with no data. */
+  void onRejected() {
+    debt = Debt.COPIES;
+  }
+
   Stage stage() {
     return stage;
   }
