@@ -70,4 +70,5 @@ A run of the plain inbox through a kill has the same trace hash, and the same 49
 - An independent check on real processes lost a timer in a rolling upgrade. An old primary fired it on a state with a later field, and that drop counted as final. A client would have tried again.
   So a drop for the version, for a failed `load` or for a row that a `Codec` cannot decode now puts the timer off.
 - Timers of an unknown method were at first only passed over, up to 1,024 in a round. The same check showed that 1,100 of them blocked all later ones for good after a roll back. Putting them off replaced that.
+  The delay first grew with the lateness, which left a timer waiting well after the upgrade had ended. It is now 3 s. The price is an entry for each such timer every 3 s, until it can run or is cancelled.
 - The model's search took minutes on a few busy keys before it turned to the true order. It now tries that first for a key of over 200 requests. On a busy machine 500 seeds took 90 s, where two had not ended after 338 s.

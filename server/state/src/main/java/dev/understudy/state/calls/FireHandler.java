@@ -11,9 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a timer. */
 record FireHandler(Fire fire) implements SystemHandler {
-  private static final long SHORTEST_DELAY_MILLIS = 1000;
-  private static final long LONGEST_DELAY_MILLIS = 30_000;
-  private static final int LATENESS_PER_DELAY = 4;
+  private static final long RETRY_MILLIS = 3000;
 
   /** The clock may have gone back since the timer was found due. */
   @Override
@@ -38,7 +36,7 @@ record FireHandler(Fire fire) implements SystemHandler {
       return changes.toEffect(new byte[0]);
     }
     long dueMillis =
-        dropped.result().length == 0 ? nextTryAfter(request.entry().wallMillis()) : DueIndex.NEVER;
+        dropped.result().length == 0 ? request.entry().wallMillis() + RETRY_MILLIS : DueIndex.NEVER;
     changes.put(group, fire.name(), new TimerRow(fire.atMillis(), fire.call(), dueMillis).encode());
     changes.delete(DueIndex.group(), new DueIndex.Item(old.dueMillis(), group, fire.name()).key());
     if (dueMillis != DueIndex.NEVER) {
@@ -47,10 +45,5 @@ record FireHandler(Fire fire) implements SystemHandler {
     }
     by.onChangedOutsideCall(group, DueIndex.group());
     return changes.toEffect(dropped.result());
-  }
-
-  private long nextTryAfter(long nowMillis) {
-    long delayMillis = (nowMillis - fire.atMillis()) / LATENESS_PER_DELAY;
-    return nowMillis + Math.max(SHORTEST_DELAY_MILLIS, Math.min(delayMillis, LONGEST_DELAY_MILLIS));
   }
 }
