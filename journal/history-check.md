@@ -66,6 +66,34 @@ The table's last two rows, whose clients keep no order, are the limit. There, on
 within the overlap. A report says so in a line that begins `UNDECIDED`, and exploration of the inbox fails on it. Failing every such run
 would have broken users' tests, as the search over their own classes has a far smaller reach.
 
+## What a check costs
+
+A benchmark checks every answer only if that is quick. Three histories of real drills were saved and checked again, on four cores
+with the drill's young generation. The machine was very busy and each cell is one run. Like runs differed by up to a fifth, so these are leads.
+Cells give processor time and garbage for each request.
+
+| | 2.9 million requests, inboxes of 1,000 | 2.5 million, inboxes of 20 | 17 million, about 2.4 million to one key |
+|---|---|---|---|
+| Before | 4.9 µs, 6.3 kB | 5.9 µs, 6.5 kB | 7.5 µs, 7.7 kB; 44 s in all |
+| **One pass over a key's requests** | 3.3 µs, 3.9 kB | | 6.2 µs, 4.8 kB; 40 s |
+| One pass, with a hot key unpacked on all cores | 2.9 µs, 3.9 kB | 4.0 µs, 4.4 kB | 6.4 µs, 4.9 kB; 42 s |
+| The last, with one comparator for the whole search | 3.5 µs, 3.9 kB | 4.3 µs, 4.3 kB | |
+| Or with smaller maps for records | 3.6 µs, 3.6 kB | 4.2 µs, 4.0 kB | |
+| Or with huge pages | 2.6 µs, 3.8 kB | | |
+| One pass, with a table for the binary search among deletes | 3.2 µs, 3.9 kB | 3.9 µs, 4.4 kB | 6.3 µs, 4.8 kB; 41 s |
+
+A key with over 64 requests was unpacked once to look for dropped calls, and again to be judged. The inbox's judge now does both in one pass.
+Only that was kept, since the rest is within the noise.
+
+I had expected the young generation of 96 MB, which is there for the load's latency, to be the worst. Its pauses take 0.1 to 0.3 µs a request, about an eighth of the time.
+With 32 threads on the same four cores they took 0.16 µs on the first history, from 0.34 before, and 0.54 µs on the third. One of 1 GB cut the 0.16 to 0.04, but would
+change what the load measures, so it stays as it is.
+
+The limit is the hottest key, whose search runs on one thread. The third history kept only 2.6 of the four cores busy, which puts that key at up to 17 µs a request.
+Ten minutes at 200,000 calls a second are 120 million requests, or 400 to 750 s of processor time and 15 to 65 s of pauses. With the 400,000 users of `many-users.toml` the hottest key gets
+about 2 million, so 32 cores should take one to two minutes. That is an estimate, and was not run. A key with a tenth of such a run would take over three minutes. The next
+step would be to search stretches of one key's history side by side.
+
 ## How the checker is checked
 
 The inbox's fast path restates the inbox's rules, so a test compares it with the search over the real

@@ -147,8 +147,7 @@ public final class Checker {
   }
 
   private void checkKey(String key, List<Request> requests, List<Finding> found) {
-    Finding misbehaviour = misbehaviourIn(requests);
-    Finding finding = misbehaviour != null ? misbehaviour : judge(requests);
+    Finding finding = judge(requests);
     if (finding != null && (finding.certain() || !isOrderedWithHints(requests))) {
       found.add(finding);
     }
@@ -160,8 +159,15 @@ public final class Checker {
                     new Finding(key, true, "invariant of " + key + ": " + message, List.of())));
   }
 
-  /** The model runs the service at each step, so its search may take minutes to give up. */
   private @Nullable Finding judge(List<Request> requests) {
+    if (judge instanceof InboxJudge inbox) {
+      return inbox.judge(requests, this::misbehaviourIn);
+    }
+    Finding misbehaviour = misbehaviourIn(requests);
+    if (misbehaviour != null) {
+      return misbehaviour;
+    }
+    // The model runs the service at each step, so its search may take minutes to give up.
     boolean hintsComeFirst = judge instanceof ModelJudge && requests.size() > BUSY_KEY_REQUESTS;
     return hintsComeFirst && isOrderedWithHints(requests) ? null : judge.judge(requests);
   }

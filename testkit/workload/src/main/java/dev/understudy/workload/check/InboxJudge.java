@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Checks an inbox without running it, fast enough for millions of requests to one key. */
@@ -22,20 +23,43 @@ final class InboxJudge implements Judge {
 
   @Override
   public @Nullable Finding judge(List<Request> requests) {
+    return judge(requests, failed -> null);
+  }
+
+  /**
+   * The same, but another judge first sees the requests that have an error. A pass of its own would
+   * unpack a busy key's requests once more, which makes the check half as long again.
+   */
+  @Nullable Finding judge(List<Request> requests, Judge ofErrors) {
+    List<Request> failed = new ArrayList<>();
     List<InboxCall> calls = new ArrayList<>(requests.size());
     for (int i = 0; i < requests.size(); i++) {
       Request request = requests.get(i);
-      if (request.error() != null && request.answered()) {
-        if (!mayThrow(request, request.error())) {
-          return Finding.of("P2 wrong answer: the inbox does not throw here", request);
-        }
-      } else if (request.outcome() != Outcome.REFUSED) {
-        InboxCall call = new InboxCall(request, i);
-        if (call.answered() || (call.op != Op.LIST && call.op != Op.UNREAD)) {
-          calls.add(call);
-        }
+      if (request.error() != null) {
+        failed.add(request);
+      }
+      if (needsPlace(request)) {
+        calls.add(new InboxCall(request, i));
       }
     }
+    Finding ofOther = ofErrors.judge(failed);
+    if (ofOther != null) {
+      return ofOther;
+    }
+    for (Request request : failed) {
+      if (request.answered() && !mayThrow(request, Objects.requireNonNull(request.error()))) {
+        return Finding.of("P2 wrong answer: the inbox does not throw here", request);
+      }
+    }
+    return order(calls, requests);
+  }
+
+  private static boolean needsPlace(Request request) {
+    return request.answered() ? request.error() == null : request.outcome() != Outcome.REFUSED;
+  }
+
+  private @Nullable Finding order(List<InboxCall> calls, List<Request> requests) {
+    calls.removeIf(call -> !call.answered() && (call.op == Op.LIST || call.op == Op.UNREAD));
     calls.sort(Comparator.comparingLong(call -> call.start));
     try {
       InboxFacts facts = new InboxFacts(calls, keep);

@@ -4,10 +4,19 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.ServiceException;
 import dev.understudy.client.Outcome;
+import dev.understudy.inbox.StoredInbox;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.Services;
+import dev.understudy.workload.history.History;
 import dev.understudy.workload.history.Request;
+import dev.understudy.workload.history.RequestLog;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntFunction;
 import java.util.function.ObjIntConsumer;
 import org.junit.jupiter.api.Test;
 
@@ -93,6 +102,55 @@ class InboxJudgeTest {
     Finding finding = new InboxJudge(1000).judge(histories.make(1));
     assertTrue(finding.certain() && finding.message().contains("stale read"), finding.toString());
     assertEquals("r300", finding.requests().get(0).id());
+  }
+
+  @Test
+  void aBusyKeyIsUnpackedOnce() {
+    LongAdder unpacked = new LongAdder();
+    Verdict verdict =
+        checkBusyKey(
+            position -> {
+              unpacked.increment();
+              return append(position, position + 1L, null);
+            });
+    assertEquals(List.of(), verdict.findings());
+    assertEquals(verdict.requests(), unpacked.sum());
+  }
+
+  @Test
+  void namesTheRequestsOfABusyKeyThatContradictEachOther() {
+    Verdict verdict =
+        checkBusyKey(position -> append(position, position == 90_000 ? 8L : position + 1L, null));
+    assertEquals(
+        List.of("r7", "r90000"),
+        verdict.findings().get(0).requests().stream().map(Request::id).toList());
+  }
+
+  @Test
+  void theFirstDroppedCallOfABusyKeyIsNamedBeforeAnyOtherError() {
+    Map<Integer, String> errors =
+        Map.of(5, "full", 50_000, ServiceException.DROPPED, 110_000, ServiceException.DROPPED);
+    Finding finding =
+        checkBusyKey(position -> append(position, position + 1L, errors.get(position)))
+            .findings()
+            .get(0);
+    assertTrue(finding.message().contains("was dropped"), finding.toString());
+    assertEquals("r50000", finding.requests().get(0).id());
+  }
+
+  /** It has too many requests for the history to keep them unpacked. */
+  private static Verdict checkBusyKey(IntFunction<Request> requestAt) {
+    int count = 120_000;
+    RequestLog log = new RequestLog((key, position, array, in) -> requestAt.apply(position));
+    log.add(RequestLog.beginSeveral("u", count, new Encoder(16)).toBytes(), new Encoder(0), count);
+    return new Checker(Services.bind(StoredInbox.class, Map.of()), new Invariants() {})
+        .check(new History(List.of(log), Map.of()));
+  }
+
+  private static Request append(int position, long id, String error) {
+    long start = 2L * position;
+    return new Request(
+        0, "r" + position, "append", "u", List.of("hi"), start, start + 1, Outcome.OK, id, error);
   }
 
   @Test
