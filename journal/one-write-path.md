@@ -46,10 +46,11 @@ limit: the old release's wallet on a `Store` gave 227, 239 and 313. One partitio
 ## What large states lose
 
 Two saves, a load and the chunks took 103 ms for 100,000 accounts in a loop on a busy machine, and 562 ms for 400,000. Most was the sorting of a `HashMap`, which
-stays because `load` is promised sorted maps. `LoadedKeys` looks up the keys that were last decoded instead. That alone made it 43 and 257 ms.
+stays because `load` is promised sorted maps. `LoadedKeys`, in f76e9336, looked up the keys that were last decoded instead. That alone made it 43 and 257 ms.
 
 I expected the cluster to double too, and it showed no gain. A profile of a node shows that sorting has gone, except while keys are added. What remains
 is the service's own `load` (36%), encoding (49%, half of it those look-ups), and collections that copy two live states (a sixth of the time). The client also opens fewer writes when answers are slow, which I did not separate.
+So it was taken out again: it also needed a `ThreadLocal`, which the rules of replay forbid.
 To try next: leave out the second save, which needs another way to make a cold load and a reload agree.
 
 ## What went wrong on the way

@@ -10,8 +10,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +18,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -66,12 +63,7 @@ final class KeyedTypes {
         Shape.of(Kind.SET, key.shape()),
         (value, out) -> {
           Set<?> keys = (Set<?>) value;
-          Object[] known =
-              keys.getClass() == HashSet.class
-                  ? beginIfKnown(keys, name -> keys.contains(name) ? name : null, out)
-                  : null;
-          for (Object each :
-              known != null ? known : begin(keys, keys.toArray(), UnaryOperator.identity(), out)) {
+          for (Object each : begin(keys, keys.toArray(), UnaryOperator.identity(), out)) {
             key.writer().write(each, out);
           }
         },
@@ -83,12 +75,7 @@ final class KeyedTypes {
         Shape.of(Kind.MAP, key.shape(), item.shape()),
         (value, out) -> {
           Map<?, ?> map = mergesTwins ? new TreeMap<>((Map<?, ?>) value) : (Map<?, ?>) value;
-          Object[] known =
-              map.getClass() == HashMap.class
-                  ? beginIfKnown(map.keySet(), name -> entryOf(map, name), out)
-                  : null;
-          for (Object each :
-              known != null ? known : begin(map.keySet(), entriesOf(map), KeyedTypes::keyOf, out)) {
+          for (Object each : begin(map.keySet(), entriesOf(map), KeyedTypes::keyOf, out)) {
             key.writer().write(keyOf(each), out);
             item.writer().write(((Map.Entry<?, ?>) each).getValue(), out);
           }
@@ -101,21 +88,6 @@ final class KeyedTypes {
     List<Object> entries = new ArrayList<>(map.size());
     map.forEach((name, item) -> entries.add(new SimpleImmutableEntry<>(name, item)));
     return entries.toArray();
-  }
-
-  private static @Nullable Object entryOf(Map<?, ?> map, Object name) {
-    Object item = map.get(name);
-    return item == null ? null : new SimpleImmutableEntry<>(name, item);
-  }
-
-  /** As {@link #begin}, for a hash table whose keys were loaded. Otherwise it writes nothing. */
-  private static Object @Nullable [] beginIfKnown(
-      Set<?> keys, Function<Object, @Nullable Object> lookUp, Encoder out) {
-    Object[] items = LoadedKeys.inOrder(keys.size(), lookUp);
-    if (items != null) {
-      Arrangement.UNKNOWN.writeCount(items.length, out);
-    }
-    return items;
   }
 
   private static Object keyOf(Object entry) {
@@ -151,9 +123,6 @@ final class KeyedTypes {
     for (int i = 0; i < count; i++) {
       check.run();
       content.add(Objects.requireNonNull(key.reader().read(in)), item.reader().read(in));
-    }
-    if (content.ascends) {
-      LoadedKeys.onDecoded(content.entries);
     }
     return content;
   }

@@ -2,7 +2,6 @@ package dev.understudy.state.saved;
 
 import dev.understudy.api.Store;
 import dev.understudy.service.Dropped;
-import dev.understudy.service.LoadedKeys;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -21,7 +20,6 @@ public final class HeapMachine implements StateMachine {
   private final Versions versions;
   private final Store store;
   private final HeapRows rows;
-  private final LoadedKeys keys = new LoadedKeys();
   private long version;
   private @Nullable StateMachine instance;
   private @Nullable Schema schema;
@@ -58,25 +56,16 @@ public final class HeapMachine implements StateMachine {
     instance = code().open(store);
     if (saved != null) {
       stateBytes = saved.state().length;
-      StateMachine fresh = instance;
-      keys.useIn(
-          () -> {
-            Saving.load(fresh, saved.state());
-            restoreOrder(saved.state(), Saving.save(fresh));
-          });
+      Saving.load(instance, saved.state());
+      restoreOrder(saved.state(), Saving.save(instance));
     }
   }
 
   /** Puts the state in the rows, and goes on with an instance that has loaded it. */
   public void save() {
-    keys.useIn(this::saveAndReload);
-  }
-
-  private void saveAndReload() {
     StateMachine old = Objects.requireNonNull(instance);
     byte[] saved = Saving.save(old);
     stateBytes = saved.length;
-    keys.forget();
     instance = code().open(store);
     restoreOrder(saved, Saving.reload(old, saved, instance));
     rows.write(version, saved);
