@@ -22,9 +22,12 @@ class MovedDirectoryTest {
     Path loop = cluster.directory.resolve("node-0/loop-0");
     Path moved = loop.resolveSibling("moved");
     try {
-      cluster.up("--store=disk", "--set=segment_bytes=64KB", "--set=checkpoint_bytes=64KB");
+      cluster.up("--store=disk", "--set=segment_bytes=128KB", "--set=checkpoint_bytes=128KB");
       Files.move(loop, moved);
-      cluster.run("call", "append", "ann", "x".repeat(100_000)).exits(0);
+      // Together they ask for a flush. One larger write would be read back from the moved log.
+      for (int write = 0; write < 2; write++) {
+        cluster.run("call", "append", "ann", "x".repeat(100_000)).exits(0);
+      }
 
       while (!hasTable(moved)) {
         assertFalse(

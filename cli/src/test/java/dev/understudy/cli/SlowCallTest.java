@@ -34,6 +34,8 @@ import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Upgrade;
 import dev.understudy.state.memory.MemoryEngine;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -522,7 +524,8 @@ class SlowCallTest implements Host.Events {
     commit(0, run(0, "add").join()).join();
     commit(1, run(1, "add").join()).join();
     enabledVersion = 2;
-    env.execute(() -> partitions.get(0).run(new Entry(1, 2, 0, 0, null), entry -> {}));
+    Entry upgrade = new Entry(1, 2, 0, 0, SystemCommand.writeOf(0, new Upgrade().encode()));
+    env.execute(() -> partitions.get(0).run(upgrade, entry -> {}));
     NeverLoaded.BEGUN.acquireUninterruptibly();
     return stayAlarm;
   }
