@@ -13,9 +13,10 @@ crypto_provider:
   - class_name: org.apache.cassandra.security.JREProvider
 
 # A replica answers a write once it is synced. Each waiting write holds a thread, so their number limits a sync's batch.
-commitlog_sync: batch
+commitlog_sync: group
+commitlog_sync_group_window: 5ms
 commitlog_disk_access_mode: auto
-concurrent_writes: 64
+concurrent_writes: 128
 concurrent_reads: 16
 
 # What Cassandra 5 offers to new clusters.

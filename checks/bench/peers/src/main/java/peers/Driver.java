@@ -22,6 +22,7 @@ import org.HdrHistogram.Histogram;
 /** The load process: starts the servers, runs the phases, prints one JSON line and cleans up. */
 public final class Driver {
   private static final int FAULT_SECONDS = 5;
+  private static final int SECONDS_AFTER_FAULT = 10;
   private static final double SHARE_OF_PEAK_IN_FAULTS = 0.7;
 
   private final Map<String, Object> result = new LinkedHashMap<>();
@@ -102,7 +103,7 @@ public final class Driver {
   }
 
   private int usualInFlight() {
-    if (flags.isCassandra()) return 256;
+    if (flags.isCassandra()) return 256 * flags.number("cores");
     return (flags.number("groups") <= 10 ? 16384 : 65536)
         / (flags.get("peer").equals("ratis") ? 2 : 1);
   }
@@ -252,7 +253,7 @@ public final class Driver {
     return figures;
   }
 
-  /** Kills or pauses server 0, brings it back, and goes on for the measured time once it serves. */
+  /** Kills or pauses server 0 and brings it back, at a steady rate of calls. */
   private Map<String, Object> fault(boolean kill, int rate) throws Exception {
     Thread offering = offer(rate);
     ServerProcess victim = cluster.servers.get(0);
@@ -267,7 +268,7 @@ public final class Driver {
     else victim.thaw();
     ((CassandraCluster) cluster).awaitWhole();
     double back = secondsSince(start);
-    Thread.sleep(flags.number("seconds") * 1000L);
+    Thread.sleep(SECONDS_AFTER_FAULT * 1000L);
     offering.interrupt();
     offering.join();
     load.drain();
