@@ -70,6 +70,7 @@ One file for each design decision: the problem, the options tried with their num
 - [The gateway answers only what is settled](gateway-settles.md)
 - [Rows of a key, system commands and due work](keyed-foundation.md)
 - [The encoding of saved states](state-codec.md)
+- [One write path](one-write-path.md)
 
 ## The cost of a write
 

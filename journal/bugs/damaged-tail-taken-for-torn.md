@@ -28,4 +28,4 @@ The log pads ahead while seals are being asked for, so only the first of a run o
 Damage to several sectors that runs from a write through the very end of the only log, with the proof gone and before the managers have its mark, still looks torn.
 It is the rollback of every disk that acknowledged the write.
 
-**Test.** `LastDiskTest.damageToALoneNodesLastWriteDoesNotPassForATornOne` and `oneBadSectorCannotHideALoneNodesLastWrite`.
+**Test.** `LastDiskTest.damageToALoneNodesLastWriteDoesNotPassForATornOne` and `oneBadSectorCannotHideALoneNodesLastWrite`. `norCanSeveral` is expected to fail.

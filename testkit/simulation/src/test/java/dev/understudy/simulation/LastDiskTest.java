@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last node alive is lost too. A killed node refuses connections, so it is found out soon. */
 class LastDiskTest {
@@ -138,12 +139,24 @@ class LastDiskTest {
   @ParameterizedTest
   @ValueSource(bytes = {0, 0x55})
   void oneBadSectorCannotHideALoneNodesLastWrite(byte filling) {
+    assertWaitsAfterSpoiling(1, filling);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "damage through the log's end looks like a torn write",
+      withExceptions = AssertionError.class)
+  void norCanSeveral() {
+    assertWaitsAfterSpoiling(8, (byte) 0x55);
+  }
+
+  private static void assertWaitsAfterSpoiling(int sectors, byte filling) {
     try (Story story = new Story(1, "fleet.replicas", 1)) {
       int lone = story.primary();
       story.client.append("x".repeat(5000));
       story.client.append("the last write");
       story.stop(lone, Machine::powerLoss);
-      story.spoilSector(lone, "the last write", filling);
+      story.spoilSectors(lone, "the last write", sectors, filling);
       story.start(lone);
 
       story.assertWaits(ofSeconds(10));

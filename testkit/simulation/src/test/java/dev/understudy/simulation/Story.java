@@ -139,8 +139,8 @@ final class Story implements AutoCloseable {
     damageAt(node, text, node(node).drive()::flipBit);
   }
 
-  /** Overwrites the 4 KB of a node's log in which that text starts. */
-  void spoilSector(int node, String text, byte filling) {
+  /** Overwrites sectors of 4 KB in a node's log, from the one in which that text starts. */
+  void spoilSectors(int node, String text, int count, byte filling) {
     Drive drive = node(node).drive();
     damageAt(
         node,
@@ -148,7 +148,7 @@ final class Story implements AutoCloseable {
         (file, at) -> {
           byte[] bytes = drive.read(file);
           int start = at - at % 4096;
-          Arrays.fill(bytes, start, start + 4096, filling);
+          Arrays.fill(bytes, start, Math.min(bytes.length, start + count * 4096), filling);
           drive.write(file, bytes);
           // Unlike a write, this tells the checkers of damage.
           drive.flipBit(file, at);
