@@ -90,6 +90,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Pacing that follows the load](pacing.md)
 - [Offering and checking 2 million requests a second](large-loads.md)
 - [The first release's figures](first-release-figures.md)
+- [JRaft and Cassandra, with many users](peers-with-many-users.md)
 
 ## Scale
 
