@@ -67,6 +67,14 @@ class OverloadScenariosTest {
     run(new Explorer(Subject.inbox(), null).scenario(seed), seed);
   }
 
+  @Test
+  @ExpectedToFail(value = "a call waits over 15 s", withExceptions = AssertionError.class)
+  void aPowerLossInSuchAnOverloadKeepsP4() {
+    for (long seed : new long[] {1_200_012_895, 1_200_012_499, 1_200_012_596}) {
+      run(new Explorer(Subject.inbox(), null).scenario(seed), seed);
+    }
+  }
+
   private static Report run(Scenario scenario, long seed) {
     Report report = new Simulation(scenario, Subject.inbox(), seed).run().report();
     assertEquals(List.of(), report.violations());
