@@ -1,0 +1,15 @@
+# A rebuild counts an empty learner as lost
+
+**Found by** exploration. Seeds 1200009966, 1200032932 and 1200048359 break the check of retention: "is intact, yet lost".
+
+**Cause.** A learner becomes a doubted voucher before it has stored anything of the partition. Then the managers are rebuilt. A node's inventory calls a partition
+intact only if the node stores a configuration of it, so `RebuiltState` marks that voucher as lost. By the [rule for witnesses](../one-rule-for-witnesses.md),
+the partition then waits for `recover`. In seed 1200032932 the learner's disk is unharmed. In the other two it had been rolled back, though the checker counts it as intact.
+
+**Effect.** A wait. The node has no copy to lose, and a lost voucher cannot let a partition go on. All three partitions had to wait for another reason too.
+With this one alarm taken out, the first two seeds pass, and read every key back. The third breaks only P4, on disks that take
+[800 ms for a sync](recovery-on-a-slow-disk.md). Before that, its operator accepts empty starts while later crashes keep the nodes with copies down.
+
+**Not fixed.** A node that stores nothing may also have lost what it had acknowledged. To count it as an answer, the rebuild needs proof that it has not.
+
+**Test.** `RebuildBesideAnEmptyLearnerTest`, which is expected to fail.
