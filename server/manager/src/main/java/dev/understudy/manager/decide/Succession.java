@@ -88,6 +88,10 @@ final class Succession {
         && !Awaited.isAnySureAndUp(draft.members(), records)) {
       draft.learners.removeIf(each -> records.apply(each.node()).life().disk() != each.disk());
       draft.summonLearners();
+      // A learner may have been appointed with another disk than the one that it was named with.
+      if (!draft.names(draft.primary().node())) {
+        draft.vacate();
+      }
     }
     if (!Awaited.by(draft.members(), draft.vouchers(), records).isNobody()) {
       return;
