@@ -9,6 +9,7 @@ Nor would a chat company write its own store on JRaft: it would take Cassandra. 
 
 - **The peers read the scenario file.** Their users, sizes and mix were constants copied from it, and could drift.
 - **One load and one check**, behind a `Client` and a `Cluster` for each kind of peer. JRaft's reads had never been checked. The check demands what quorums promise, so that it holds for both.
+  It failed each of five bugs planted in JRaft's inbox (a flag, a body, a count, an ignored delete, a short page), and Cassandra at consistency `ONE`.
 - **Cassandra gets the cheapest schema that a chat company could ship**: one statement a call, with no read before a write. Server-given ids, trimming and exact counts need Paxos, which would have made it an easy target.
   The read mark is a static column, so a list is one read. A table of its own for marks was not tried.
 - **JRaft's preload logs no bodies.** It never cuts its log, so 11 GB a node would have taken twice that on disk.
@@ -35,8 +36,9 @@ Its three groups pay nothing for partitions, and it keeps every header on the he
 Two guesses were wrong:
 
 - Cassandra's preload was put at 90 s and took 124 to 146. So a limit of 280 s a round cut off every kill, and the first round's peak.
-- With no leader, a pause was expected to cost it little more than the hedge's 200 ms. It did at 500 calls/s. At 70% of peak it cost seconds, and most after the node's return.
-  Hints, the node's backlog and hedges that double the load are suspects; no run has told them apart.
+- With no leader, a pause was expected to cost it little more than the hedge's 200 ms. It did at 500 calls/s. At 70% of peak it cost seconds.
+  On the busy machine it was 4.1 s with hedging, and 5.9 s without. A kill at that load gave no figure in either run: calls timed out, and one run failed and the other was cut off.
+  The cause is unknown. The load never gives a call up and retries after 20 ms, which may keep an overload going. Try a back-off before blaming Cassandra.
 
 ## Figures that this replaces
 
