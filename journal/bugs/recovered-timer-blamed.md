@@ -8,4 +8,4 @@ Taking the run that was applied last made both seeds pass, with no change to the
 
 **Not fixed.** That rule is wrong too when a deposed primary applies a given-up entry late. `Deployment` should ask `AcceptedLosses` which run survives.
 
-**Test.** `RecoveredTimersTest` is expected to fail.
+**Test.** `OpenSeedsTest.aTimerSetByARunThatARecoveryBringsBackIsNotBlamed` is expected to fail.

@@ -33,7 +33,7 @@ the emulator draws after each, then meet a disk that takes 800 ms for a sync. Of
 | `SealedFile` has one write in flight and syncs its directory once, and a client reopens its window after a standstill of 2 s | 2 | 12 |
 
 Two more gained nothing on top of those: no probe while a sync is under way (12 of 201), and a first patience with the disk that follows from the syncs of the start (21).
-All are left out, since seed 11 still fails, and they change what guards a recovery and an overload with no tests of their own.
+All are in commit 397a4355, and left out, since seed 11 still fails, and they change what guards a recovery and an overload with no tests of their own.
 In seeds 11 and 86 the restart alone takes 9.6 and 7.2 s, so that is what to shorten next.
 
 **Test.** `OpenScenariosTest.aSlowStandInServesInTimeJustAfterARecovery` runs the unchanged scenario, and is expected to fail. `…LongAfterARecovery` runs a copy

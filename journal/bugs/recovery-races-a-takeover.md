@@ -10,4 +10,4 @@ Half a second later the recovery makes the replaced entry the floor. No log cont
 
 **Not fixed.** The recovery should be refused if a term has opened since the answers were given.
 
-**Test.** None but the seed: `bin/understudy sim --explore --seeds 1200006903..1200006903 --shrink 0`.
+**Test.** `OpenSeedsTest.aRecoveryThatRacesATakeoverEndsWithAPrimary` is expected to fail.

@@ -8,13 +8,26 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-class RecoveredTimersTest {
+/** Failures from exploration, as drawn. A change of timing can hide one without mending it. */
+class OpenSeedsTest {
   @Test
   @ExpectedToFail(
       value = "the model reruns a write with the clock of the run that was given up",
       withExceptions = AssertionError.class)
   void aTimerSetByARunThatARecoveryBringsBackIsNotBlamed() {
-    for (long seed : new long[] {1_200_019_262, 1_200_035_530}) {
+    assertHold(1_200_019_262, 1_200_035_530, 1_300_000_317);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the recovery's floor is an entry that the takeover has replaced",
+      withExceptions = AssertionError.class)
+  void aRecoveryThatRacesATakeoverEndsWithAPrimary() {
+    assertHold(1_200_006_903);
+  }
+
+  private static void assertHold(long... seeds) {
+    for (long seed : seeds) {
       Scenario scenario = new Explorer(Subject.inbox(), null).scenario(seed);
       assertEquals(
           List.of(), new Simulation(scenario, Subject.inbox(), seed).run().report().violations());
