@@ -342,13 +342,14 @@ final class Lane {
 
   /**
    * After an overload each success makes room for two calls, so the window doubles with each round
-   * trip. Other refusals only meant that there was no primary, and now there is.
+   * trip. Other refusals only meant that there was no primary, and now there is. Nor do those of a
+   * partition that was stuck say how much it can take once it moves.
    */
   void onSuccess(Call call, long now) {
     doubtsRoute = false;
     unansweredSinceNanos = NEVER;
     pauseNanos = 0;
-    if (!overloaded) {
+    if (!overloaded || endsAStandstill(call, now)) {
       resume();
     } else if (window < Integer.MAX_VALUE) {
       window++;
@@ -363,6 +364,10 @@ final class Lane {
         Objects.requireNonNull(target).outbox.movingCalls += inFlight;
       }
     }
+  }
+
+  private boolean endsAStandstill(Call call, long now) {
+    return call.id != null && now - Math.max(answeredNanos, call.startedNanos) > STUCK_NANOS;
   }
 
   /** A new configuration may have given the same node a new term, so it is worth another try. */

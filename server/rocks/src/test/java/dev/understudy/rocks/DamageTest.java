@@ -146,7 +146,7 @@ class DamageTest {
         rig.engine.attach(EngineRig.PARTITION + 1, Position.EMPTY);
         rig.engine.erase(EngineRig.PARTITION + 1);
         Files.move(store, parent.resolve("away"));
-        IOException failure = rig.await(then -> rig.engine.syncErasures(then::accept));
+        IOException failure = rig.await(then -> rig.engine.syncErasures(EngineRig.PARTITION + 1, then::accept));
         assertNotNull(failure);
         rig.world.runFor(Duration.ofSeconds(3));
         Files.move(parent.resolve("away"), store);

@@ -278,6 +278,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   public void finishErasing(Runnable then) {
     erasures++;
     node.engine.syncErasures(
+        partition,
         failure -> {
           if (failure == null) {
             erasures--;

@@ -195,6 +195,8 @@ final class Registrar {
           round.draft(partition).touched = true;
         }
       }
+      // Its earlier boot's silence would have it passed over for a learner that has no state.
+      fleet.expectNoAnswer(view);
       // The reviews that this asks for may wait, and then serve all members that have restarted.
       fleet.update(view, record);
       fleet.witness(mark);

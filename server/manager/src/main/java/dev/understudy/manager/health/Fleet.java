@@ -207,14 +207,19 @@ public final class Fleet {
 
   /** Notes an answer, which shows that the node also hears the leader. */
   public void onAnswer(NodeView view, long syncedVersion) {
+    expectNoAnswer(view);
+    view.ackedVersion = syncedVersion;
+    view.hasAcked = true;
+  }
+
+  /** Stops the clock on an answer. */
+  public void expectNoAnswer(NodeView view) {
     if (view.muteStage > 0) {
       agenda.reviewAll(view.entry);
       reviewStarved();
     }
     view.askedNanos = 0;
     view.muteStage = 0;
-    view.ackedVersion = syncedVersion;
-    view.hasAcked = true;
   }
 
   /** Starts the clock on an answer. */

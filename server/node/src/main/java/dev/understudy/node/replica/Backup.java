@@ -154,7 +154,7 @@ final class Backup implements Role {
   /** Tells the primary what is durable, if that has changed. */
   void acknowledge() {
     long durableIndex = log.durableIndex();
-    if (stage != Stage.ALIGNED || !stored || durableIndex < 0 || replica.state.isErasing()) {
+    if (stage != Stage.ALIGNED || !stored || durableIndex < 0 || replica.isErasing()) {
       return;
     }
     if (log.isDamaged() && durableIndex >= wholeAtIndex) {

@@ -17,6 +17,9 @@ final class HeldHistories {
   /** By partition, a term such that nothing that it may still store is of an earlier history. */
   private final Map<Integer, Long> sinceTerms = new HashMap<>();
 
+  /** By partition, the last recovery for which its state was erased and a flush asked for. */
+  private final Map<Integer, Long> erasedFor = new HashMap<>();
+
   HeldHistories(NodeParts parts) {
     this.parts = parts;
     parts.state().partitions().forEach(partition -> sinceTerms.put(partition, 0L));
@@ -32,23 +35,45 @@ final class HeldHistories {
 
   /** Has any flush made now, when no write waits for it. */
   void onDeleting(Config config) {
-    if (!mayHoldAnEarlierOne(config)) {
+    if (!needsAFlush(config)) {
       return;
     }
     int partition = config.partition();
     PartitionState state = parts.state().partition(partition);
-    Runnable cleared = () -> sinceTerms.merge(partition, config.forcedAt(), Math::max);
     // A log goes on into a recovered history only after the flush has been asked for.
     if (parts.log().partition(partition).summary().lastTerm() >= config.forcedAt()
         && !state.isErasing()) {
-      cleared.run();
+      onCleared(config);
     } else {
       state.discard();
-      state.finishErasing(cleared);
+      onDiscarded(config);
     }
   }
 
-  boolean mayHoldAnEarlierOne(Config config) {
+  /** Whatever is stored from now on is of this history, so one flush serves every later attempt. */
+  void onDiscarded(Config config) {
+    if (needsAFlush(config)) {
+      erasedFor.put(config.partition(), config.forcedAt());
+      parts.state().partition(config.partition()).finishErasing(() -> onCleared(config));
+    }
+  }
+
+  boolean needsAFlush(Config config) {
+    return mayHoldAnEarlierOne(config) && !awaitsAFlush(config);
+  }
+
+  boolean awaitsAFlush(Config config) {
+    return !erasedFor.isEmpty()
+        && erasedFor.getOrDefault(config.partition(), 0L) == config.forcedAt()
+        && mayHoldAnEarlierOne(config);
+  }
+
+  private void onCleared(Config config) {
+    sinceTerms.merge(config.partition(), config.forcedAt(), Math::max);
+    erasedFor.remove(config.partition(), config.forcedAt());
+  }
+
+  private boolean mayHoldAnEarlierOne(Config config) {
     return sinceTerms.getOrDefault(config.partition(), 0L) < config.forcedAt();
   }
 }

@@ -341,7 +341,7 @@ final class Replica {
     boolean outranLog = state.appliedIndex() > log.lastIndex();
     if (log.lastIndex() == 0 || predatesRecovery()) {
       discardState();
-      finishErasing();
+      node.heldHistories.onDiscarded(config);
       log.reset(index, term);
     } else if (!state.exists() || (outranLog && state.appliedIndex() >= index)) {
       log.reset(index, term);
@@ -399,9 +399,14 @@ final class Replica {
    * other one, however long ago it was erased, and the log would be reset to fit that.
    */
   private void finishErasing() {
-    if (predatesRecovery() && node.heldHistories.mayHoldAnEarlierOne(config)) {
+    if (predatesRecovery() && node.heldHistories.needsAFlush(config)) {
       state.finishErasing(() -> {});
     }
+  }
+
+  /** Whether a crash could still bring back a state of a history that was given up. */
+  boolean isErasing() {
+    return state.isErasing() || node.heldHistories.awaitsAFlush(config);
   }
 
   /** Fetches the state from another replica, unless it is here or on its way. */

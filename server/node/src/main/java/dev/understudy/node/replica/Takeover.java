@@ -72,7 +72,7 @@ final class Takeover {
     if (fetch != null && !isAtHand(fetch.from)) {
       fetch = null;
     }
-    if (fetch != null || replica.state.isErasing()) {
+    if (fetch != null || replica.isErasing()) {
       return new Outcome.Waiting();
     }
     Verdict verdict = weighAnswers();

@@ -68,6 +68,9 @@ final class Writes {
   /** The last entry that a caller's read may have to wait for. */
   private long lastReadIndex;
 
+  /** When a committed write was last answered, or 0. Clients then send what they held back. */
+  private long answeredNanos;
+
   // One linked queue, whose numbered writes come before those that are not yet.
   private @Nullable Taken oldest;
   private @Nullable Taken firstUnnumbered;
@@ -100,7 +103,8 @@ final class Writes {
     long waitedNanos = oldest == null ? 0 : now - oldest.takenNanos;
     Id id = waitedNanos >= SLOW_NANOS ? Id.of(request.write()) : null;
     Taken original = id == null ? null : takenWhileSlow.get(id);
-    boolean stuck = waitedNanos > STUCK_PATIENCES * replica.node.links.patienceNanos();
+    long unmovedNanos = answeredNanos == 0 ? waitedNanos : Math.min(waitedNanos, now - answeredNanos);
+    boolean stuck = unmovedNanos > STUCK_PATIENCES * replica.node.links.patienceNanos();
     LargeResults results = replica.node.largeResults;
     int method = Glance.methodOf(command);
     int expectedBytes = original == null ? results.sizes.expectedBytes(method) : 0;
@@ -303,6 +307,7 @@ final class Writes {
   void onApplied(long index) {
     while (oldest != null && oldest.result != null && oldest.index <= index) {
       Taken taken = remove(oldest);
+      answeredNanos = replica.node.parts.clock().turnNanos();
       taken.accept(taken.status, Objects.requireNonNull(taken.result));
       // A restored state may have been saved by another version.
       askedVersion = taken.isRestoreStep ? Versions.UNNAMED : askedVersion;

@@ -9,7 +9,9 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 
@@ -27,6 +29,9 @@ final class SealedFile {
   private byte[] bytes = {};
   private byte[] stored = {};
   private boolean retryDue;
+  private boolean writing;
+  private boolean isNameDurable;
+  private final List<Runnable> waiting = new ArrayList<>();
 
   /** The format is the one that it writes. All earlier ones are read. */
   SealedFile(Environment env, String name, int format) {
@@ -73,20 +78,35 @@ final class SealedFile {
 
   /** Calls back once it is durable. After a failure it is written again, without a call. */
   void write(Runnable then) {
+    waiting.add(then);
+    writeIfDue();
+  }
+
+  /** One at a time, or on a slow disk they would pile up ahead of the stores' flushes. */
+  private void writeIfDue() {
+    if (writing || waiting.isEmpty()) {
+      return;
+    }
+    writing = true;
+    List<Runnable> served = List.copyOf(waiting);
+    waiting.clear();
     byte[] written = bytes;
     Completion done =
         failure -> {
+          writing = false;
           if (failure == null) {
             stored = written;
-            then.run();
+            isNameDurable = true;
+            served.forEach(Runnable::run);
           } else if (!retryDue) {
             retryDue = true;
             env.schedule(RETRY_NANOS, this::retry);
           }
+          writeIfDue();
         };
     DiskFile file = env.disk().open(name, Disk.Lane.BULK);
     file.writeAndSync(
-        0, bytes, bytes.length, orFail(() -> env.disk().syncDirectory(Disk.Lane.BULK, done), done));
+        0, bytes, bytes.length, isNameDurable ? done : orFail(() -> env.disk().syncDirectory(Disk.Lane.BULK, done), done));
     file.close();
   }
 

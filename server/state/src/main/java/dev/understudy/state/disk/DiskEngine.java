@@ -60,7 +60,6 @@ public final class DiskEngine implements Engine {
   private int storeLife;
   private boolean full;
   private long fullSinceNanos;
-  private long flushedErasures;
   private boolean recovering;
   private boolean failing;
 
@@ -175,20 +174,14 @@ public final class DiskEngine implements Engine {
   }
 
   @Override
-  public void syncErasures(Completion done) {
+  public void syncErasures(int partition, Completion done) {
     queue.add(
-        () -> writeBack.write(batch -> {}) ? writeBack.erasures() : -1,
-        erasures -> {
-          if (erasures < 0) {
+        () -> writeBack.write(batch -> {}) ? writeBack.lastErasureOf(partition) : -1,
+        erasure -> {
+          if (erasure < 0) {
             done.onComplete(new IOException("the disk store takes no writes"));
-          } else if (erasures == flushedErasures) {
-            done.onComplete(null);
           } else {
-            flusher.flush(
-                failure -> {
-                  flushedErasures = failure == null ? erasures : flushedErasures;
-                  done.onComplete(failure);
-                });
+            flusher.flushThroughErasure(erasure, done);
           }
         });
   }

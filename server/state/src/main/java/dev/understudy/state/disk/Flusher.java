@@ -24,6 +24,14 @@ final class Flusher {
   private final Map<DiskState, Position> positions = new LinkedHashMap<>();
 
   private List<Completion> waiting = new ArrayList<>();
+
+  /** Those that the flush in progress will answer. */
+  private List<Completion> served = new ArrayList<>();
+
+  /** The last erasure in the flush in progress, or 0. */
+  private long flushingErasure;
+
+  private long flushedErasure;
   private boolean wanted;
   private boolean running;
 
@@ -49,29 +57,44 @@ final class Flusher {
     flush();
   }
 
+  /** Any flush that has the erasure will do, since on a slow disk another one takes seconds. */
+  void flushThroughErasure(long erasure, Completion done) {
+    if (erasure <= flushedErasure) {
+      done.onComplete(null);
+    } else if (erasure <= flushingErasure) {
+      served.add(done);
+    } else {
+      flush(done);
+    }
+  }
+
   private void start() {
     running = true;
     wanted = false;
-    List<Completion> served = waiting;
+    served = waiting;
     waiting = new ArrayList<>();
     engine.queue.add(
         engine.writeBack::takeUnflushed,
         written -> {
-          positions.putAll(written);
-          engine.store.flush(failure -> onFlushed(served, failure));
+          positions.putAll(written.positions());
+          flushingErasure = written.erasure();
+          engine.store.flush(this::onFlushed);
         });
   }
 
-  private void onFlushed(List<Completion> served, @Nullable IOException failure) {
+  private void onFlushed(@Nullable IOException failure) {
     if (failure == null) {
+      flushedErasure = flushingErasure;
       positions.forEach(DiskState::onDurable);
       positions.clear();
     } else {
       wanted = true;
       engine.queue.add(engine.writeBack::retry);
     }
+    flushingErasure = 0;
     engine.onFlushEnded(failure);
     served.forEach(done -> done.onComplete(failure));
+    served.clear();
     env.schedule(
         failure == null ? GAP_NANOS : 4 * GAP_NANOS,
         () -> {

@@ -91,9 +91,8 @@ public final class SpreadEngine implements Engine {
   }
 
   @Override
-  public void syncErasures(Completion done) {
-    Completion synced = afterEach(done);
-    engines.forEach(engine -> engine.syncErasures(synced));
+  public void syncErasures(int partition, Completion done) {
+    engineOf(partition).syncErasures(partition, done);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.understudy.state.disk;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -41,7 +42,13 @@ final class WriteBack {
   private final WindowBudget windows;
   private long hotBytes;
   private long memoryBytes;
+
+  /** Erasures are numbered from 1 in each boot. Starting over is one of every partition. */
   private long erasures;
+
+  private final Map<Integer, Long> lastErasures = new HashMap<>();
+  private long lastStartOver;
+  private long writtenErasures;
   private long nowNanos;
   private long appliedBytes;
   private long appliedBytesAtFlush;
@@ -165,14 +172,14 @@ final class WriteBack {
   }
 
   void erase(int area) {
-    erasures++;
+    lastErasures.put(Keys.partitionOf(area), ++erasures);
     toErase.add(area);
     write(batch -> {});
   }
 
-  /** How often states have been erased in this boot. */
-  long erasures() {
-    return erasures;
+  /** The number of the partition's last erasure, or 0. */
+  long lastErasureOf(int partition) {
+    return Math.max(lastStartOver, lastErasures.getOrDefault(partition, 0L));
   }
 
   /** Writes a batch, after any erasures that had failed. Returns whether it could. */
@@ -191,6 +198,7 @@ final class WriteBack {
             changes.accept(batch);
           });
       toErase.clear();
+      writtenErasures = erasures;
       return true;
     } catch (DiskStore.Failure e) {
       failure = e;
@@ -198,13 +206,16 @@ final class WriteBack {
     }
   }
 
-  /** The positions that a flush begun after this will make durable. */
-  Map<DiskState, Position> takeUnflushed() {
+  /** The states' positions, and the number of the last erasure, that the store has taken. */
+  record Written(Map<DiskState, Position> positions, long erasure) {}
+
+  /** What a flush begun after this will make durable. */
+  Written takeUnflushed() {
     Map<DiskState, Position> positions = new LinkedHashMap<>();
     unflushed.forEach(partition -> positions.put(partition.state, partition.written()));
     unflushed.clear();
     appliedBytesAtFlush = appliedBytes;
-    return positions;
+    return new Written(positions, writtenErasures);
   }
 
   /** Finds out whether the store takes writes again. */
@@ -242,7 +253,7 @@ final class WriteBack {
         partition.onFailure(unreadable);
       }
     }
-    erasures++;
+    lastStartOver = ++erasures;
     store.startOver(kept);
     retry();
   }

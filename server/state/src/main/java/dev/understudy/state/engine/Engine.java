@@ -25,8 +25,8 @@ public interface Engine {
   /** Deletes a partition's stored state, which is not attached. A crash may bring it back. */
   void erase(int partition);
 
-  /** Makes durable the deletion of every state and import so far. */
-  void syncErasures(Completion done);
+  /** Makes durable the deletion of every state and import of the partition so far. */
+  void syncErasures(int partition, Completion done);
 
   /** As {@link NodeState#isSaturated}. */
   boolean isSaturated();

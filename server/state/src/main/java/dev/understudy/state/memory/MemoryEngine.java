@@ -72,7 +72,7 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public void syncErasures(Completion done) {
+  public void syncErasures(int partition, Completion done) {
     files.packs.syncRemovals(done);
   }
 
