@@ -1,0 +1,14 @@
+# A failover of a dense node became slower
+
+**Found by** timing `c061d561` and 31de97cf in turn on an idle machine of 32 cores: `drill --cores-per-node 2` with nine nodes, 21,600 partitions, a million inboxes of 8 and 90,000 calls/s for 65 s. One node is killed, and later another loses power. Every answer was right.
+
+| | 31de97cf | `c061d561` |
+|---|---|---|
+| Longest write wait after the kill, ms | 1,081; 416; 966 | 1,266; 1,318; 1,397 |
+| After the power loss | 702; 869; 603 | 986; 865; 1,023 |
+| Writes' p99, ms | 124; 90; 97 | 166; 136; 179 |
+| Reconfigurations | 83,218; 83,041; 97,568 | 65,915; 66,182; 66,055 |
+
+**Cause.** Not traced. Each new run reports 47,000 to 53,000 refusals for overload, so clients may back off from a successor that is only working off its backlog. Configurations are now also applied in slices, and compactions run at normal priority.
+
+**Not fixed.** Time each of the three by itself.
