@@ -133,23 +133,26 @@ public sealed interface CallMessage {
 
   Codec<CallMessage> CODEC =
       new Family<CallMessage>()
-          .with(WriteRequest.class, WriteRequest::encode, WriteRequest::decode)
-          .with(
+          .frozen(0, WriteRequest.class, WriteRequest::encode, WriteRequest::decode)
+          .frozen(
+              1,
               Response.class,
               (m, out) -> out.putVar(m.tag).putByte(m.status.ordinal()).putBytes(m.body),
               in ->
                   new Response(
                       in.getVar(), Records.choose(Status.ALL, in.getByte()), in.getBytes()))
-          .with(
+          .frozen(
+              2,
               ReadRequest.class,
               (m, out) -> RequestHead.encode(m, false, out).putBytes(m.command),
               ReadRequest::decode)
-          .with(Locate.class)
-          .with(Located.class)
-          .with(Ping.class, (m, out) -> {}, in -> new Ping())
-          .with(
+          .frozen(3, Locate.class)
+          .frozen(4, Located.class)
+          .frozen(5, Ping.class, (m, out) -> {}, in -> new Ping())
+          .frozen(
+              6,
               Pong.class,
               (m, out) -> out.putLong(m.clusterWallMillis),
               in -> new Pong(in.getLong()))
-          .with(Age.class);
+          .with(7, Age.class);
 }

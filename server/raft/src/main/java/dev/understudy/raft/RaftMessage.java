@@ -10,23 +10,24 @@ import org.jspecify.annotations.Nullable;
 sealed interface RaftMessage {
   Codec<RaftMessage> CODEC =
       new Family<RaftMessage>()
-          .with(Probe.class)
-          .with(Standing.class)
-          .with(Synced.class)
-          .with(AskVote.class)
-          .with(Vote.class)
-          .with(TakeOver.class)
-          .with(Append.class)
-          .with(Appended.class)
+          .with(0, Probe.class)
+          .with(1, Standing.class)
+          .with(2, Synced.class)
+          .with(3, AskVote.class)
+          .with(4, Vote.class)
+          .with(5, TakeOver.class)
+          .with(6, Append.class)
+          .with(7, Appended.class)
           .with(
+              8,
               Install.class,
               (install, out) ->
                   install.block.encode(
                       out.putVar(install.term).putVar(install.attempt).putVar(install.position)),
               in -> new Install(in.getVar(), in.getVarInt(), in.getVar(), SnapshotBlock.decode(in)))
-          .with(Installed.class)
-          .with(Confirm.class)
-          .with(Offer.class);
+          .with(9, Installed.class)
+          .with(10, Confirm.class)
+          .with(11, Offer.class);
 
   /** Asks for a {@link Standing}. It also keeps an idle connection tested. */
   record Probe() implements RaftMessage {}

@@ -51,13 +51,13 @@ public sealed interface RouteMessage {
 
   Codec<RouteMessage> CODEC =
       new Family<RouteMessage>()
-          .with(AskOverview.class)
-          .with(Overview.class)
-          .with(AskPage.class)
-          .with(Page.class)
-          .with(Lookup.class)
-          .with(Found.class)
-          .with(AskManagers.class)
-          .with(Managers.class)
-          .with(Stale.class);
+          .frozen(0, AskOverview.class)
+          .frozen(1, Overview.class)
+          .frozen(2, AskPage.class)
+          .frozen(3, Page.class)
+          .frozen(4, Lookup.class)
+          .frozen(5, Found.class)
+          .frozen(6, AskManagers.class)
+          .frozen(7, Managers.class)
+          .frozen(8, Stale.class);
 }

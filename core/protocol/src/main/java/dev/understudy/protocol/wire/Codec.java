@@ -20,6 +20,17 @@ public interface Codec<T> {
     return decode(new Decoder(bytes));
   }
 
+  /** The same behind a length, so that a reader passes over whatever it leaves unread. */
+  default Codec<T> sized() {
+    return of(
+        (value, out) -> {
+          int start = out.beginSized();
+          encode(value, out);
+          out.endSized(start);
+        },
+        in -> decode(in.getSized()));
+  }
+
   /** A codec from its two halves. */
   static <T> Codec<T> of(BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {
     return new Codec<>() {

@@ -89,6 +89,12 @@ public final class Decoder {
     return new String(bytes, from, position - from, StandardCharsets.UTF_8);
   }
 
+  /** Passes over a length and so many bytes, and returns a decoder of those. */
+  Decoder getSized() {
+    int count = getCount();
+    return new Decoder(bytes, skip(count), count);
+  }
+
   /** Passes over bytes, and returns the position of the first. */
   public int skip(int count) {
     if (count < 0 || count > end - position) {

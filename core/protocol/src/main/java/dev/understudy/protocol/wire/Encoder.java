@@ -92,6 +92,24 @@ public final class Encoder {
     return this;
   }
 
+  /** Leaves room for the length of what follows, which {@link #endSized} fills in. */
+  int beginSized() {
+    return putByte(0).length;
+  }
+
+  void endSized(int start) {
+    int count = length - start;
+    int extra = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(count | 1)) / 7;
+    if (extra > 0) {
+      reserve(extra);
+      System.arraycopy(bytes, start, bytes, start + extra, count);
+      length += extra;
+    }
+    for (int i = 0; i <= extra; i++) {
+      bytes[start - 1 + i] = (byte) (((count >>> (7 * i)) & 0x7F) | (i < extra ? 0x80 : 0));
+    }
+  }
+
   /** The backing array, valid up to {@link #length} until the next put. */
   public byte[] array() {
     return bytes;

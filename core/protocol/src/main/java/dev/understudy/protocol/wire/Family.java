@@ -4,45 +4,77 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The codec of a sealed family of records: a tag byte, then the record. Tags follow the order of
- * registration, so a new member goes last.
+ * The codec of a sealed family of records: a tag byte, then the record. A released tag keeps its
+ * meaning for good. An unknown tag is an error, since nothing tells whether it is safe to ignore.
  */
 public final class Family<M> implements Codec<M> {
-  private final List<Class<?>> types = new ArrayList<>();
-  private final List<Codec<M>> codecs = new ArrayList<>();
+  /** The bytes above these start {@link Pieces}. */
+  private static final int TAGS = 254;
 
-  /** Adds a member with a derived codec. */
-  public Family<M> with(Class<? extends M> type) {
-    return add(type, Records.codec(type));
+  private record Kind(int tag, Class<?> type, Codec<Object> codec) {}
+
+  private final List<Kind> kinds = new ArrayList<>();
+  private final @Nullable Kind[] byTag = new Kind[TAGS];
+
+  /** Adds a member that can gain fields: see {@link Records#growing}. */
+  public Family<M> with(int tag, Class<? extends M> type) {
+    return add(tag, type, Records.growing(type));
   }
 
-  /** Adds a member that is sent often enough to deserve a written codec. */
+  /**
+   * The same with a written codec. Its decoder sees only this message, and may leave the end
+   * unread. It must ask whether anything remains before it reads a field that was added later.
+   */
   public <T extends M> Family<M> with(
-      Class<T> type, BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {
-    return add(type, Codec.of(encoder, decoder));
+      int tag, Class<T> type, BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {
+    return add(tag, type, Codec.of(encoder, decoder).sized());
+  }
+
+  /** Adds a member without a length, as released clients send it. Only a new tag can replace it. */
+  public Family<M> frozen(int tag, Class<? extends M> type) {
+    return add(tag, type, Records.codec(type));
+  }
+
+  /** The same with a written codec, which also suits a message that goes with every write. */
+  public <T extends M> Family<M> frozen(
+      int tag, Class<T> type, BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {
+    return add(tag, type, Codec.of(encoder, decoder));
   }
 
   @SuppressWarnings("unchecked")
-  private Family<M> add(Class<?> type, Codec<? extends M> codec) {
-    types.add(type);
-    codecs.add((Codec<M>) codec);
+  private Family<M> add(int tag, Class<?> type, Codec<? extends M> codec) {
+    if (byTag[tag] != null) {
+      throw new IllegalArgumentException(type + " takes the tag of " + byTag[tag].type);
+    }
+    Kind kind = new Kind(tag, type, (Codec<Object>) codec);
+    byTag[tag] = kind;
+    kinds.add(kind);
     return this;
   }
 
   @Override
   public void encode(M message, Encoder out) {
-    int tag = types.indexOf(message.getClass());
-    codecs.get(tag).encode(message, out.putByte(tag));
+    for (int i = 0; i < kinds.size(); i++) {
+      Kind kind = kinds.get(i);
+      if (kind.type == message.getClass()) {
+        kind.codec.encode(message, out.putByte(kind.tag));
+        return;
+      }
+    }
+    throw new IllegalStateException(message.getClass() + " has no tag");
   }
 
   @Override
+  @SuppressWarnings("unchecked")
   public M decode(Decoder in) {
     int tag = in.getByte();
-    if (tag >= codecs.size()) {
+    Kind kind = tag < TAGS ? byTag[tag] : null;
+    if (kind == null) {
       throw new MalformedException("unknown message type " + tag);
     }
-    return codecs.get(tag).decode(in);
+    return (M) kind.codec.decode(in);
   }
 }

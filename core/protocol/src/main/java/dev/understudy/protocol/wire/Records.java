@@ -16,17 +16,30 @@ import org.jspecify.annotations.Nullable;
  * String, byte[], enums (by position), records, lists of these, and {@code @Nullable}.
  */
 public final class Records {
+  /** In every type's encoding this is the zero: 0, false, empty, null or the first constant. */
+  private static final byte[] ZERO = {0};
+
   private Records() {}
 
+  /** For a format that never changes: just the components. */
   @SuppressWarnings("unchecked")
   public static <T> Codec<T> codec(Class<T> type) {
-    return (Codec<T>) forType(type);
+    return (Codec<T>) forType(type, false);
+  }
+
+  /**
+   * For a format whose records, nested ones too, can gain last components. Each has a length. An
+   * older build passes over what it does not know, and a newer one reads what is missing as zero.
+   */
+  @SuppressWarnings("unchecked")
+  public static <T> Codec<T> growing(Class<T> type) {
+    return (Codec<T>) forType(type, true);
   }
 
   @SuppressWarnings("unchecked")
-  private static Codec<Object> forType(Type type) {
+  private static Codec<Object> forType(Type type, boolean grows) {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
-      return (Codec<Object>) (Codec<?>) listOf(forType(list.getActualTypeArguments()[0]));
+      return (Codec<Object>) (Codec<?>) listOf(forType(list.getActualTypeArguments()[0], grows));
     } else if (type == int.class || type == Integer.class) {
       return Codec.of((value, out) -> out.putSigned((int) value), in -> (int) in.getSigned());
     } else if (type == long.class || type == Long.class) {
@@ -43,7 +56,8 @@ public final class Records {
           (value, out) -> out.putVar(Arrays.asList(constants).indexOf(value)),
           in -> choose(constants, in.getVarInt()));
     } else if (type instanceof Class<?> named && named.isRecord()) {
-      return new RecordCodec(named);
+      RecordCodec codec = new RecordCodec(named, grows);
+      return grows ? codec.sized() : codec;
     }
     throw new IllegalArgumentException("no encoding for " + type);
   }
@@ -76,14 +90,16 @@ public final class Records {
   private static final class RecordCodec implements Codec<Object> {
     private final List<Field> fields = new ArrayList<>();
     private final Constructor<?> constructor;
+    private final boolean grows;
 
-    RecordCodec(Class<?> type) {
+    RecordCodec(Class<?> type, boolean grows) {
+      this.grows = grows;
       List<Class<?>> types = new ArrayList<>();
       for (RecordComponent component : type.getRecordComponents()) {
         Method accessor = component.getAccessor();
         accessor.setAccessible(true);
         boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-        fields.add(new Field(accessor, forType(component.getGenericType()), nullable));
+        fields.add(new Field(accessor, forType(component.getGenericType(), grows), nullable));
         types.add(component.getType());
       }
       try {
@@ -116,8 +132,9 @@ public final class Records {
       Object[] values = new Object[fields.size()];
       for (int i = 0; i < values.length; i++) {
         Field field = fields.get(i);
-        if (!field.nullable || in.getBoolean()) {
-          values[i] = field.codec.decode(in);
+        Decoder from = grows && in.remaining() == 0 ? new Decoder(ZERO) : in;
+        if (!field.nullable || from.getBoolean()) {
+          values[i] = field.codec.decode(from);
         }
       }
       try {

@@ -179,8 +179,9 @@ public sealed interface PeerMessage {
 
   Codec<PeerMessage> CODEC =
       new Family<PeerMessage>()
-          .with(Prepare.class, EntryCodecs::encodePrepare, EntryCodecs::decodePrepare)
-          .with(
+          .frozen(0, Prepare.class, EntryCodecs::encodePrepare, EntryCodecs::decodePrepare)
+          .frozen(
+              1,
               Ack.class,
               (m, out) ->
                   out.putVar(m.partition)
@@ -193,23 +194,24 @@ public sealed interface PeerMessage {
                       in.getVar(),
                       in.getVar(),
                       Records.choose(Fitness.ALL, in.getByte())))
-          .with(
+          .frozen(
+              2,
               Commit.class,
               (m, out) -> out.putVar(m.partition).putVar(m.commitIndex),
               in -> new Commit(in.getVarInt(), in.getVar()))
-          .with(Heartbeat.class, PeerMessage::encodeHeartbeat, PeerMessage::decodeHeartbeat)
-          .with(Configure.class)
-          .with(Open.class)
-          .with(Opened.class)
-          .with(Align.class)
-          .with(Fetch.class)
-          .with(Fetched.class, EntryCodecs::encodeFetched, EntryCodecs::decodeFetched)
-          .with(Withdraw.class)
-          .with(Resigned.class)
-          .with(InEra.class)
-          .with(Testimony.class)
-          .with(Cleared.class)
-          .with(Replaced.class);
+          .with(3, Heartbeat.class, PeerMessage::encodeHeartbeat, PeerMessage::decodeHeartbeat)
+          .with(4, Configure.class)
+          .with(5, Open.class)
+          .with(6, Opened.class)
+          .with(7, Align.class)
+          .with(8, Fetch.class)
+          .with(9, Fetched.class, EntryCodecs::encodeFetched, EntryCodecs::decodeFetched)
+          .with(10, Withdraw.class)
+          .with(11, Resigned.class)
+          .with(12, InEra.class)
+          .with(13, Testimony.class)
+          .with(14, Cleared.class)
+          .with(15, Replaced.class);
 
   private static void encodeHeartbeat(Heartbeat beat, Encoder out) {
     out.putLong(beat.sentNanos).putLong(beat.sentWallMillis);

@@ -81,13 +81,13 @@ public sealed interface LogMessage {
 
   Codec<LogMessage> CODEC =
       new Family<LogMessage>()
-          .with(Ask.class)
-          .with(Found.class)
-          .with(NotNow.class)
-          .with(Gone.class)
-          .with(Forked.class)
-          .with(Describe.class)
-          .with(Description.class)
-          .with(Trace.class)
-          .with(Traced.class);
+          .with(0, Ask.class)
+          .with(1, Found.class)
+          .with(2, NotNow.class)
+          .with(3, Gone.class)
+          .with(4, Forked.class)
+          .with(5, Describe.class)
+          .with(6, Description.class)
+          .with(7, Trace.class)
+          .with(8, Traced.class);
 }

@@ -10,16 +10,16 @@ import dev.understudy.protocol.wire.Family;
 public sealed interface CopyMessage {
   Codec<CopyMessage> CODEC =
       new Family<CopyMessage>()
-          .with(Fetch.class)
-          .with(Refused.class)
-          .with(Offer.class)
-          .with(Have.class)
-          .with(Credit.class)
-          .with(Literal.class)
-          .with(Reuse.class)
-          .with(BlockEnd.class)
-          .with(Ballast.class)
-          .with(End.class);
+          .with(0, Fetch.class)
+          .with(1, Refused.class)
+          .with(2, Offer.class)
+          .with(3, Have.class)
+          .with(4, Credit.class)
+          .with(5, Literal.class)
+          .with(6, Reuse.class)
+          .with(7, BlockEnd.class)
+          .with(8, Ballast.class)
+          .with(9, End.class);
 
   /** The most that one message carries: a live write never waits behind more of one copy. */
   int PIECE_BYTES = 32 << 10;

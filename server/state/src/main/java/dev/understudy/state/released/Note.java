@@ -100,17 +100,17 @@ sealed interface Note {
 
   Codec<Note> CODEC =
       new Family<Note>()
-          .with(Use.class)
-          .with(EarlierCheck.class)
-          .with(Skip.class)
-          .with(Accept.class)
-          .with(EarlierHeld.class)
-          .with(Ask.class)
-          .with(Trust.class)
-          .with(Held.class)
-          .with(Check.class)
-          .with(Rescue.class)
-          .with(Piece.class);
+          .frozen(0, Use.class)
+          .frozen(1, EarlierCheck.class)
+          .frozen(2, Skip.class)
+          .frozen(3, Accept.class)
+          .frozen(4, EarlierHeld.class)
+          .frozen(5, Ask.class)
+          .frozen(6, Trust.class)
+          .frozen(7, Held.class)
+          .frozen(8, Check.class)
+          .frozen(9, Rescue.class)
+          .frozen(10, Piece.class);
 
   static @Nullable Note of(Entry entry) {
     Note note = entry.note().length == 0 ? null : CODEC.decode(new Decoder(entry.note()));
