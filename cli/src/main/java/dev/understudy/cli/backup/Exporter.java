@@ -3,7 +3,6 @@ package dev.understudy.cli.backup;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.wire.MalformedException;
-import dev.understudy.service.DueIndex;
 import dev.understudy.service.Names;
 import dev.understudy.service.Shape;
 import dev.understudy.service.Signature;
@@ -85,15 +84,14 @@ public final class Exporter {
   private synchronized Manifest.Part print(SnapshotFile file) throws IOException {
     int partition = file.partition();
     Map<byte[], byte[]> heapRows = new TreeMap<>(Arrays::compare);
-    byte[] dueGroup = DueIndex.group();
     byte[] heapGroup = SystemGroups.heapState();
     SnapshotFile.Contents contents =
         file.read(
             (group, key, value) -> {
               if (Arrays.equals(group, heapGroup)) {
                 heapRows.put(key, value);
-              } else if (!Arrays.equals(group, dueGroup)) {
-                printLine(lineOf(partition, group, key, value));
+              } else {
+                linesOf(partition, group, key, value).forEach(this::printLine);
               }
             });
     Files.delete(file.path());
@@ -107,20 +105,32 @@ public final class Exporter {
     return contents.part();
   }
 
-  private Record lineOf(int partition, byte[] group, byte[] key, byte[] value) {
-    SystemGroups.OfKey owner = SystemGroups.parse(group);
-    if (owner == null) {
-      return new Line(partition, Names.decode(group), key, value);
+  private List<? extends Record> linesOf(int partition, byte[] group, byte[] key, byte[] value) {
+    SystemGroups.Space space = SystemGroups.spaceOf(group);
+    if (space == null) {
+      return List.of(new Line(partition, Names.decode(group), key, value));
     }
-    return switch (owner.space()) {
-      case TABLE -> new TableLine(partition, owner.key(), owner.table(), key, value);
-      case TIMERS -> timerLine(partition, owner.key(), Names.decode(key), TimerRow.decode(value));
-      case DUE -> throw new MalformedException("a key has a due index");
+    return switch (space) {
+      case TABLE -> {
+        SystemGroups.OfKey owner = ownerOf(group);
+        yield List.of(new TableLine(partition, owner.key(), owner.table(), key, value));
+      }
+      case TIMERS ->
+          List.of(
+              timerLine(
+                  partition, ownerOf(group).key(), Names.decode(key), TimerRow.decode(value)));
       case SAVED_STATE -> {
         Shape shape = Objects.requireNonNull(partitions.schema.keyState());
-        yield new KeyLine(partition, owner.key(), decode(shape, KeyMachine.stateIn(value)));
+        Object state = decode(shape, KeyMachine.stateIn(value));
+        yield List.of(new KeyLine(partition, ownerOf(group).key(), state));
       }
+      case DUE, OUTBOX, BACKLOGS, RECEIVED, SETBACKS -> List.of();
+      case EVENTS, FEED -> List.of();
     };
+  }
+
+  private static SystemGroups.OfKey ownerOf(byte[] group) {
+    return Objects.requireNonNull(SystemGroups.parse(group));
   }
 
   private TimerLine timerLine(int partition, String key, String name, TimerRow timer) {

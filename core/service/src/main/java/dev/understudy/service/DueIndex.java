@@ -45,11 +45,11 @@ public final class DueIndex {
     return SystemGroups.ofPartition(SystemGroups.Space.DUE);
   }
 
-  void add(Item item) {
+  public void add(Item item) {
     rows.put(item.key(), NOTHING);
   }
 
-  void remove(Item item) {
+  public void remove(Item item) {
     rows.delete(item.key());
   }
 

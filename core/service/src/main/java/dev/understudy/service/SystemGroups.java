@@ -28,7 +28,19 @@ public final class SystemGroups {
     /** A key's {@link TimerRow}s, by name. */
     TIMERS,
     /** The partition's {@link DueIndex}. */
-    DUE
+    DUE,
+    /** The messages that the partition's keys have sent, until they are settled. */
+    OUTBOX,
+    /** How much of the outbox is for each other partition. */
+    BACKLOGS,
+    /** The last message that the partition has taken from each other one. */
+    RECEIVED,
+    /** How many of the partition's calls have failed or been put off. */
+    SETBACKS,
+    /** A key's events. */
+    EVENTS,
+    /** The events of all of the partition's keys. */
+    FEED
   }
 
   /** What the name of a key's group says. The table is empty outside its space. */
@@ -73,6 +85,15 @@ public final class SystemGroups {
     return length >= THROUGH_HASH_BYTES
         && bytes[offset] == OF_KEY[0]
         && Arrays.equals(bytes, offset, offset + OF_KEY.length, OF_KEY, 0, OF_KEY.length);
+  }
+
+  /** Null if the service has named the group. */
+  public static @Nullable Space spaceOf(byte[] group) {
+    if (group.length == OF_KEY.length + 1 && group[0] == OF_KEY[0] && group[1] == 0) {
+      return Records.choose(Space.values(), group[OF_KEY.length]);
+    }
+    OfKey owner = parse(group);
+    return owner == null ? null : owner.space();
   }
 
   /** Null unless the group belongs to a key. */
