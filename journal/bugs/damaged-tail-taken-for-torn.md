@@ -25,7 +25,16 @@ of a cluster with one replica would need `recover`.
 Leaving a gap would have needed no new record, but the end mark and the mending of a bit both look where the last batch ends.
 The log pads ahead while seals are being asked for, so only the first of a run of lone writes costs more syncs, up to two. Each batch of such writes takes at least 4 KB of log. The effect on speed was not measured.
 
-Damage to several sectors that runs from a write through the very end of the only log, with the proof gone and before the managers have its mark, still looks torn.
-It is the rollback of every disk that acknowledged the write.
+**Several bad sectors** that ran from a write through the log's end still looked torn. Any evidence in the tail can be spoilt with the tail, so each fix so far had only asked for
+wider damage. The evidence now lies elsewhere: the second sync writes the disk's id and the log's mark to the file `seal`, and a log that ends before it counts as an untraced loss. The padding is gone.
 
-**Test.** `LastDiskTest.damageToALoneNodesLastWriteDoesNotPassForATornOne` and `oneBadSectorCannotHideALoneNodesLastWrite`. `norCanSeveral` is expected to fail.
+| Option | Verdict |
+|---|---|
+| Two slots, written in turn | A spoilt newest slot looks like a torn one, and the older slot then hides the last write if its sectors were zeroed. |
+| One slot, and wait only if the tail is bad too | A zeroed tail does not look bad. |
+| Two copies a sector apart, in one write | Chosen. A cut write spoils at most one, so a file with no intact copy is certain damage, and waits whatever the tail looks like. |
+| Make the file at every node's first boot | It would be there on a full disk, but every node would have one more file whose damage costs the disk its id. It is made at the first lone commit. |
+
+What remains is a disk that takes back both the log's end and the seal. That is a rollback of the only disk.
+
+**Test.** `LastDiskTest.norCanSeveral` and `aLoneNodeResumesUnaidedWheneverItLosesPower`, and `SealTest`.

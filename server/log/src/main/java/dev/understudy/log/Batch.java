@@ -54,13 +54,6 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
   /** A {@link Proof}, in the last batch of a boot that stopped cleanly. */
   static final int STOPPED = 9;
 
-  /** Zeros up to the batch's end. */
-  static final int PADDING = 10;
-
-  /** The largest sector of a disk, which one fault may spoil as a whole. */
-  static final int SECTOR_BYTES = 4 << 10;
-
-  private static final byte[] ZEROS = new byte[SECTOR_BYTES];
   private static final int SEGMENT_AT = 8;
   private static final int LENGTH_AT = 12;
   private static final int CHECKSUM_AT = 16;
@@ -81,12 +74,6 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
     for (int partition : before.partitions) {
       out.putVar(partition);
     }
-  }
-
-  /** Adds a last record, so that the next batch starts a sector. */
-  static void pad(Encoder out, long batchOffset) {
-    out.putByte(PADDING);
-    out.putRaw(ZEROS, 0, Math.floorMod(-(batchOffset + out.length()), SECTOR_BYTES));
   }
 
   static void finish(Encoder out) {

@@ -19,13 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class BatchWriter {
   /** After this long without a batch, an empty one proves that the last was synced. */
-  private static final long SEAL_NANOS = 100_000_000;
+  private static final long CONFIRM_NANOS = 100_000_000;
 
   /** A manifest is repeated after this many times its size, which confines damage. */
   private static final int MANIFEST_SPACING = 64;
-
-  /** After a call for a seal, so many batches of changes are padded in expectation of another. */
-  private static final int PADDED_AHEAD = 4;
 
   private static final int HINTED_PARTITIONS = 64;
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
@@ -42,9 +39,7 @@ final class BatchWriter {
   private Batch.Footprint previous = new Batch.Footprint(true, new int[0]);
   private boolean flushDue;
   private boolean backingOff;
-  private boolean sealDue;
-  private boolean lastStartedSector;
-  private int paddingsLeft;
+  private boolean confirmationDue;
   private long sequence;
   private long position;
 
@@ -70,8 +65,6 @@ final class BatchWriter {
     boolean witnessed;
     boolean movesPosition;
     boolean endsLog;
-    boolean isAwaitedAsSeal;
-    boolean startsSector;
     long bytes;
 
     /** When the first change came, or 0 if there is none. */
@@ -141,26 +134,6 @@ final class BatchWriter {
     }
     whenStopped.add(done);
     wake();
-  }
-
-  /** Calls back once a batch is durable that shares no sector with those that are durable now. */
-  void afterSeal(Runnable done) {
-    paddingsLeft = PADDED_AHEAD;
-    Runnable check =
-        () -> {
-          if (lastStartedSector) {
-            done.run();
-          } else {
-            afterSeal(done);
-          }
-        };
-    if (writing == null) {
-      waiting.isAwaitedAsSeal = true;
-      waiting.whenDurable.add(check);
-      wake();
-    } else {
-      writing.whenDurable.add(check);
-    }
   }
 
   void saveWitnessed() {
@@ -268,12 +241,6 @@ final class BatchWriter {
     if (changes.endsLog) {
       Proof.CODEC.encode(log.proofs.through(position), out.putByte(Batch.STOPPED));
     }
-    changes.startsSector = segment.usedBytes % Batch.SECTOR_BYTES == 0;
-    boolean expectsSeal = changed.length > 0 && paddingsLeft > 0;
-    paddingsLeft -= expectsSeal ? 1 : 0;
-    if (expectsSeal || (changes.isAwaitedAsSeal && !changes.startsSector)) {
-      Batch.pad(out, segment.usedBytes);
-    }
     Batch.finish(out);
     bytesSinceManifest += out.length();
     previous = new Batch.Footprint(changes.manifest, changed);
@@ -319,7 +286,6 @@ final class BatchWriter {
     long took = env.nanos() - lastStartNanos;
     syncNanos += syncNanos == 0 ? took : (took - syncNanos) / 8;
     position = issuedPosition;
-    lastStartedSector = changes.startsSector;
     log.proofs.onSynced(position);
     changes.partitions.forEach(Partition::onWritten);
     for (Carry carry : changes.carries) {
@@ -330,7 +296,7 @@ final class BatchWriter {
     reportDurable(changes.partitions);
     changes.whenDurable.forEach(Runnable::run);
     log.limitCache();
-    sealLater(SEAL_NANOS);
+    confirmLater(CONFIRM_NANOS);
   }
 
   private void reportDurable(List<Partition> partitions) {
@@ -367,24 +333,24 @@ final class BatchWriter {
         });
   }
 
-  private void sealLater(long delayNanos) {
-    if (!sealDue && needsSeal()) {
-      sealDue = true;
-      env.schedule(delayNanos, this::seal);
+  private void confirmLater(long delayNanos) {
+    if (!confirmationDue && needsConfirmation()) {
+      confirmationDue = true;
+      env.schedule(delayNanos, this::confirm);
     }
   }
 
-  private void seal() {
-    sealDue = false;
+  private void confirm() {
+    confirmationDue = false;
     long quietNanos = env.nanos() - lastStartNanos;
-    if (quietNanos < SEAL_NANOS) {
-      sealLater(SEAL_NANOS - quietNanos);
-    } else if (writing == null && needsSeal()) {
+    if (quietNanos < CONFIRM_NANOS) {
+      confirmLater(CONFIRM_NANOS - quietNanos);
+    } else if (writing == null && needsConfirmation()) {
       wake();
     }
   }
 
-  private boolean needsSeal() {
+  private boolean needsConfirmation() {
     return previous.everything() || previous.partitions().length > 0;
   }
 }

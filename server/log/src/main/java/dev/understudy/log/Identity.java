@@ -1,10 +1,7 @@
 package dev.understudy.log;
 
-import static dev.understudy.env.Completion.orFail;
-
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
-import dev.understudy.env.DiskFile;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
@@ -32,7 +29,6 @@ record Identity(int node, long cluster, long salt, int newestSegment, long epoch
   static final int FORMAT = 6;
 
   private static final String KIND = "Understudy node";
-  private static final String DRAFT = FILE + ".new";
   private static final Codec<Identity> BODY = Records.codec(Identity.class);
 
   /** The body of formats 1 to 3. */
@@ -83,14 +79,7 @@ record Identity(int node, long cluster, long salt, int newestSegment, long epoch
 
   /** Replaces the file atomically. */
   void save(Disk disk, Disk.Lane lane, Completion done) {
-    byte[] bytes = toBytes(FORMAT);
-    // A draft left by a crash may be longer, and its tail would fail the checksum.
-    disk.delete(DRAFT, lane, absentIsFine -> {});
-    DiskFile draft = disk.open(DRAFT, lane);
-    Runnable publish =
-        () -> disk.rename(DRAFT, FILE, lane, orFail(() -> disk.syncDirectory(lane, done), done));
-    draft.writeAndSync(0, bytes, bytes.length, orFail(publish, done));
-    draft.close();
+    SmallFiles.replace(disk, lane, FILE, toBytes(FORMAT), done);
   }
 
   private static int checksum(byte[] bytes, int length) {

@@ -127,7 +127,7 @@ final class Partition implements PartitionLog {
     if (sealed < durable && !sealing) {
       sealing = true;
       int cutsNow = cuts;
-      log.writer.afterSeal(
+      log.sealer.afterSeal(
           () -> {
             sealing = false;
             sealedIndex = durable;

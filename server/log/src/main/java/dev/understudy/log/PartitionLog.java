@@ -29,7 +29,7 @@ public interface PartitionLog {
   long durableIndex();
 
   /**
-   * As {@link #durableIndex}, but a later batch is durable too, so that damage to these entries
+   * As {@link #durableIndex}, but the {@link Seal} covers them, so that damage to these entries
    * cannot pass for a torn write. It rises only when asked for, and the listener hears of that.
    */
   long sealedIndex();

@@ -29,6 +29,7 @@ final class Recovery {
    * @param lostUnknown whether synced changes may be lost that cannot be traced to partitions
    * @param lastNumber no segment has had a higher number
    * @param hasIdentity whether the identity file is there and intact
+   * @param isSealSound whether the seal, if there is one, is intact and true of this disk
    */
   record Outcome(
       Scan scan,
@@ -36,7 +37,8 @@ final class Recovery {
       long epoch,
       boolean lostUnknown,
       int lastNumber,
-      boolean hasIdentity) {}
+      boolean hasIdentity,
+      boolean isSealSound) {}
 
   Recovery(Environment env, int node, Consumer<Outcome> then) {
     this.env = env;
@@ -93,7 +95,7 @@ final class Recovery {
       readNext(new Scan(scan.salt));
       return;
     } else if (name == null) {
-      finish(scan);
+      Seal.read(env, files.containsKey(Seal.FILE), seal -> finish(scan, seal));
       return;
     }
     int length = (int) Math.min(files.getOrDefault(name, 0L), MAX_FILE_BYTES);
@@ -125,7 +127,7 @@ final class Recovery {
         || (number > scan.lastSegment && place.offset() > 0 && !scan.badTail);
   }
 
-  private void finish(Scan scan) {
+  private void finish(Scan scan, Seal.Found seal) {
     Manifest manifest = scan.manifest;
     if (manifest != null && !isOurs(manifest.self().node())) {
       return;
@@ -142,9 +144,16 @@ final class Recovery {
     boolean formatted = files.containsKey(Identity.FILE) || scan.lastSegment > 0;
     // On a disk that has just damaged something else, a bad tail may well have been synced.
     boolean damaged = scan.sawNewDamage() || (identity == null && files.containsKey(Identity.FILE));
-    boolean lostUnknown =
-        formatted && (scan.lostTrack || scan.lastSegment < promised || (damaged && scan.badTail));
+    boolean reachesSeal =
+        seal.isReachedBy(manifest == null ? 0 : manifest.self().disk(), scan.position);
+    boolean lostEnd = scan.lastSegment < promised || !reachesSeal || (damaged && scan.badTail);
+    boolean lostUnknown = formatted && (scan.lostTrack || lostEnd);
     // A failed read shows nothing about what is stored, so it must not count as a loss.
+    IOException sealFailure = seal.unknownFor();
+    if (sealFailure != null) {
+      halt(Seal.FILE, sealFailure);
+      return;
+    }
     if (identityFailure != null && (lostUnknown || scan.sawNewDamage())) {
       halt(Identity.FILE, identityFailure);
       return;
@@ -172,7 +181,13 @@ final class Recovery {
     long epoch = Math.max(scan.epoch, identity == null ? 0 : identity.epoch());
     then.accept(
         new Outcome(
-            scan, cluster, epoch, lostUnknown, Math.max(promised, lastFile), identity != null));
+            scan,
+            cluster,
+            epoch,
+            lostUnknown,
+            Math.max(promised, lastFile),
+            identity != null,
+            !seal.exists || (!lostUnknown && reachesSeal && seal.isWhole())));
   }
 
   private boolean isOurs(int owner) {

@@ -191,7 +191,6 @@ final class Scan {
       case Batch.NOTE -> partition(in.getVarInt()).note = in.getBytes();
       case Batch.EPOCH -> epoch = in.getVar();
       case Batch.STOPPED -> cleanStop = Proof.CODEC.decode(in);
-      case Batch.PADDING -> in.skip(in.remaining());
       default -> throw new MalformedException("unknown kind of record");
     }
   }

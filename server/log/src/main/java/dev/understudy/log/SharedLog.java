@@ -38,6 +38,7 @@ public final class SharedLog implements NodeLog {
   final EntryReader reader;
   final Trimmer trimmer;
   final Proofs proofs;
+  final Sealer sealer;
   final Warmer warmer = new Warmer();
   final RunTable cachedRuns = new RunTable();
   Listener listener = new Deaf();
@@ -71,7 +72,7 @@ public final class SharedLog implements NodeLog {
     new Recovery(
             env,
             node,
-            found -> new SharedLog(env, node, settings, observer, found).boot(found.scan(), ready))
+            found -> new SharedLog(env, node, settings, observer, found).boot(found, ready))
         .start();
   }
 
@@ -108,6 +109,7 @@ public final class SharedLog implements NodeLog {
             found.lastNumber(),
             writer::flush,
             this::makeRoom);
+    sealer = new Sealer(this);
     reader = new EntryReader(this);
     trimmer = new Trimmer(this, settings);
   }
@@ -350,7 +352,8 @@ public final class SharedLog implements NodeLog {
     }
   }
 
-  private void boot(Scan scan, Consumer<NodeLog> ready) {
+  private void boot(Recovery.Outcome outcome, Consumer<NodeLog> ready) {
+    Scan scan = outcome.scan();
     scan.partitions
         .tailMap(Partition.SHELF)
         .forEach(
@@ -382,12 +385,14 @@ public final class SharedLog implements NodeLog {
       env.reached("log: mended a last batch");
       env.log(Environment.Level.WARN, "a bit of the log was wrong on the disk, and was put right");
     }
-    whenOpen =
+    Runnable open =
         () -> {
           observer.onOpened(self);
           all().forEach(this::reportLogged);
           ready.accept(this);
         };
+    // A seal that stayed unsound would cost the disk its id at the next boot.
+    whenOpen = outcome.isSealSound() ? open : () -> sealer.afterSeal(open);
     writer.saveManifest(() -> {});
   }
 

@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static dev.understudy.simulation.Seen.event;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last node alive is lost too. A killed node refuses connections, so it is found out soon. */
 class LastDiskTest {
@@ -142,12 +142,25 @@ class LastDiskTest {
     assertWaitsAfterSpoiling(1, filling);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "damage through the log's end looks like a torn write",
-      withExceptions = AssertionError.class)
-  void norCanSeveral() {
-    assertWaitsAfterSpoiling(8, (byte) 0x55);
+  @ParameterizedTest
+  @ValueSource(bytes = {0, 0x55})
+  void norCanSeveral(byte filling) {
+    assertWaitsAfterSpoiling(8, filling);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aLoneNodeResumesUnaidedWheneverItLosesPower(long seed) {
+    try (Story story = new Story(seed, "fleet.replicas", 1)) {
+      int lone = story.primary();
+      for (int turn = 1; turn <= 20; turn++) {
+        StoryClient.Pending write = story.client.sendAppend("x".repeat(300 * turn));
+        story.run(ofNanos(150_000L * turn));
+        story.stop(lone, Machine::powerLoss);
+        story.start(lone);
+        assertEquals((long) turn, write.result());
+      }
+    }
   }
 
   private static void assertWaitsAfterSpoiling(int sectors, byte filling) {
