@@ -24,12 +24,24 @@ On three real nodes with 305 MB and links of 50 Mbit/s, a replaced node is now r
 
 A manager is ready once its vote is committed and it is confirmed, or if it has its seat and has had no leader since it started because others do not answer.
 
-The first manager of a new cluster is as blank as a replaced one. Three things must agree before it counts as ready: `--init`, no manager that answers is in a cluster, and each of the others
-refuses connections or has no address. Silence does not count. What is left is `--init` kept on, together with a name service that hides the old managers. The manual says to take it off.
+The first manager of a new cluster is as blank as a replaced one. It was first counted as ready given `--init`, no manager in a cluster answering, and the others refusing connections or having no address.
+That [left a loss](bugs/init-left-on.md): with `--init` kept on and the old managers down or hidden, a supervisor that probes only what it has replaced went through every disk.
 
-A supervisor that waits for all processes is then held up by the last old manager, which has lost its majority. If it outruns that, the blank managers become a new cluster. That alone loses no data,
-but the old nodes stayed ready, and their empty replacements would have been too. So a node that has no leader, and that a manager refuses, is now unready.
-A supervisor that looks only at the process that it has just replaced is not protected by this: to that process, it all looks like the start of a new cluster.
+| Option | Why not |
+|---|---|
+| A blank manager is never ready before its peers | Managers that start in order never get past the first. |
+| A name that does not resolve is a pod to come, and a refusal is an old manager | A name service that hides unready pods makes old managers look unborn. |
+| `--init` carries a deadline | It is safe, but every existing command line changes, and a script that computes the date leaves it on again. |
+| Only a veto: old nodes that call make the manager unready | It does nothing if they are down too. |
+| A new cluster's manager is unready until nodes have come | It would also cover a lone manager, but whoever starts nodes once the managers are ready would wait for ever. |
+| **Evidence for, and a veto** | Chosen (`Callers`). |
+
+The evidence is two blank nodes on different machines. A blank node is not ready without a leader, so a supervisor of nodes stops at its first, and cannot produce two. One would not do, since managers and nodes
+often have a supervisor each. So the first emptied manager is ready only with the log, and the managers are never all blank. The price: a new cluster whose managers and nodes all start one by one
+now waits, since nothing tells it from the other run. With a StatefulSet for each rack, each rack's first node starts at once.
+
+Managers can still be emptied all together, and a lone one always is. They then create a cluster. The veto covers that: once a node of another cluster has called, a cluster without partitions answers no node.
+It lasts as long as the process, because refused nodes stop. If every old node is down as well and never calls, nothing is left that tells this from creating a cluster, which is what `--init` asks for.
 
 ## The last copy
 

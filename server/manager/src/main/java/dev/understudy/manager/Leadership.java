@@ -6,6 +6,7 @@ import dev.understudy.manager.group.Stragglers;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.Judges;
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.link.Callers;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.Debts;
@@ -35,6 +36,7 @@ final class Leadership implements NodeLinks.Listener {
   private final ClusterState state;
   private final Raft raft;
   private final NodeLinks links;
+  private final Callers callers;
   private final Agenda agenda;
   private final Fleet fleet;
   private final Judges judges;
@@ -53,10 +55,12 @@ final class Leadership implements NodeLinks.Listener {
       ClusterState state,
       Raft raft,
       NodeLinks links,
+      Callers callers,
       Supplier<OperatorMessage.Status> status) {
     this.state = state;
     this.raft = raft;
     this.links = links;
+    this.callers = callers;
     agenda = new Agenda(env);
     fleet = new Fleet(state, agenda, links::of, raft.term());
     fleet.judgeOnlyWhile(raft::hearsMajority);
@@ -184,7 +188,9 @@ final class Leadership implements NodeLinks.Listener {
 
   @Override
   public void onMessage(NodeLink link, ReportMessage message) {
-    if (link.pingedVersion() >= 0 && !hasSpoken(link)) {
+    if (!state.isLaidOut() && !callers.allowAFreshStart()) {
+      return;
+    } else if (link.pingedVersion() >= 0 && !hasSpoken(link)) {
       pusher.greet(link);
       return;
     } else if (message instanceof ReportMessage.Ping

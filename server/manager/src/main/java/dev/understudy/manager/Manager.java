@@ -5,6 +5,7 @@ import dev.understudy.manager.group.Coordinator;
 import dev.understudy.manager.group.Hearing;
 import dev.understudy.manager.group.ManagerWriteOffs;
 import dev.understudy.manager.group.Rebuilds;
+import dev.understudy.manager.link.Callers;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.RouteServer;
@@ -52,6 +53,7 @@ public final class Manager {
   private final ManagerOptions options;
   private final Observer observer;
   private final Switchboard switchboard;
+  private final Callers callers;
   private final NodeLinks links;
   private final RouteServer routes;
   private final Raft raft;
@@ -79,6 +81,8 @@ public final class Manager {
         };
     state = new ClusterState(env::nanos, new Changes());
     switchboard = new Switchboard(env, 0, self());
+    callers = new Callers(env, switchboard::cluster);
+    switchboard.onGreeting(callers::onGreeting);
     links =
         new NodeLinks(
             env,
@@ -142,9 +146,16 @@ public final class Manager {
     return raft.leader() != null;
   }
 
-  /** See {@link Raft#isReady}. */
+  /** Whether a supervisor may go on to the next manager. */
   public boolean isReady() {
-    return raft.isReady();
+    if (raft.awaitsFounders()) {
+      return callers.areANewFleet();
+    }
+    return raft.isReady() && !(raft.isUpToDate() && isHeldUpByOlderCluster());
+  }
+
+  private boolean isHeldUpByOlderCluster() {
+    return !state.isLaidOut() && callers.includeAnOlderCluster();
   }
 
   /** A partition's configuration as applied here; null until the cluster is laid out. */
@@ -307,7 +318,8 @@ public final class Manager {
     public void onLeading(long term) {
       stopLeading();
       if (!state.doubts().areConfirmed()) {
-        leadership = new Leadership(env, options, state, raft, links, Manager.this::status);
+        leadership =
+            new Leadership(env, options, state, raft, links, callers, Manager.this::status);
         links.listen(leadership);
       }
     }

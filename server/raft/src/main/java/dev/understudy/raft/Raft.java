@@ -47,10 +47,16 @@ public interface Raft {
   boolean isUpToDate();
 
   /**
-   * Whether a supervisor may go on to the next manager: this one has its vote and the log, or the
-   * group cannot begin until more are started.
+   * Whether a supervisor may go on to the next manager: this one has its vote and the log, or has
+   * its seat in a group that cannot go on until more are started.
    */
   boolean isReady();
+
+  /**
+   * Whether it is blank, and a cluster will be created once the absent managers have started. It
+   * looks the same if its disk has been emptied and they are down.
+   */
+  boolean awaitsFounders();
 
   /** The cluster's id, or 0 until this manager has joined one. */
   long cluster();

@@ -84,15 +84,18 @@ final class RaftNode implements Raft {
 
   @Override
   public boolean isReady() {
-    if (replica == null) {
+    if (replica == null || !replica.log.membership().isVoter(replica.id(), replica.disk())) {
       return false;
-    } else if (!replica.log.membership().isVoter(replica.id(), replica.disk())) {
-      return replica.founding.awaitsOnlyUnstarted();
     }
     return replica.roll.awaitsOthersToStart()
         || (isUpToDate()
             && replica.counts()
             && new Membership(seats()).isVoter(replica.id(), replica.disk()));
+  }
+
+  @Override
+  public boolean awaitsFounders() {
+    return replica != null && replica.founding.awaitsOnlyUnstarted();
   }
 
   @Override

@@ -6,16 +6,16 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a supervisor may go on to the next manager. Each is always told to create a cluster. */
 class ReadinessTest {
   @Test
-  void aNewGroupComesUpThoughEachStartsOnlyOnceTheLastIsReady() {
+  void aNewGroupComesUpThoughEachStartsOnlyOnceTheLastAwaitsIt() {
     Group group = new Group(1, 5, Limits.DEFAULTS, 0);
     for (Group.Manager manager : group.managers) {
       manager.start();
-      group.world.await(manager.raft::isReady, Group.PATIENCE);
+      group.world.await(
+          () -> manager.raft.awaitsFounders() || manager.raft.isReady(), Group.PATIENCE);
     }
 
     assertTrue(group.commitsWithin(ofSeconds(1)));
@@ -43,13 +43,12 @@ class ReadinessTest {
     emptied.machine.isolate();
     emptied.start();
 
-    assertFalse(group.world.runUntil(emptied.raft::isReady, ofSeconds(30)));
+    assertFalse(
+        group.world.runUntil(
+            () -> emptied.raft.awaitsFounders() || emptied.raft.isReady(), ofSeconds(30)));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "with init, it looks like the first manager of a new cluster",
-      withExceptions = AssertionError.class)
   void anEmptiedManagerWhosePeersAreDownIsNotReady() {
     Group group = Group.running(1, 3);
     group.managers.forEach(manager -> manager.machine.kill());

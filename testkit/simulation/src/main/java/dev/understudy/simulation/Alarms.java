@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor.Harm;
 import dev.understudy.log.SharedLog;
+import dev.understudy.manager.link.Callers;
 import dev.understudy.node.Node;
 import dev.understudy.node.replica.DueQueue;
 import dev.understudy.protocol.Config;
@@ -69,6 +70,8 @@ final class Alarms {
       return host != null && host.mayHalt;
     } else if (OF_FORGETFUL_MANAGERS.stream().anyMatch(alarm::contains)) {
       return cluster.managers.stream().anyMatch(manager -> manager.mayHalt);
+    } else if (alarm.equals(Callers.OLDER_CLUSTER_ALARM)) {
+      return cluster.managers.stream().noneMatch(manager -> manager.harms.isEmpty());
     } else if (alarm.startsWith(Node.LAST_COPY_ALARM)) {
       return cluster.nodes.stream().anyMatch(other -> !other.equals(host) && other.life() > 1)
           || anyHost(each -> each.everFaulted || each.mayHalt);

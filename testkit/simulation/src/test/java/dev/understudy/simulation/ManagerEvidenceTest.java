@@ -150,6 +150,10 @@ class ManagerEvidenceTest {
               new ManagerOptions(0, recycled.address(), itself, new ClusterPlan(1, 1, 1)),
               Observer.NONE);
       int blank = story.backups().get(0);
+      // If the other nodes called, the stranger would not even invite the blank one.
+      story.world.cut(
+          List.of(story.node(story.primary()), story.node(story.backups().get(1))),
+          List.of(recycled));
       story.wipe(blank);
       Runnable mend = story.world.cut(List.of(story.node(blank)), story.managers().subList(1, 3));
       story.start(blank);

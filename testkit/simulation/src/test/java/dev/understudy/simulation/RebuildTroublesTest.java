@@ -53,10 +53,14 @@ class RebuildTroublesTest {
       story.client.append("before");
       int spare = spareOf(story);
       story.wipe(spare);
+      // An empty cluster takes no node once the old ones have called.
+      story.config().nodes().forEach(node -> story.node(node).pause());
       wipeManagers(story, 3);
       story.start(spare);
       story.run(ofSeconds(5));
       assertEquals(1, new StoryOperator(story).status().nodes());
+      story.config().nodes().forEach(node -> story.node(node).resume());
+      story.run(ofSeconds(5));
 
       assertInstanceOf(Progress.class, new Command(story).end(true));
       new StoryOperator(story).awaitStatus(status -> status.nodesUp() == 4);

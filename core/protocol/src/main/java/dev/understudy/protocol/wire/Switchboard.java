@@ -34,6 +34,7 @@ public final class Switchboard {
   private final ArrayDeque<Channel<?>> unflushed = new ArrayDeque<>();
   private final ArrayDeque<Encoder> spareBuffers = new ArrayDeque<>();
   private final Runnable flushAll = this::flushAll;
+  private Consumer<Hello> greetings = hello -> {};
   private boolean flushDue;
   private long gatherNanos;
   private long quietUntilNanos;
@@ -82,6 +83,11 @@ public final class Switchboard {
       env.network().listen(Incoming::new);
     }
     acceptors.put(purpose, incoming -> incoming.become(new Channel<>(this, codec, handlers.get())));
+  }
+
+  /** Tells of every dialer that may be who it says, even one of another cluster. */
+  public void onGreeting(Consumer<Hello> listener) {
+    greetings = listener;
   }
 
   void greet(Connection connection, Hello.Purpose purpose, String refusal) {
@@ -166,6 +172,9 @@ public final class Switchboard {
       Hello.Purpose purpose = hello.purpose();
       Identity dialer = connection.identity();
       Consumer<Incoming> acceptor = acceptors.get(purpose);
+      if (hello.objectionToDialer(dialer).isEmpty()) {
+        greetings.accept(hello);
+      }
       if (!hello.refusal().isEmpty()) {
         refuse(purpose, "only the side that accepts a connection may refuse it");
       } else if (!objection(hello, true).isEmpty()) {
