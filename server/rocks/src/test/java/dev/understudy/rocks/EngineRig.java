@@ -60,16 +60,24 @@ final class EngineRig implements Host.Events, AutoCloseable {
     return new Entry(1, index, 0, 0, new Write(7, index, 0, index - 1, Rows.key(index * 7919)));
   }
 
-  void start() {
-    store =
-        switch (kind) {
+  /** Null for an engine that keeps its own files. */
+  static DiskStore storeOf(Kind kind, Path directory) {
+    return switch (kind) {
           case MEMORY -> null;
           case EMULATED -> new EmulatedStore();
           case ROCKS -> new RocksStore(directory);
         };
+  }
+
+  static Engine engineOf(Kind kind, Host host, DiskStore store) {
+    return kind == Kind.MEMORY ? new MemoryEngine(host) : new DiskEngine(host, store);
+  }
+
+  void start() {
+    store = storeOf(kind, directory);
     StateSettings settings = StateSettings.DEFAULTS.withWriteBackBytes(64 << 10);
     Host host = new Host(machine.start(), new ScriptedService(), settings, Observer.NONE, this);
-    engine = store == null ? new MemoryEngine(host) : new DiskEngine(host, store);
+    engine = engineOf(kind, host, store);
     TreeMap<Integer, Position> found = await(engine::open);
     durable = found.getOrDefault(PARTITION, Position.EMPTY);
     state = engine.attach(PARTITION, durable);
