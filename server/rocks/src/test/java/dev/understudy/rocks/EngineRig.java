@@ -63,10 +63,10 @@ final class EngineRig implements Host.Events, AutoCloseable {
   /** Null for an engine that keeps its own files. */
   static DiskStore storeOf(Kind kind, Path directory) {
     return switch (kind) {
-          case MEMORY -> null;
-          case EMULATED -> new EmulatedStore();
-          case ROCKS -> new RocksStore(directory);
-        };
+      case MEMORY -> null;
+      case EMULATED -> new EmulatedStore();
+      case ROCKS -> new RocksStore(directory);
+    };
   }
 
   static Engine engineOf(Kind kind, Host host, DiskStore store) {

@@ -93,7 +93,8 @@ class StoreHistoryTest implements Host.Events {
   static Stream<Arguments> histories() {
     String[] ends = System.getProperty("seeds", "1..6").split("\\.\\.", 2);
     return Stream.of(Kind.values())
-        .filter(kind -> kind != Kind.MEMORY && kind.name().matches(System.getProperty("kind", ".*")))
+        .filter(
+            kind -> kind != Kind.MEMORY && kind.name().matches(System.getProperty("kind", ".*")))
         .flatMap(
             kind ->
                 LongStream.rangeClosed(Long.parseLong(ends[0]), Long.parseLong(ends[1]))
