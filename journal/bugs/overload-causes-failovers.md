@@ -11,6 +11,8 @@ The first node to catch up then complained of one that was still in its last lon
 
 **Cost.** An overloaded node complains of a paused peer after up to 2.8 s. A dead or unreachable one is found as before.
 
-**What remains.** A turn is bounded by bytes and not by time, so turns of over 2.8 s still pass for silence, and `SaturationTest.turnsOfSeveralSecondsCauseNoFailover` is expected to fail. The benchmarks' logs were not kept, so this need not be what they met, and the collapse of one ten-minute run is unexplained.
+**Long turns.** A turn was bounded by bytes and not by time, so turns of over 2.8 s still passed for silence (`SaturationTest.turnsOfSeveralSecondsCauseNoFailover`). Now, once a turn has taken 50 ms, each connection delivers one more frame and keeps the rest for the next turn.
+
+**What remains.** The benchmarks' logs were not kept, so this need not be what they met, and the collapse of one ten-minute run is unexplained.
 
 **Test.** `SaturationTest.anOverloadAloneCausesNoFailover`, of whose four seeds three failed.

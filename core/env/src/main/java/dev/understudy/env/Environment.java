@@ -13,6 +13,11 @@ public interface Environment {
   /** Monotonic time in nanoseconds, read afresh on each call. It is always positive. */
   long nanos();
 
+  /** As {@link #nanos}, for work on a worker. Emulated work takes time only on this clock. */
+  default long workerNanos() {
+    return nanos();
+  }
+
   /** Wall time in milliseconds since 1970, which may jump either way. */
   long wallMillis();
 

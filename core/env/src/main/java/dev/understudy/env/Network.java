@@ -10,6 +10,12 @@ public interface Network {
   /** The same for a connection that is {@linkplain Connection#rationReading rationed}. */
   int MAX_CLIENT_FRAME_BYTES = 8 << 20;
 
+  /**
+   * Once a turn has taken this long, a connection delivers only one more frame in it. Heartbeats
+   * leave at a turn's end, so a busy process would otherwise pass for a silent one.
+   */
+  long LONG_TURN_NANOS = 50_000_000;
+
   /** The same for the first frame of an accepted connection. */
   int MAX_GREETING_BYTES = 4 << 10;
 

@@ -27,6 +27,11 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
+  public long workerNanos() {
+    return loop.workerNanos();
+  }
+
+  @Override
   public long wallMillis() {
     return loop.wallMillis();
   }

@@ -69,6 +69,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private boolean reading = true;
   private boolean queued;
   private boolean heard;
+
+  /** Whether frames that have been read wait for the next turn. */
+  private boolean postponed;
+
   private volatile boolean closed;
 
   /** Set once the socket is gone. The receiver hears of it after the frames that came before. */
@@ -202,7 +206,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   private void updateInterest() {
     if (channel != null && channel.isOpen()) {
-      channel.config().setAutoRead(reading && !queued);
+      channel.config().setAutoRead(reading && !queued && !postponed);
     }
   }
 
@@ -355,15 +359,17 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   private boolean isListening() {
-    return reading && !closed && ending == null && !loop.isStopped();
+    return reading && !postponed && !closed && ending == null && !loop.isStopped();
   }
 
   /** Delivers whole frames where they lie, and leaves any rest to {@link #deliver}. */
   private void deliverSmall(SmallTransfers small, int count) {
     int at = 0;
+    network.budget.onDelivering();
     for (int length; isListening() && (length = small.wholeFrameAt(at, count)) >= 0; ) {
       receiver.onFrame(small.received, at + Integer.BYTES, length);
       at += Integer.BYTES + length;
+      postponeIfLate(at < count);
     }
     if (at < count && !closed && ending == null) {
       unread =
@@ -392,7 +398,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   }
 
   private void deliver() {
+    network.budget.onDelivering();
     while (reading
+        && !postponed
         && !loop.isStopped()
         && unread != null
         && unread.readableBytes() >= Integer.BYTES) {
@@ -408,13 +416,28 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       unread.skipBytes(Integer.BYTES).readBytes(frame, 0, length);
       stopWaitingForFirstFrame();
       receiver.onFrame(frame, 0, length);
+      postponeIfLate(unread != null && unread.isReadable());
     }
     keepUnfinishedFrame();
-    if (reading && ending != null && !closed && !loop.isStopped()) {
+    if (reading && !postponed && ending != null && !closed && !loop.isStopped()) {
       closed = true;
       dropUnread();
       receiver.onClosed(refused, ending);
     }
+  }
+
+  private void postponeIfLate(boolean hasMore) {
+    if (hasMore && network.budget.isTurnLong()) {
+      postponed = true;
+      updateInterest();
+      loop.atEndOfTurn(() -> loop.execute(this::resume));
+    }
+  }
+
+  private void resume() {
+    postponed = false;
+    updateInterest();
+    deliver();
   }
 
   private void keepUnfinishedFrame() {

@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import dev.understudy.env.Network;
 import java.util.ArrayDeque;
 
 /**
@@ -26,6 +27,7 @@ final class ReadBudget {
   private boolean endDue;
   private int spentBytes;
   private long heldBytes;
+  private long turnStartNanos;
 
   ReadBudget(Loop loop) {
     this.loop = loop;
@@ -56,9 +58,20 @@ final class ReadBudget {
     spentBytes += bytes;
   }
 
+  /** Comes before frames are delivered. The first call in a turn starts its clock. */
+  void onDelivering() {
+    endTurnSoon();
+  }
+
+  /** See {@link Network#LONG_TURN_NANOS}. */
+  boolean isTurnLong() {
+    return System.nanoTime() - turnStartNanos >= Network.LONG_TURN_NANOS;
+  }
+
   private void endTurnSoon() {
     if (!endDue) {
       endDue = true;
+      turnStartNanos = System.nanoTime();
       loop.atEndOfTurn(endTurn);
     }
   }

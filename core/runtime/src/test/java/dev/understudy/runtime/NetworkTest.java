@@ -114,6 +114,36 @@ class NetworkTest {
   }
 
   @Test
+  void aLongTurnLeavesFramesForTheNextAndLosesNoneToAClose() throws Exception {
+    RealEnvironment server = loops.start(address);
+    BlockingQueue<String> events = new LinkedBlockingQueue<>();
+    Receiver slow =
+        new Receiver() {
+          @Override
+          public void onFrame(byte[] bytes, int offset, int length) {
+            long end = server.nanos() + Network.LONG_TURN_NANOS;
+            while (server.nanos() < end) {
+              LockSupport.parkNanos(end - server.nanos());
+            }
+            events.add("frame " + bytes[offset]);
+            server.atEndOfTurn(() -> events.add("end"));
+          }
+
+          @Override
+          public void onClosed(boolean refused, String reason) {
+            server.atEndOfTurn(() -> events.add("closed"));
+          }
+        };
+    listen(server, connection -> slow);
+    try (Socket socket = rawSocket()) {
+      socket.getOutputStream().write(new byte[] {0, 0, 0, 1, 1, 0, 0, 0, 1, 2, 0, 0, 0, 1, 3});
+    }
+    for (String due : List.of("frame 1", "end", "frame 2", "end", "frame 3", "end", "closed")) {
+      assertEquals(due, next(events));
+    }
+  }
+
+  @Test
   void aPortWithNoListenerRefuses() throws Exception {
     dial(loops.start((Address) null), address, heard, new byte[1]);
     assertTrue(next(heard.endings).startsWith("REFUSED"));

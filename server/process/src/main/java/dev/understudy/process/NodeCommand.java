@@ -19,7 +19,6 @@ import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.settings.Tuning;
 import dev.understudy.state.StateSettings;
-import dev.understudy.state.calls.CallLimits;
 import dev.understudy.workload.scenario.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,12 +41,6 @@ import picocli.CommandLine.Option;
         "Runs one node in the foreground. SIGTERM makes it hand over its partitions first.")
 public final class NodeCommand implements Callable<Integer> {
   private static final long MAX_TURN_GAP_NANOS = 20_000_000;
-
-  /** As a divisor of the heap with which the process starts. */
-  private static final int WRITE_BACK_SHARE = 16;
-
-  /** More would make a restart replay for long. */
-  private static final long MAX_WRITE_BACK_BYTES = 256 << 20;
 
   /** Room for a worker's caches, and for a call that reads as much as it may. */
   private static final long WORKER_HEAP_BYTES = 1L << 30;
@@ -98,10 +91,12 @@ public final class NodeCommand implements Callable<Integer> {
     // Only the inbox is known to do what it did in the first release.
     String loggedBy =
         settings.text("logged_by", service.isInbox() ? Versions.name(Versions.UNNAMED) : "");
+    MemoryBudget memory = MemoryBudget.ofThisProcess(loops, workers);
+    memory.requireEnough(onDisk);
     StateSettings state =
-        withRoomToWriteBack(Tuning.state(settings), workers).withLoggedBy(loggedBy);
-    long heapBytes = Runtime.getRuntime().maxMemory() / loops;
-    CallLimits limits = state.calls().within(heapBytes / workers);
+        memory
+            .fit(Tuning.state(settings), Runtime.getRuntime().totalMemory())
+            .withLoggedBy(loggedBy);
     List<NodeOptions> options =
         IntStream.range(0, loops)
             .mapToObj(
@@ -113,8 +108,8 @@ public final class NodeCommand implements Callable<Integer> {
                         server.address(loop),
                         server.managers(),
                         Tuning.timing(settings),
-                        Tuning.log(settings),
-                        state.withCalls(limits).withIdBytes(heapBytes / 8)))
+                        memory.fit(Tuning.log(settings)),
+                        state))
             .toList();
     String name = NodeIds.processName(id);
     long turnGapNanos = settings.number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS);
@@ -138,7 +133,7 @@ public final class NodeCommand implements Callable<Integer> {
                 Program.of(
                     options.get(loop),
                     hosted,
-                    onDisk ? openStores(env, directory, wanted) : List.of(),
+                    onDisk ? openStores(env, directory, wanted, memory.storeBytes()) : List.of(),
                     description));
   }
 
@@ -154,22 +149,10 @@ public final class NodeCommand implements Callable<Integer> {
   }
 
   /**
-   * Each write-back of a partition stores all its request ids. With thousands of partitions, the
-   * usual room would be full after a few writes to each.
-   */
-  private StateSettings withRoomToWriteBack(StateSettings state, int workers) {
-    long roomBytes = Runtime.getRuntime().totalMemory() / WRITE_BACK_SHARE / loops / workers;
-    boolean usual = state.writeBackBytes() == StateSettings.DEFAULTS.writeBackBytes();
-    return usual && roomBytes > state.writeBackBytes()
-        ? state.withWriteBackBytes(Math.min(MAX_WRITE_BACK_BYTES, roomBytes))
-        : state;
-  }
-
-  /**
    * Left to itself, RocksDB would leave a copy of its library in /tmp each time a node is killed.
    * The worker unpacks it while the loop recovers the log, and before it opens the store.
    */
-  private List<RocksStore> openStores(Environment env, Path directory, int wanted) {
+  private List<RocksStore> openStores(Environment env, Path directory, int wanted, long bytesEach) {
     List<Path> stores = StoreDirectories.in(directory, wanted);
     if (stores.size() != wanted) {
       env.log(
@@ -178,7 +161,7 @@ public final class NodeCommand implements Callable<Integer> {
               .formatted(stores.size(), wanted));
     }
     env.offload(() -> loadRocksDb(server.directory().resolve("native")), loaded -> {});
-    return stores.stream().map(RocksStore::new).toList();
+    return stores.stream().map(store -> new RocksStore(store, bytesEach)).toList();
   }
 
   private static Path loadRocksDb(Path directory) {

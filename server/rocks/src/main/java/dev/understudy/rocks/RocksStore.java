@@ -33,12 +33,10 @@ public final class RocksStore implements DiskStore {
   /** A read that fails for this long stops the node, whose next start may find out more. */
   private static final int READ_RETRIES = 120;
 
-  /** More than a memtable holds, so RocksDB has probably flushed some of it unasked. */
-  private static final long CHECKED_UNFLUSHED_BYTES = 64 << 20;
-
   private static final long POLL_NANOS = 10_000_000;
 
   private final Path directory;
+  private final long memoryBytes;
   private @Nullable Environment env;
   private @Nullable Tuning tuning;
   private volatile @Nullable RocksDB db;
@@ -65,8 +63,17 @@ public final class RocksStore implements DiskStore {
 
   private record Flush(RocksDB of, long throughBatch) {}
 
-  /** The directory is the store's alone. It is made if it is absent. */
   public RocksStore(Path directory) {
+    this(directory, Tuning.MOST_BYTES);
+  }
+
+  /**
+   * The directory is the store's alone. It is made if it is absent.
+   *
+   * @param memoryBytes what it may take outside the heap
+   */
+  public RocksStore(Path directory, long memoryBytes) {
+    this.memoryBytes = memoryBytes;
     this.directory = directory;
   }
 
@@ -107,7 +114,7 @@ public final class RocksStore implements DiskStore {
   /** Returns what was wrong with a store that had to be set aside. */
   private @Nullable String openOrSetAside() {
     RocksDB.loadLibrary();
-    tuning = new Tuning();
+    tuning = new Tuning(memoryBytes);
     try {
       openDatabase();
       return null;
@@ -379,7 +386,7 @@ public final class RocksStore implements DiskStore {
   @Override
   public void write(Consumer<Batch> changes) {
     try {
-      if (unflushed.bytes() > CHECKED_UNFLUSHED_BYTES) {
+      if (unflushed.bytes() > tuning().checkedUnflushedBytes) {
         forgetFlushed();
       }
       long before = unflushed.bytes();

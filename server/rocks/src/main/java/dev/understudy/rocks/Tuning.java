@@ -19,8 +19,13 @@ import org.rocksdb.WriteOptions;
 
 /** RocksDB's options, and the native objects behind them. */
 final class Tuning implements AutoCloseable {
-  private static final long MEMTABLE_BYTES = 48 << 20;
-  private static final long CACHE_BYTES = 64 << 20;
+  /** More memory than this is left unused. */
+  static final long MOST_BYTES = 384 << 20;
+
+  /** As a divisor of the memory. There are up to three, and a copy of each in {@link Unflushed}. */
+  private static final int MEMTABLE_SHARE = 8;
+
+  private static final int CACHE_SHARE = 6;
 
   /**
    * A scan that misses the cache waits for each block in turn, and the index shrinks as they grow.
@@ -45,16 +50,17 @@ final class Tuning implements AutoCloseable {
 
   private static int openStores;
 
+  /** More than a memtable holds, so RocksDB has probably flushed some of it unasked. */
+  final long checkedUnflushedBytes;
+
   final RateLimiter limiter = new RateLimiter(Throttle.MOST_BYTES_A_SECOND, REFILL_MICROS);
 
-  private final LRUCache cache = new LRUCache(CACHE_BYTES, 2, false, INDEX_SHARE);
+  private final LRUCache cache;
   private final BloomFilter filter = new BloomFilter(10);
 
   final Options options =
       new Options()
           .setCreateIfMissing(true)
-          .setTableFormatConfig(tables())
-          .setWriteBufferSize(MEMTABLE_BYTES)
           .setMaxWriteBufferNumber(3)
           // One writer, whose batches are sorted: each insert then starts where the last ended.
           .setAllowConcurrentMemtableWrite(false)
@@ -92,7 +98,12 @@ final class Tuning implements AutoCloseable {
   final FlushOptions startFlush =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
 
-  Tuning() {
+  /** Takes what the store may use outside the heap. */
+  Tuning(long memoryBytes) {
+    long usedBytes = Math.min(memoryBytes, MOST_BYTES);
+    cache = new LRUCache(usedBytes / CACHE_SHARE, 2, false, INDEX_SHARE);
+    options.setTableFormatConfig(tables()).setWriteBufferSize(usedBytes / MEMTABLE_SHARE);
+    checkedUnflushedBytes = usedBytes / MEMTABLE_SHARE * 4 / 3;
     countStores(1);
   }
 

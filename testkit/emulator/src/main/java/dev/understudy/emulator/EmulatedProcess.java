@@ -183,6 +183,11 @@ final class EmulatedProcess implements Environment {
   }
 
   @Override
+  public long workerNanos() {
+    return nanos() + workers.blockedNanos();
+  }
+
+  @Override
   public long wallMillis() {
     return machine.clock().wallMillis();
   }

@@ -192,6 +192,9 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
       } else if (frame != null) {
         machine.framesReceived++;
         Objects.requireNonNull(receiver).onFrame(frame, 0, frame.length);
+        if (process != null && process.spentNanos >= Network.LONG_TURN_NANOS) {
+          break;
+        }
       }
     }
     if (process != null && asPeer != null) {

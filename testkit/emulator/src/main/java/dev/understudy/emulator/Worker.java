@@ -39,6 +39,10 @@ final class Worker {
     blockedNanos += nanos;
   }
 
+  long blockedNanos() {
+    return blockedNanos;
+  }
+
   void unblock() {
     if (unblocking != null) {
       unblocking.cancel();

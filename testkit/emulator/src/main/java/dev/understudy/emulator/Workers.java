@@ -36,6 +36,11 @@ final class Workers {
     running.block(nanos);
   }
 
+  /** How long the work that is running has taken so far. */
+  long blockedNanos() {
+    return running.blockedNanos();
+  }
+
   LongStream busyNanos() {
     return workers.stream().mapToLong(worker -> worker.busy.totalNanos(process.nanos()));
   }

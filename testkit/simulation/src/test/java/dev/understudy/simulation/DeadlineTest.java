@@ -13,7 +13,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call is not run once its caller has given up, wherever it has waited. */
 class DeadlineTest {
@@ -47,9 +46,6 @@ class DeadlineTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the deadline is last checked when a batch is handed to the worker",
-      withExceptions = AssertionError.class)
   void aWriteThatHasWaitedAtASlowWorkerIsNotRun() {
     try (Story slow = new Story(1, "settings.cpu_call", "40ms")) {
       StoryClient client = new StoryClient(slow, ofMillis(200).toNanos());

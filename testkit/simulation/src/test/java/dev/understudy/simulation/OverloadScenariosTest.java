@@ -63,8 +63,10 @@ class OverloadScenariosTest {
       value = "with slow calls, the queues of nodes and clients together can hold over a second",
       withExceptions = AssertionError.class)
   void anOverloadOfSlowCallsOnManyPartitionsEndsWithinASecond() {
-    long seed = 35_005_199;
-    run(new Explorer(Subject.inbox(), null).scenario(seed), seed);
+    long drawn = 35_005_199;
+    for (long seed : new long[] {drawn, 6, 11}) {
+      run(new Explorer(Subject.inbox(), null).scenario(drawn), seed);
+    }
   }
 
   @Test

@@ -17,7 +17,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens when machines are too slow for their share of a steady stream of writes. */
 class SaturationTest {
@@ -170,9 +169,6 @@ class SaturationTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a turn is bounded by bytes, and a long one passes for silence",
-      withExceptions = AssertionError.class)
   void turnsOfSeveralSecondsCauseNoFailover() {
     start(1);
     story.nodes().forEach(node -> node.scaleProcessorTime(20_000));

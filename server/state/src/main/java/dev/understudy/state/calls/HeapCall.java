@@ -5,6 +5,7 @@ import dev.understudy.state.rows.Changes;
 import dev.understudy.state.saved.HeapMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,9 @@ final class HeapCall extends RowCall {
 
   private volatile boolean hasSlowCall;
 
+  /** Says of a later request's position whether the run is to end before it. */
+  IntPredicate endsBefore = position -> false;
+
   /** With no requests, it passes the state to the enabled version. */
   HeapCall(Runner runner, Instance instance, List<Request> requests, long enabledVersion) {
     super(runner, instance, onlyReads(requests) ? null : new Changes());
@@ -61,7 +65,7 @@ final class HeapCall extends RowCall {
       }
       results.add(result);
       resultBytes += result.length;
-      if (hasSlowCall || resultBytes > ENOUGH_RESULT_BYTES) {
+      if (hasSlowCall || resultBytes > ENOUGH_RESULT_BYTES || endsBefore.test(results.size())) {
         break;
       }
     }

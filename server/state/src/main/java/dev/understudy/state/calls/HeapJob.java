@@ -25,6 +25,11 @@ abstract class HeapJob extends StoreJob {
   /** What to give a {@link HeapCall}, or null if the job needs none. */
   abstract @Nullable List<Request> prepare(PartitionMachine machine);
 
+  /** See {@link HeapCall#endsBefore}. */
+  boolean endsBefore(int position) {
+    return false;
+  }
+
   abstract void onReturned(HeapCall ended);
 
   abstract void onFailed(HeapCall ended, Throwable failure);
@@ -34,6 +39,7 @@ abstract class HeapJob extends StoreJob {
     List<Request> requests = by.isAbandoned() ? null : prepare(machine);
     if (requests != null) {
       call = by.seat(new HeapCall(by, by.instance(machine), requests, enabledVersion));
+      call.endsBefore = this::endsBefore;
     }
     return call;
   }

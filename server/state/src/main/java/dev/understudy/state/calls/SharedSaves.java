@@ -53,8 +53,8 @@ final class SharedSaves {
     /** Set on the worker once its write has been dropped, so that it does not run again. */
     @Nullable Effect verdict;
 
-    /** Whether its caller had stopped waiting when its group was formed. */
-    boolean isLate;
+    /** Set when its group is formed, for the worker. */
+    long deadlineNanos;
 
     private Waiting(Entry draft, Completed then) {
       this.draft = draft;
@@ -155,13 +155,12 @@ final class SharedSaves {
   private List<Waiting> nextGroup() {
     List<Waiting> group = new ArrayList<>();
     int bytes = 0;
-    long now = env.nanos();
     for (Waiting each : waiting) {
       bytes += each.draft.weightBytes();
       if (!group.isEmpty() && (!each.isCall() || group.size() == groupSize || bytes > MOST_BYTES)) {
         break;
       }
-      each.isLate = each.verdict == null && now > each.then.deadlineNanos();
+      each.deadlineNanos = each.verdict == null ? each.then.deadlineNanos() : Long.MAX_VALUE;
       group.add(each);
     }
     return group;

@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class WriteGroup extends HeapJob {
   private static final byte[] NOTHING = {};
 
+  /** Ending at the first late write would leave an overloaded partition a save for each call. */
+  private static final long MOST_LATE_NANOS = 100_000_000;
+
   private final SharedSaves saves;
   private final List<Waiting> writes;
   private final List<Plan> plans = new ArrayList<>();
@@ -48,12 +51,13 @@ final class WriteGroup extends HeapJob {
   @Nullable List<Request> prepare(PartitionMachine machine) {
     Map<Id, Integer> runs = new HashMap<>();
     Chains chains = new Chains();
+    long now = by.shared.host.env().workerNanos();
     for (Waiting each : writes) {
       Request request = each.request();
       Write write = request.write();
       Place place = write.place();
       Effect known =
-          each.isLate
+          now > each.deadlineNanos
               ? Runner.NO_ROOM
               : by.screen(machine, request, place != null && chains.isNext(0, 0, place));
       Id id = new Id(write.client(), write.sequence());
@@ -82,6 +86,13 @@ final class WriteGroup extends HeapJob {
       return null;
     }
     return running.stream().map(Waiting::request).toList();
+  }
+
+  @Override
+  boolean endsBefore(int position) {
+    return position < running.size()
+        && by.shared.host.env().workerNanos() - MOST_LATE_NANOS
+            > running.get(position).deadlineNanos;
   }
 
   @Override

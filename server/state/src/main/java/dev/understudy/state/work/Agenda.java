@@ -61,7 +61,7 @@ final class Agenda {
         track.parked.add(task);
         continue;
       }
-      if (nanos > task.deadlineNanos()) {
+      if (task.deadlineNanos() != Long.MAX_VALUE && env.workerNanos() > task.deadlineNanos()) {
         task.onLate();
       }
       Invocation call = task.run();

@@ -77,7 +77,7 @@ public final class WorkQueue {
       return false;
     }
 
-    /** It is compared with when its batch was sent, as the worker may read no clock. */
+    /** After this time its call must not begin. */
     default long deadlineNanos() {
       return Long.MAX_VALUE;
     }

@@ -1,0 +1,107 @@
+package dev.understudy.process;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.VMOption;
+import dev.understudy.log.LogSettings;
+import dev.understudy.state.StateSettings;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Divides a node's memory. All that grows with the load takes its size from here, except the
+ * connections' buffers, which every kind of process bounds by its heap.
+ *
+ * @param limitBytes what the process may take in all
+ * @param heapBytes the most that the heap grows to, by default a quarter of that
+ */
+record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
+  private static final long MIB = 1 << 20;
+
+  /** Classes, compiled code, stacks and the buffers of files and sockets. */
+  private static final long RUNTIME_BYTES = 160 * MIB;
+
+  /** The collector's tables, as a divisor of the heap. */
+  private static final int COLLECTOR_SHARE = 16;
+
+  /** The bounds on open requests and queued work do not shrink, since one write may fill them. */
+  private static final long LEAST_LOOP_HEAP_BYTES = 160 * MIB;
+
+  private static final long LEAST_STORE_BYTES = 32 * MIB;
+
+  // As divisors of a loop's heap.
+  private static final int ID_SHARE = 8;
+  private static final int LOG_CACHE_SHARE = 16;
+  private static final int WRITE_BACK_SHARE = 16;
+
+  /** More would make a restart replay for long. */
+  private static final long MAX_WRITE_BACK_BYTES = 256 * MIB;
+
+  /** The limit is {@code -XX:MaxRAM}, or else the memory of the container or the machine. */
+  static MemoryBudget ofThisProcess(int loops, int workers) {
+    VMOption stated =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxRAM");
+    long limitBytes =
+        stated.getOrigin() == VMOption.Origin.DEFAULT
+                || stated.getOrigin() == VMOption.Origin.ERGONOMIC
+            ? ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
+            : Long.parseLong(stated.getValue());
+    return new MemoryBudget(limitBytes, Runtime.getRuntime().maxMemory(), loops, workers);
+  }
+
+  /**
+   * What each worker's store may take outside the heap. Together they get as much as the heap, but
+   * leave half of what is free to the page cache and to the allocator's waste.
+   */
+  long storeBytes() {
+    return Math.min(heapBytes, (limitBytes - jvmBytes()) / 2) / loops / workers;
+  }
+
+  private long jvmBytes() {
+    return heapBytes + heapBytes / COLLECTOR_SHARE + RUNTIME_BYTES;
+  }
+
+  /** Refuses a budget that a load would overrun. */
+  void requireEnough(boolean onDisk) {
+    long leastHeapBytes = loops * LEAST_LOOP_HEAP_BYTES;
+    if (heapBytes < leastHeapBytes) {
+      throw new IllegalArgumentException(
+          ("a heap of %d MiB is too small for this node, which needs %d. Give it %d MiB of memory,"
+                  + " of which the heap is a quarter, or set -Xmx in UNDERSTUDY_OPTS")
+              .formatted(heapBytes / MIB, leastHeapBytes / MIB, 4 * leastHeapBytes / MIB));
+    }
+    long neededBytes = jvmBytes() + (onDisk ? 2 * LEAST_STORE_BYTES * loops * workers : 0);
+    if (limitBytes < neededBytes) {
+      throw new IllegalArgumentException(
+          ("%d MiB of memory is too little for this node, which needs %d with its heap of %d. Give"
+                  + " it more, or lower -Xmx in UNDERSTUDY_OPTS")
+              .formatted(limitBytes / MIB, neededBytes / MIB, heapBytes / MIB));
+    }
+  }
+
+  LogSettings fit(LogSettings log) {
+    return new LogSettings(
+        log.segmentBytes(),
+        log.tailBytes(),
+        log.replayBytes(),
+        log.limitBytes(),
+        Math.min(log.cacheBytes(), heapBytes / loops / LOG_CACHE_SHARE));
+  }
+
+  /**
+   * Each write-back of a partition stores all its request ids, so thousands of partitions need more
+   * than the usual room. They get it from the heap with which the process starts.
+   */
+  StateSettings fit(StateSettings state, long startingHeapBytes) {
+    long workerHeapBytes = heapBytes / loops / workers;
+    long roomyBytes =
+        Math.min(MAX_WRITE_BACK_BYTES, startingHeapBytes / loops / workers / WRITE_BACK_SHARE);
+    long wantedBytes =
+        state.writeBackBytes() == StateSettings.DEFAULTS.writeBackBytes()
+            ? Math.max(state.writeBackBytes(), roomyBytes)
+            : state.writeBackBytes();
+    return state
+        .withWriteBackBytes(Math.min(wantedBytes, workerHeapBytes / WRITE_BACK_SHARE))
+        .withCalls(state.calls().within(workerHeapBytes))
+        .withIdBytes(heapBytes / loops / ID_SHARE);
+  }
+}
