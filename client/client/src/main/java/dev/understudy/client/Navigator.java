@@ -2,6 +2,8 @@ package dev.understudy.client;
 
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Route;
+import dev.understudy.protocol.routes.Directory;
+import dev.understudy.protocol.routes.Routes;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

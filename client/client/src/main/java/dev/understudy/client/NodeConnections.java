@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.routes.Routes;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;

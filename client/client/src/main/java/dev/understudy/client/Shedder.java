@@ -1,5 +1,6 @@
 package dev.understudy.client;
 
+import dev.understudy.protocol.routes.Routes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

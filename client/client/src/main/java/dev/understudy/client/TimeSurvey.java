@@ -5,6 +5,8 @@ import dev.understudy.env.Timer;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Route;
+import dev.understudy.protocol.routes.Directory;
+import dev.understudy.protocol.routes.Routes;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,6 +138,10 @@ public final class RoutePage {
   /** Any later change to one of these partitions has a higher version. */
   public long version() {
     return version;
+  }
+
+  IntStream nodes() {
+    return Arrays.stream(nodes);
   }
 
   /** How many partitions the page holds. */

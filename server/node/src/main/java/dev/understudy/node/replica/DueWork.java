@@ -18,11 +18,12 @@ import java.util.Objects;
  * Does what a partition's {@link DueIndex} calls for, in one term. It lists a few commands, logs
  * them, and looks again once they are committed. All that it keeps is when to look next.
  */
-final class DueWork {
+final class DueWork implements SystemWork {
   private static final byte[] INDEX = DueIndex.group();
   private static final long PAUSE_MILLIS = 100;
 
   private final Primary primary;
+  private final Lead lead;
   private final Replica replica;
   private final DueQueue queue;
   private final NodeClock clock;
@@ -41,6 +42,7 @@ final class DueWork {
   DueWork(Primary primary, DueQueue queue) {
     this.primary = primary;
     this.queue = queue;
+    lead = new Lead(primary);
     replica = primary.replica;
     clock = replica.node.parts.clock();
   }
@@ -54,7 +56,7 @@ final class DueWork {
   }
 
   boolean isCrowded() {
-    return replica.state.queueNanos() > 0;
+    return lead.isCrowded();
   }
 
   void start(long nowMillis) {
@@ -68,14 +70,8 @@ final class DueWork {
     }
   }
 
-  /** Reads would wait behind a command that cannot be committed. */
   private boolean canRun() {
-    return primary.isServing()
-        && primary.isAllowedToCommit()
-        && primary.canTakeWrites()
-        && replica.state.exists()
-        && !replica.state.isBusy()
-        && primary.writes.canRun()
+    return lead.canRun()
         && (clock.steady.hasHeardAPeer() || replica.config().members().size() == 1);
   }
 
@@ -100,8 +96,8 @@ final class DueWork {
     endRound();
   }
 
-  /** Any entry of the term has been completed. */
-  void onRan(Entry entry) {
+  @Override
+  public void onRan(Entry entry) {
     if (entry.effect() != null) {
       Changes.forEachRow(
           entry,
@@ -113,7 +109,8 @@ final class DueWork {
     }
   }
 
-  void onSystemOutcome(Entry entry) {
+  @Override
+  public void onSystemOutcome(Entry entry, long index) {
     Effect effect = Objects.requireNonNull(entry.effect());
     if (effect.kind() == Effect.Kind.REFUSED) {
       wasRefused = true;
@@ -127,7 +124,8 @@ final class DueWork {
     }
   }
 
-  void onApplied(long index) {
+  @Override
+  public void onApplied(long index) {
     if (isInRound && index >= roundIndex) {
       endRound();
     }
@@ -155,7 +153,8 @@ final class DueWork {
     }
   }
 
-  void abandon() {
+  @Override
+  public void abandon() {
     queue.remove(this);
     isInRound = true;
   }

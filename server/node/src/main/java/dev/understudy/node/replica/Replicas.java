@@ -25,11 +25,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** All of a registered node's replicas: what they share, and the node's way to them. */
 public final class Replicas {
+  private static final SystemWork[] NO_WORKS = {};
   private static final int BUSIEST_REPORTED = 8;
   private static final long PROBE_INTERVAL_NANOS = 1_000_000_000L;
 
@@ -54,8 +56,7 @@ public final class Replicas {
   /** The version of a heap service's code that the managers have enabled, if it has versions. */
   long enabledVersion = Versions.UNNAMED;
 
-  /** Null unless the service can have due work. */
-  @Nullable DueQueue dueQueue;
+  private final List<Function<Primary, SystemWork>> works = new ArrayList<>(0);
 
   boolean saturated;
   long writes;
@@ -108,7 +109,19 @@ public final class Replicas {
 
   /** Has each primary look for due work. It must come before any partition is assigned. */
   public void expectDueWork() {
-    dueQueue = new DueQueue(parts);
+    DueQueue queue = new DueQueue(parts);
+    works.add(primary -> new DueWork(primary, queue));
+  }
+
+  /** Has each primary do other work too, which must not use its lead while it is being made. */
+  public void addWork(Function<Lead, SystemWork> start) {
+    works.add(primary -> start.apply(new Lead(primary)));
+  }
+
+  SystemWork[] startWorks(Primary primary) {
+    return works.isEmpty()
+        ? NO_WORKS
+        : works.stream().map(start -> start.apply(primary)).toArray(SystemWork[]::new);
   }
 
   /** Has the partitions led here move to the enabled version of a heap service's code. */

@@ -50,8 +50,7 @@ final class Writes {
   /** Entries that the state has completed and that are not yet logged, or null if there is none. */
   private @Nullable List<Entry> ran;
 
-  /** Null unless the service can have any. */
-  private final @Nullable DueWork due;
+  private final SystemWork[] works;
 
   private final PartitionState.Completed onCompleted = this::onCompleted;
   private long lastLoggedIndex;
@@ -89,7 +88,7 @@ final class Writes {
   Writes(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
-    due = replica.node.dueQueue == null ? null : new DueWork(primary, replica.node.dueQueue);
+    works = replica.node.startWorks(primary);
     idWindowMillis = replica.node.parts.state().idWindowMillis();
   }
 
@@ -245,8 +244,8 @@ final class Writes {
       replica.node.appends.add(primary);
     }
     ran.add(entry);
-    if (due != null) {
-      due.onRan(entry);
+    for (SystemWork work : works) {
+      work.onRan(entry);
     }
   }
 
@@ -268,8 +267,8 @@ final class Writes {
       lastSystemIndex = index;
       primary.noteCaller();
     }
-    if (due != null) {
-      due.onSystemOutcome(own);
+    for (SystemWork work : works) {
+      work.onSystemOutcome(own, index);
     }
   }
 
@@ -312,8 +311,8 @@ final class Writes {
     }
     upgradeIfDue();
     runWaiting();
-    if (due != null) {
-      due.onApplied(index);
+    for (SystemWork work : works) {
+      work.onApplied(index);
     }
   }
 
@@ -334,8 +333,8 @@ final class Writes {
   /** Sends everyone elsewhere. The next primary may still commit a write that was logged. */
   void abandon() {
     firstUnnumbered = null;
-    if (due != null) {
-      due.abandon();
+    for (SystemWork work : works) {
+      work.abandon();
     }
     replica.state.endTerm();
     while (oldest != null) {

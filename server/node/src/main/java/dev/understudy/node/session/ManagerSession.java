@@ -272,6 +272,11 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
+  public List<Address> addresses() {
+    return group.all().stream().map(link -> link.address).toList();
+  }
+
+  @Override
   public boolean hasLeader() {
     return group.hasLeader();
   }

@@ -92,6 +92,9 @@ public interface Managers {
 
   boolean hasLeader();
 
+  /** Where the managers listen, as far as this node knows. */
+  List<Address> addresses();
+
   /** Over how long the whole fleet must spread a message for the leader. */
   long spreadNanos();
 

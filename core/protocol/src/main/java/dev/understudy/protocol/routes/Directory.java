@@ -1,13 +1,10 @@
-package dev.understudy.client;
+package dev.understudy.protocol.routes;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.routes.ClusterFinder;
-import dev.understudy.protocol.routes.RouteMessage;
-import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
@@ -24,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A client's conversation with the managers. It talks to one at a time, and turns to the next when
  * that one is silent or has no news. With nothing to ask it has no timer.
  */
-final class Directory implements Channel.Handler<RouteMessage> {
+public final class Directory implements Channel.Handler<RouteMessage> {
   private static final long FIRST_PATIENCE_NANOS = 400_000_000;
   private static final long LONGEST_PATIENCE_NANOS = 6_400_000_000L;
   private static final long PAUSE_NANOS = 50_000_000;
@@ -33,7 +30,7 @@ final class Directory implements Channel.Handler<RouteMessage> {
   private static final int PAGES_AT_ONCE = 4;
 
   /** Hears what the managers say. */
-  interface Listener {
+  public interface Listener {
     void onOverview(RouteMessage.Overview overview);
 
     void onPagesLoaded();
@@ -62,7 +59,7 @@ final class Directory implements Channel.Handler<RouteMessage> {
   private String problem = "no manager has answered";
   private boolean closed;
 
-  Directory(
+  public Directory(
       Environment env,
       Switchboard switchboard,
       List<Address> managers,
@@ -86,27 +83,27 @@ final class Directory implements Channel.Handler<RouteMessage> {
     askSoon();
   }
 
-  void wantOverview() {
+  public void wantOverview() {
     wantsOverview = true;
     askSoon();
   }
 
-  void wantPage(int page) {
+  public void wantPage(int page) {
     wantedPages.add(page);
     askSoon();
   }
 
-  void wantRoute(int partition) {
+  public void wantRoute(int partition) {
     wantedPartitions.add(partition);
     askSoon();
   }
 
   /** What last went wrong. */
-  String problem() {
+  public String problem() {
     return finder == null ? problem : finder.problem();
   }
 
-  void close() {
+  public void close() {
     closed = true;
     if (finder != null) {
       finder.close();

@@ -1,18 +1,18 @@
-package dev.understudy.client;
+package dev.understudy.protocol.routes;
 
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Route;
-import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** What a client believes about where partitions are: pages, and the changes heard of since. */
-final class Routes {
+public final class Routes {
   /** A page with this many changes takes less memory once it is loaded again. */
   private static final int CHANGES_PER_RELOAD = 1024;
 
@@ -26,24 +26,33 @@ final class Routes {
     final Map<Integer, Route> changes = new HashMap<>();
   }
 
-  void setPartitions(int count) {
+  public void setPartitions(int count) {
     partitions = count;
     shelves = new Shelf[RoutePage.count(count)];
     Arrays.setAll(shelves, page -> new Shelf());
   }
 
+  /** The nodes on the pages that are loaded, ascending. */
+  public int[] nodes() {
+    return Arrays.stream(shelves)
+        .flatMapToInt(shelf -> shelf.page == null ? IntStream.empty() : shelf.page.nodes())
+        .sorted()
+        .distinct()
+        .toArray();
+  }
+
   /** 0 until it is known. */
-  int partitions() {
+  public int partitions() {
     return partitions;
   }
 
   /** Changes whenever any route does. */
-  int generation() {
+  public int generation() {
     return generation;
   }
 
   /** The primary, or {@link NodeIds#NONE}. It allocates nothing while routes are unchanged. */
-  int primary(int partition) {
+  public int primary(int partition) {
     Shelf shelf = shelves[RoutePage.pageOf(partition)];
     Route changed = shelf.changes.isEmpty() ? null : shelf.changes.get(partition);
     if (changed != null) {
@@ -52,13 +61,13 @@ final class Routes {
     return shelf.page == null ? NodeIds.NONE : shelf.page.primary(partition);
   }
 
-  @Nullable Route route(int partition) {
+  public @Nullable Route route(int partition) {
     Shelf shelf = shelves[RoutePage.pageOf(partition)];
     Route changed = shelf.changes.get(partition);
     return changed != null || shelf.page == null ? changed : shelf.page.route(partition);
   }
 
-  @Nullable Address address(int node) {
+  public @Nullable Address address(int node) {
     Address address = addresses.get(node);
     for (int i = 0; address == null && i < shelves.length; i++) {
       RoutePage page = shelves[i].page;
@@ -72,7 +81,7 @@ final class Routes {
    *
    * @param fromManager if so, its addresses count even if its route is no newer
    */
-  boolean learn(CallMessage.Located answer, boolean fromManager) {
+  public boolean learn(CallMessage.Located answer, boolean fromManager) {
     Route route = answer.route();
     if (route == null || answer.partition() < 0 || answer.partition() >= partitions) {
       return false;
@@ -90,11 +99,11 @@ final class Routes {
   }
 
   /** Whether the change just learned for a partition makes its page worth loading. */
-  boolean wantsReload(int partition) {
+  public boolean wantsReload(int partition) {
     return shelves[RoutePage.pageOf(partition)].changes.size() % CHANGES_PER_RELOAD == 0;
   }
 
-  void load(int number, RoutePage page) {
+  public void load(int number, RoutePage page) {
     if (page.size() != Math.min(RoutePage.PARTITIONS, partitions - number * RoutePage.PARTITIONS)) {
       throw new MalformedException("page " + number + " holds " + page.size() + " routes");
     }

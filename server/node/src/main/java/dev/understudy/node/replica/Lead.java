@@ -1,0 +1,57 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.state.PartitionState;
+import dev.understudy.state.machine.SystemCommand;
+
+/** One term of a partition on its primary, as {@link SystemWork} may use it. */
+public final class Lead {
+  private final Primary primary;
+  private final Replica replica;
+
+  Lead(Primary primary) {
+    this.primary = primary;
+    replica = primary.replica;
+  }
+
+  public int partition() {
+    return replica.partition;
+  }
+
+  public long commitIndex() {
+    return replica.commitIndex();
+  }
+
+  /** Whether a command may be logged now. Reads would wait behind one that cannot be committed. */
+  public boolean canRun() {
+    return primary.isServing()
+        && primary.isAllowedToCommit()
+        && primary.canTakeWrites()
+        && replica.state.exists()
+        && !replica.state.isBusy()
+        && primary.writes.canRun();
+  }
+
+  /** Whether callers queue for the worker. */
+  public boolean isCrowded() {
+    return replica.state.queueNanos() > 0;
+  }
+
+  /** Logs an encoded system command, if it {@link #canRun}, and returns its index. */
+  public long log(byte[] command) {
+    return primary.writes.runSystem(command);
+  }
+
+  /** Runs one as a read, if it {@link #canRun}. The answer waits until all it saw is committed. */
+  public void read(SystemCommand command, PartitionState.Answer answer) {
+    replica.state.read(command.encode(), answer);
+  }
+
+  /** Takes room for so many bytes from what the node keeps for requests, if there is any. */
+  public boolean tryHold(int bytes) {
+    return primary.share.tryTake(bytes);
+  }
+
+  public void release(int bytes) {
+    primary.share.giveBack(bytes);
+  }
+}
