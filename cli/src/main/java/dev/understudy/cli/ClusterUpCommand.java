@@ -14,6 +14,7 @@ import dev.understudy.process.FixedSettings;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Hosts;
 import dev.understudy.process.support.Json;
+import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.Settings;
@@ -52,8 +53,17 @@ final class ClusterUpCommand implements Callable<Integer> {
       description = "Nodes in the whole cluster. Node i is in rack i %% racks. Default: 3.")
   private @Nullable Integer nodes;
 
-  @Option(names = "--racks", paramLabel = "R", description = "Default: 3.")
+  @Option(
+      names = "--racks",
+      paramLabel = "R",
+      description = "Default: at least 3, and the same in each zone.")
   private @Nullable Integer racks;
+
+  @Option(
+      names = "--zones",
+      paramLabel = "Z",
+      description = "Rack r is in zone r %% zones, and manager i in zone i %% zones. Default: 1.")
+  private @Nullable Integer zones;
 
   @Option(names = "--managers", paramLabel = "M", description = "Default: 3.")
   private @Nullable Integer managers;
@@ -166,12 +176,15 @@ final class ClusterUpCommand implements Callable<Integer> {
           "--hosts " + hosts + " is not a list of HOST or HOST/RACK, with commas between");
     }
     int nodeCount = Objects.requireNonNullElse(nodes, 3);
+    int zoneCount =
+        Ranges.require("--zones", Objects.requireNonNullElse(zones, 1), 1, Math.max(1, nodeCount));
     int managerCount = Objects.requireNonNullElse(managers, 3);
     int loops = launch.loopsOr(1, launch.tuning.settings());
     ClusterLayout shape =
         new ClusterLayout(
             nodeCount,
-            Objects.requireNonNullElse(racks, Math.min(3, nodeCount)),
+            Objects.requireNonNullElse(racks, Math.min(usualRacks(zoneCount), nodeCount)),
+            zoneCount,
             managerCount,
             Objects.requireNonNullElse(partitions, PARTITIONS_PER_NODE * nodeCount),
             Objects.requireNonNullElse(replicas, 3),
@@ -185,9 +198,14 @@ final class ClusterUpCommand implements Callable<Integer> {
         shape, launch.over(Launch.of(launch.tuning.settings()).withFaults(faults)), nodeCount);
   }
 
+  private static int usualRacks(int zones) {
+    return (3 + zones - 1) / zones * zones;
+  }
+
   private ClusterFile changed(ClusterFile file) {
     ClusterLayout shape = file.shape();
     requireSame("--racks", racks, shape.racks());
+    requireSame("--zones", zones, shape.zones());
     requireSame("--managers", managers, shape.managers());
     requireSame("--partitions", partitions, shape.partitions());
     requireSame("--replicas", replicas, shape.replicas());

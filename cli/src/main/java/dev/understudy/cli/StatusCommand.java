@@ -8,6 +8,7 @@ import dev.understudy.env.ClusterAddress;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.OperatorMessage.AskKey;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
@@ -149,8 +150,11 @@ final class StatusCommand implements Callable<Integer> {
         .forEach(
             node ->
                 System.out.printf(
-                    "  %s at %s in rack %d is %s%n",
-                    name(node.node()), node.address(), node.rack(), node.state()));
+                    "  %s at %s in %s is %s%n",
+                    name(node.node()),
+                    node.address(),
+                    new Rack(node.zone(), node.rack()),
+                    node.state()));
     status.unavailablePartitions().stream()
         .limit(SHOWN)
         .forEach(
@@ -188,14 +192,15 @@ final class StatusCommand implements Callable<Integer> {
 
   private static void print(NodeStatus node) {
     System.out.printf(
-        "%-10s rack %-3d %-21s %-8s %5d replicas %5d primaries %8d requests/s%n",
+        "%-10s rack %-3d %-21s %-8s %5d replicas %5d primaries %8d requests/s  zone %d%n",
         name(node.node()),
         node.rack(),
         node.address(),
         node.state(),
         node.replicas(),
         node.primaries(),
-        node.requestsPerSecond());
+        node.requestsPerSecond(),
+        node.zone());
   }
 
   private static List<KeyLoad> hotKeys(Status status) {

@@ -53,12 +53,12 @@ public final class Fleets {
         4 * down,
         221 * down,
         420,
-        some(3, id -> new ManagerStatus(id, new Address("m" + id, 7400), true, true)),
+        some(3, id -> new ManagerStatus(id, new Address("m" + id, 7400), true, true, 0)),
         some(
             racks,
             rack ->
                 new RackStatus(
-                    rack, perRack, rack == lostRack ? 0 : perRack, 225 * perRack, 75 * perRack)),
+                    0, rack, perRack, rack == lostRack ? 0 : perRack, 225 * perRack, 75 * perRack)),
         some(down, at -> node(lostRack + at * racks, racks, "down")),
         List.of(),
         some(down, Fleets::partition),
@@ -69,7 +69,7 @@ public final class Fleets {
   }
 
   private static NodeStatus node(int id, int racks, String state) {
-    return new NodeStatus(id, id % racks, new Address("n" + id, 7400), state, 225, 75, 500, 900);
+    return new NodeStatus(id, 0, id % racks, new Address("n" + id, 7400), state, 225, 75, 500, 900);
   }
 
   private static <T> List<T> some(int count, IntFunction<T> make) {

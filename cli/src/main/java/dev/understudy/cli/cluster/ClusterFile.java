@@ -35,6 +35,7 @@ public record ClusterFile(
   /** A process as it was last started. A manager has no rack. */
   public record Started(
       String name,
+      int zone,
       @Nullable Integer rack,
       long pid,
       String dir,

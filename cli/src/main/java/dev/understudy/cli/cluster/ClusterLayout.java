@@ -15,6 +15,7 @@ import java.util.stream.Stream;
  * Which processes a cluster has, and on which machine and port each runs. Every machine computes
  * the same answer from the same options.
  *
+ * @param zones 0, as in a file from before there were zones, stands for 1
  * @param hosts every machine, as {@code HOST} or {@code HOST/RACK}
  * @param managerHosts how many of the first hosts run managers and no nodes
  * @param index this machine's place among the hosts
@@ -23,6 +24,7 @@ import java.util.stream.Stream;
 public record ClusterLayout(
     int nodes,
     int racks,
+    int zones,
     int managers,
     int partitions,
     int replicas,
@@ -37,6 +39,7 @@ public record ClusterLayout(
   public ClusterLayout {
     Ranges.require("--nodes", nodes, 1, 1_000_000);
     Ranges.require("--racks", racks, 1, nodes);
+    zones = Ranges.require("--zones", zones == 0 ? 1 : zones, 1, racks);
     Ranges.require("--managers", managers, 1, 9);
     Ranges.require("--partitions", partitions, 1, ClusterPlan.MAX_PARTITIONS);
     Ranges.require("--replicas", replicas, 1, ClusterPlan.MAX_REPLICAS);
@@ -52,12 +55,13 @@ public record ClusterLayout(
   }
 
   /** One process of this machine. The rack of a manager is -1, and an HTTP port of 0 is none. */
-  public record Place(ProcessId machine, int rack, int port, int httpPort) {}
+  public record Place(ProcessId machine, int zone, int rack, int port, int httpPort) {}
 
   public ClusterLayout withNodes(int count) {
     return new ClusterLayout(
         count,
         racks,
+        zones,
         managers,
         partitions,
         replicas,
@@ -92,7 +96,12 @@ public record ClusterLayout(
     for (int id = 0; id < managers; id++) {
       if (hostOfManager(id) == index) {
         places.add(
-            new Place(new ProcessId(ProcessId.Role.MANAGER, id), -1, port + id, httpPortAt(id)));
+            new Place(
+                new ProcessId(ProcessId.Role.MANAGER, id),
+                id % zones,
+                -1,
+                port + id,
+                httpPortAt(id)));
       }
     }
     List<List<Integer>> hostsByRack = hostsByRack();
@@ -105,6 +114,7 @@ public record ClusterLayout(
         places.add(
             new Place(
                 new ProcessId(ProcessId.Role.NODE, id),
+                id % racks % zones,
                 id % racks,
                 first,
                 httpPortAt(managers + local)));

@@ -170,6 +170,9 @@ final class Commands {
                 "--port=" + place.port(),
                 "--http-port=" + place.httpPort(),
                 "--managers=" + shape.address()));
+    if (shape.zones() > 1) {
+      arguments.add("--zone=" + place.zone());
+    }
     if (isNode(place)) {
       arguments.addAll(
           List.of(

@@ -140,6 +140,7 @@ public final class LocalCluster implements AutoCloseable {
           file.with(
               new Started(
                   process.name(),
+                  place.zone(),
                   process.isNode() ? place.rack() : null,
                   process.pid(),
                   process.directory().toString(),

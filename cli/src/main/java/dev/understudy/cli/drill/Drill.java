@@ -157,6 +157,7 @@ public final class Drill {
         new ClusterLayout(
             fleet.nodes(),
             Math.min(fleet.racks(), fleet.nodes()),
+            fleet.zones(),
             fleet.managers(),
             fleet.partitions(),
             fleet.replicas(),

@@ -120,7 +120,8 @@ final class Injector implements AutoCloseable {
     boolean fixed =
         fault.target().stream()
             .allMatch(
-                target -> target.toString().matches("(node|rack|manager):[0-9]+|nodes|managers"));
+                target ->
+                    target.toString().matches("(node|rack|zone|manager):[0-9]+|nodes|managers"));
     for (ProcessId machine : fixed ? targets.resolve(fault.target()) : victims.keySet()) {
       on(machine, () -> victim(machine).snapshot(fault.toNanos()));
     }

@@ -3,6 +3,7 @@ package dev.understudy.cli.incident;
 import dev.understudy.node.Timing;
 import dev.understudy.process.NodeStart;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
@@ -56,10 +57,12 @@ public final class Incident {
   private final Status status;
   private final int loops;
   private final int racks;
+  private final int zones;
   private final int nodes;
 
   /**
-   * A scenario puts node i in rack i % racks, so machines are numbered anew to keep their racks.
+   * A scenario puts node i in rack i % racks and rack r in zone r % zones, so machines are numbered
+   * anew to keep their places.
    */
   private final Map<Integer, Integer> numbers = new TreeMap<>();
 
@@ -92,17 +95,24 @@ public final class Incident {
   private Incident(Status status, List<NodeStatus> fleet) {
     this.status = status;
     loops = fleet.stream().mapToInt(node -> NodeIds.loop(node.node()) + 1).max().orElse(1);
-    Map<Integer, Set<Integer>> byRack = new TreeMap<>();
+    zones = (int) Math.max(1, fleet.stream().mapToInt(NodeStatus::zone).distinct().count());
+    Map<Rack, Set<Integer>> byRack = new TreeMap<>();
     fleet.forEach(
         node ->
             byRack
-                .computeIfAbsent(node.rack(), rack -> new TreeSet<>())
+                .computeIfAbsent(new Rack(node.zone(), node.rack()), rack -> new TreeSet<>())
                 .add(NodeIds.machine(node.node())));
-    racks = Math.max(1, byRack.size());
-    int rack = 0;
-    for (Set<Integer> machines : byRack.values()) {
-      int number = rack++;
-      for (int machine : machines) {
+    Map<Integer, List<Rack>> byZone =
+        byRack.keySet().stream()
+            .collect(Collectors.groupingBy(Rack::zone, TreeMap::new, Collectors.toList()));
+    racks = zones * byZone.values().stream().mapToInt(List::size).max().orElse(1);
+    List<Integer> zoneNumbers = List.copyOf(byZone.keySet());
+    for (Map.Entry<Rack, Set<Integer>> rack : byRack.entrySet()) {
+      int zone = rack.getKey().zone();
+      int number =
+          zoneNumbers.indexOf(zone)
+              + zones * byZone.getOrDefault(zone, List.of()).indexOf(rack.getKey());
+      for (int machine : rack.getValue()) {
         numbers.put(machine, number);
         number += racks;
       }
@@ -302,8 +312,9 @@ public final class Incident {
     }
     long lastMillis = times.isEmpty() ? 0 : times.lastEntry().getValue();
     return Scenario.parse("fleet = { racks = 1, replicas = 1 }")
-        .with("fleet.nodes", Math.max(nodes, status.replicas()))
+        .with("fleet.nodes", Math.max(Math.max(nodes, racks), status.replicas()))
         .with("fleet.racks", racks)
+        .with("fleet.zones", zones)
         .with("fleet.loops", loops)
         .with("fleet.managers", status.managers().size())
         .with("fleet.partitions", status.partitions())

@@ -69,7 +69,7 @@ public final class Operations implements AutoCloseable {
     List<NodeStatus> nodes = new ArrayList<>();
     for (int next = 0; next != NodeIds.NONE; ) {
       OperatorMessage.Nodes page =
-          ask(new AskNodes(next, -1, OperatorMessage.MAX_PAGE), OperatorMessage.Nodes.class);
+          ask(new AskNodes(next, null, OperatorMessage.MAX_PAGE), OperatorMessage.Nodes.class);
       nodes.addAll(page.nodes());
       next = page.nextNode();
     }

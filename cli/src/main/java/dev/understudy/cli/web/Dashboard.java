@@ -3,6 +3,7 @@ package dev.understudy.cli.web;
 import dev.understudy.process.support.Json;
 import dev.understudy.process.web.Response;
 import dev.understudy.process.web.WebServer;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.AskHistory;
 import dev.understudy.protocol.operations.OperatorMessage.AskKey;
@@ -44,8 +45,7 @@ public final class Dashboard implements WebServer.Site {
     return switch (path) {
       case "/api/status" -> ask(new AskStatus());
       case "/api/history" -> ask(new AskHistory(Long.MAX_VALUE, EVENTS));
-      case "/api/nodes" ->
-          ask(new AskNodes(0, rack(parameter(query, "rack")), OperatorMessage.MAX_PAGE));
+      case "/api/nodes" -> ask(new AskNodes(0, rack(query), OperatorMessage.MAX_PAGE));
       case "/api/key" -> ask(new AskKey(parameter(query, "key")));
       default ->
           CompletableFuture.completedFuture(
@@ -62,11 +62,16 @@ public final class Dashboard implements WebServer.Site {
                     reply instanceof Refused ? 503 : 200, "application/json", Json.line(reply)));
   }
 
-  private static int rack(String text) {
+  private static Rack rack(Map<String, List<String>> query) {
+    return new Rack(query.containsKey("zone") ? number(query, "zone") : 0, number(query, "rack"));
+  }
+
+  private static int number(Map<String, List<String>> query, String name) {
     try {
-      return Integer.parseInt(text);
+      return Integer.parseInt(parameter(query, name));
     } catch (NumberFormatException bad) {
-      throw new IllegalArgumentException("the parameter 'rack' must be a whole number", bad);
+      throw new IllegalArgumentException(
+          "the parameter '" + name + "' must be a whole number", bad);
     }
   }
 

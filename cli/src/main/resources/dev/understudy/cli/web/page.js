@@ -43,6 +43,7 @@ const PARTITION = {
 const NODE = {
   Node: (each) => nodeName(each.node),
   State: (each) => each.state,
+  Zone: (each) => each.zone,
   Rack: (each) => each.rack,
   Address: (each) => each.address,
   Replicas: (each) => count(each.replicas),
@@ -105,23 +106,24 @@ function showFigures(status) {
 
 // The links are changed in place, so that a refresh takes neither a click nor the focus away.
 function showRacks(racks, chosen) {
+  const zoned = racks.some((rack) => rack.zone !== 0);
   const links = byId("racks");
   while (links.children.length > racks.length) links.lastChild.remove();
   racks.forEach((rack, at) => {
     const link = links.children[at] ?? links.appendChild(element("a", "", element("b", ""), element("span", "")));
-    link.href = `#rack=${rack.rack}`;
+    link.href = rack.zone === 0 ? `#rack=${rack.rack}` : `#zone=${rack.zone}&rack=${rack.rack}`;
     link.className = rack.nodes_up === rack.nodes ? "good" : rack.nodes_up ? "warn" : "bad";
-    link.ariaCurrent = String(rack.rack) === chosen ? "true" : null;
-    link.firstChild.textContent = `rack ${rack.rack}`;
+    link.ariaCurrent = String(rack.rack) === chosen.rack && String(rack.zone) === chosen.zone ? "true" : null;
+    link.firstChild.textContent = (zoned ? `zone ${rack.zone}, ` : "") + `rack ${rack.rack}`;
     link.lastChild.textContent = `${rack.nodes_up}/${rack.nodes}`;
   });
 }
 
-function showStatus(status, rack) {
+function showStatus(status, place) {
   byId("identity").textContent = `${status.replicas} replicas, led by manager:${status.leader}`;
   byId("warnings").replaceChildren(...status.warnings.map((text) => element("p", "banner warn", text)));
   showFigures(status);
-  showRacks(status.racks, rack);
+  showRacks(status.racks, place);
   showTable("unavailable", "Unavailable partitions", PARTITION, status.unavailable_partitions, status.unavailable);
   showTable("under-replicated", "Under-replicated partitions", PARTITION, status.under_replicated_partitions, status.under_replicated);
   showTable("troubled", "Nodes in trouble", NODE, status.troubled_nodes, status.nodes - status.nodes_up);
@@ -140,12 +142,13 @@ async function ask(name, parameters = {}) {
 async function refresh() {
   const chosen = new URLSearchParams(location.hash.slice(1));
   const [rack, key] = [chosen.get("rack"), chosen.get("key")];
+  const place = { zone: chosen.get("zone") ?? "0", rack };
   let trouble = "";
   try {
-    showStatus(await ask("status"), rack);
+    showStatus(await ask("status"), place);
     showTable("history", "Recent decisions", EVENT, (await ask("history")).events);
     if (rack === null) byId("nodes").hidden = true;
-    else showTable("nodes", `Nodes of rack ${rack}`, NODE, (await ask("nodes", { rack })).nodes);
+    else showTable("nodes", `Nodes of rack ${rack}`, NODE, (await ask("nodes", place)).nodes);
     if (key === null) byId("key").hidden = true;
     else showTable("key", `Key ${key}`, PARTITION, [await ask("key", { key })]);
   } catch (failure) {

@@ -25,7 +25,8 @@ public record ServingCluster(
 
   public static ServingCluster start(Path directory) throws IOException {
     ClusterLayout shape =
-        new ClusterLayout(3, 3, 1, 12, 3, 1, FreePorts.firstOf(4), 0, ClusterLayout.LOOPBACK, 0, 0);
+        new ClusterLayout(
+            3, 3, 1, 1, 12, 3, 1, FreePorts.firstOf(4), 0, ClusterLayout.LOOPBACK, 0, 0);
     ClusterFile file = ClusterFile.describing(shape, Launch.of(Scenario.parse("").settings()), 3);
     LocalCluster processes = new LocalCluster(directory, true, () -> file);
     try (Operations operations = processes.operations()) {

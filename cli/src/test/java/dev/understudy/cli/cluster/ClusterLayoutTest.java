@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClusterLayoutTest {
   private static ClusterLayout fleet(
       int nodes, int racks, List<String> hosts, int managerHosts, int index) {
-    return new ClusterLayout(nodes, racks, 5, 1000, 3, 2, 7000, 0, hosts, managerHosts, index);
+    return new ClusterLayout(nodes, racks, 1, 5, 1000, 3, 2, 7000, 0, hosts, managerHosts, index);
   }
 
   @ParameterizedTest

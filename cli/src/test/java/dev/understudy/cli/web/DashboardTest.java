@@ -50,7 +50,10 @@ class DashboardTest {
   private static Reply fleetWithoutARack(Request request) {
     if (request instanceof OperatorMessage.AskNodes ask) {
       return new OperatorMessage.Nodes(
-          Fleets.nodes(4000, 80).stream().filter(node -> node.rack() == ask.rack()).toList(), -1);
+          Fleets.nodes(4000, 80).stream()
+              .filter(node -> node.rack() == ask.rack().number())
+              .toList(),
+          -1);
     }
     if (request instanceof OperatorMessage.AskHistory) {
       return new OperatorMessage.History(

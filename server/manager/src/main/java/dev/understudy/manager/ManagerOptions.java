@@ -13,19 +13,24 @@ import org.jspecify.annotations.Nullable;
  *     is blank, so it is harmless on a restart. It is enough for one manager to be given it.
  */
 public record ManagerOptions(
-    int id, Address address, List<Address> managers, @Nullable ClusterPlan init, Policy policy) {
+    int id,
+    Address address,
+    List<Address> managers,
+    @Nullable ClusterPlan init,
+    Policy policy,
+    int zone) {
 
   public ManagerOptions {
     managers = new RaftOptions(id, address, managers, init != null).managers();
   }
 
-  /** With the default policy. */
+  /** With the default policy, in zone 0. */
   public ManagerOptions(
       int id, Address address, List<Address> managers, @Nullable ClusterPlan init) {
-    this(id, address, managers, init, Policy.DEFAULTS);
+    this(id, address, managers, init, Policy.DEFAULTS, 0);
   }
 
   RaftOptions raft() {
-    return new RaftOptions(id, address, managers, init != null);
+    return new RaftOptions(id, address, managers, init != null, zone);
   }
 }

@@ -16,6 +16,7 @@ import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.Debt;
 import dev.understudy.protocol.report.ReportMessage;
@@ -64,7 +65,8 @@ final class Rehearsal implements ClusterState.Listener {
    * @param spreads whether a node of another rack goes too, so that some partitions need a stand-in
    */
   void run(boolean spreads, Runnable then) {
-    Predicate<NodeView> fails = view -> view.record().rack() == 0 || (spreads && view.node() == 1);
+    Predicate<NodeView> fails =
+        view -> view.record().rack().number() == 0 || (spreads && view.node() == 1);
     Fleet fleet = judges.fleet();
     List<Suspicion> lost =
         fleet.views().stream()
@@ -136,7 +138,7 @@ final class Rehearsal implements ClusterState.Listener {
       founding.nodes.add(
           new NodeRecord(
               new Member(node, 1, 1),
-              node % RACKS,
+              Rack.of(node % RACKS),
               address,
               List.of(),
               List.of(),

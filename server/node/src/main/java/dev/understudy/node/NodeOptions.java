@@ -2,6 +2,7 @@ package dev.understudy.node;
 
 import dev.understudy.env.Address;
 import dev.understudy.log.LogSettings;
+import dev.understudy.protocol.Rack;
 import dev.understudy.state.StateSettings;
 import java.util.List;
 
@@ -15,7 +16,7 @@ import java.util.List;
 public record NodeOptions(
     int node,
     int loops,
-    int rack,
+    Rack rack,
     Address address,
     List<Address> managers,
     Timing timing,

@@ -61,7 +61,8 @@ public final class ManagerCommand implements Callable<Integer> {
             server.address(0),
             server.managers(),
             plan(settings),
-            Tuning.policy(settings));
+            Tuning.policy(settings),
+            server.zone());
     String name = "manager:" + server.id();
 
     // Managers are few and every failover waits for them, so they take no gap between turns.

@@ -10,6 +10,7 @@ import dev.understudy.process.options.StoreKind;
 import dev.understudy.process.recording.Program;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import dev.understudy.rocks.RocksStore;
 import dev.understudy.rocks.StoreDirectories;
 import dev.understudy.runtime.Natives;
@@ -54,7 +55,7 @@ public final class NodeCommand implements Callable<Integer> {
       names = "--rack",
       required = true,
       paramLabel = "N",
-      description = "Its rack, from 0. Replicas avoid sharing one.")
+      description = "Its rack, from 0. Replicas avoid sharing a zone, and then a rack.")
   private int rack;
 
   @Option(
@@ -77,7 +78,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     int id = Ranges.require("--id", server.id(), 0, NodeIds.machine(-1));
-    Ranges.require("--rack", rack, 0, 1_000_000);
+    Ranges.require("--rack", rack, 0, Rack.MAX_NUMBER);
     Ranges.require("--loops", loops, 1, NodeIds.MAX_LOOPS);
     Ranges.require("--sharers", sharers, 1, Integer.MAX_VALUE);
     BoundService bound = service.bindCopyIn(server.directory());
@@ -104,7 +105,7 @@ public final class NodeCommand implements Callable<Integer> {
                     new NodeOptions(
                         NodeIds.of(id, loop),
                         loops,
-                        rack,
+                        new Rack(server.zone(), rack),
                         server.address(loop),
                         server.managers(),
                         Tuning.timing(settings),

@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.process.options.SecurityOptions;
 import dev.understudy.process.options.TuningOptions;
 import dev.understudy.process.support.Ranges;
+import dev.understudy.protocol.Rack;
 import dev.understudy.workload.scenario.Settings;
 import java.nio.file.Path;
 import java.util.List;
@@ -52,6 +53,12 @@ public final class ServerOptions {
   @Nullable String bind;
 
   @Option(
+      names = "--zone",
+      paramLabel = "N",
+      description = "Its zone, from 0: the racks that may fail together. Default: 0.")
+  int zone;
+
+  @Option(
       names = "--http-port",
       paramLabel = "PORT",
       description = "Serve /metrics, /health and /ready there.")
@@ -90,6 +97,10 @@ public final class ServerOptions {
 
   public int id() {
     return id;
+  }
+
+  public int zone() {
+    return Ranges.require("--zone", zone, 0, Rack.MAX_NUMBER);
   }
 
   public Path directory() {

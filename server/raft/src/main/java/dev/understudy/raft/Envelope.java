@@ -9,7 +9,7 @@ import dev.understudy.protocol.wire.Records;
 import dev.understudy.protocol.wire.Restricted;
 
 /** A message and its sender, whose mark rides on everything that it says. */
-record Envelope(Sender from, RaftMessage message) implements Restricted {
+record Envelope(Sender from, int zone, RaftMessage message) implements Restricted {
   private static final Codec<Address> ADDRESS = Records.codec(Address.class);
 
   static final Codec<Envelope> CODEC = Codec.of(Envelope::encode, Envelope::decode);
@@ -49,7 +49,7 @@ record Envelope(Sender from, RaftMessage message) implements Restricted {
     out.putLong(from.cluster).putVar(from.epoch).putVar(from.id).putLong(from.incarnation);
     out.putLong(from.mark.disk()).putLong(from.mark.boot()).putVar(from.mark.sequence());
     ADDRESS.encode(from.address, out);
-    RaftMessage.CODEC.encode(message, out);
+    RaftMessage.CODEC.encode(message, out.putVar(zone));
   }
 
   private static Envelope decode(Decoder in) {
@@ -60,7 +60,7 @@ record Envelope(Sender from, RaftMessage message) implements Restricted {
 
     DiskMark mark = new DiskMark(in.getLong(), in.getLong(), in.getVar());
     Sender from = new Sender(cluster, epoch, id, ADDRESS.decode(in), mark, incarnation);
-    return new Envelope(from, RaftMessage.CODEC.decode(in));
+    return new Envelope(from, in.getVarInt(), RaftMessage.CODEC.decode(in));
   }
 
   @Override

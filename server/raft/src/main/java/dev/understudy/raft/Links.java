@@ -8,6 +8,7 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +33,8 @@ final class Links {
   private final Map<Address, Link> outgoing = new LinkedHashMap<>();
   private final List<Link> incoming = new ArrayList<>();
   private final Set<Address> vacant = new HashSet<>();
+  private final Map<Address, Integer> zones = new HashMap<>();
+  private final int ownZone;
   private long ticks;
   private String lastRejection = "";
 
@@ -44,7 +47,9 @@ final class Links {
     void onGone(Address address);
   }
 
-  Links(Environment env, Switchboard switchboard, Listener listener) {
+  Links(Environment env, Switchboard switchboard, RaftOptions options, Listener listener) {
+    ownZone = options.zone();
+    zones.put(options.address(), ownZone);
     this.env = env;
     this.switchboard = switchboard;
     this.listener = listener;
@@ -80,6 +85,10 @@ final class Links {
     return vacant.contains(address);
   }
 
+  int zoneOf(Address address) {
+    return zones.getOrDefault(address, Raft.UNKNOWN_ZONE);
+  }
+
   void tick() {
     ticks++;
     outgoing.values().removeIf(link -> link.closeIfSilentFor(REDIAL_AFTER_TICKS));
@@ -107,7 +116,7 @@ final class Links {
 
     void send(RaftMessage message) {
       if (channel != null) {
-        channel.send(new Envelope(listener.self(), message));
+        channel.send(new Envelope(listener.self(), ownZone, message));
       }
     }
 
@@ -137,6 +146,7 @@ final class Links {
       heardAtTick = ticks;
       worked = true;
       speaker = envelope.from().address();
+      zones.put(speaker, envelope.zone());
       listener.onMessage(envelope, this::send);
     }
 

@@ -14,6 +14,9 @@ public interface Raft {
   /** Lets {@link #transferLeadership} choose the voter. */
   int ANY = -1;
 
+  /** See {@link #zoneOf}. */
+  int UNKNOWN_ZONE = -1;
+
   /** Recovers from the disk and joins the group, accepting {@code RAFT} connections. */
   static Raft start(
       Environment env, Switchboard switchboard, RaftOptions options, Replicated state) {
@@ -63,6 +66,9 @@ public interface Raft {
 
   /** The committed membership, in order of id. */
   List<Seat> seats();
+
+  /** The zone that a manager last named, or {@link #UNKNOWN_ZONE} if this one has not heard it. */
+  int zoneOf(Seat seat);
 
   /** 0, or the first term of the group since it was last rebuilt. */
   long epoch();

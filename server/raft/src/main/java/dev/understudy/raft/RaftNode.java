@@ -169,6 +169,11 @@ final class RaftNode implements Raft {
   }
 
   @Override
+  public int zoneOf(Seat seat) {
+    return replica == null ? UNKNOWN_ZONE : replica.links.zoneOf(seat.address());
+  }
+
+  @Override
   public boolean isReachable(int id) {
     Leader leader = announcedLeadership();
     return leader != null && leader.isReachable(id);

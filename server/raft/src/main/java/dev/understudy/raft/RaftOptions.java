@@ -13,7 +13,7 @@ import java.util.List;
  *     it has never been in one, so the flag is harmless on a restarted or wiped manager. It is
  *     enough for one of them to be given it.
  */
-public record RaftOptions(int id, Address address, List<Address> managers, boolean init) {
+public record RaftOptions(int id, Address address, List<Address> managers, boolean init, int zone) {
   /** More managers than this only slow the group down. */
   public static final int MAX_MANAGERS = 9;
 
@@ -32,5 +32,10 @@ public record RaftOptions(int id, Address address, List<Address> managers, boole
       throw new IllegalArgumentException(
           "to create a cluster, the managers " + managers + " must include this one, " + address);
     }
+  }
+
+  /** In zone 0. */
+  public RaftOptions(int id, Address address, List<Address> managers, boolean init) {
+    this(id, address, managers, init, 0);
   }
 }

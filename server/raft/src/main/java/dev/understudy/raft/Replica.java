@@ -59,7 +59,7 @@ final class Replica implements Links.Listener {
     this.boot = Recovery.newId(env);
     this.log = recovered.log();
     this.storage = new Storage(env, recovered, boot, this::onSynced);
-    this.links = new Links(env, host.switchboard, this);
+    this.links = new Links(env, host.switchboard, options, this);
     this.snapshots = new Snapshots(this, host.state, recovered.snapshot(), applier.loadedBytes());
     this.election = new Election(this);
     this.follower = new Follower(this);

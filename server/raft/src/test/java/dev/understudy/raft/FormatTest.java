@@ -38,7 +38,8 @@ class FormatTest {
     RandomGenerator random = new SeededRandom(1);
     int refused = 0;
     for (int i = 0; i < 20_000; i++) {
-      byte[] bytes = Envelope.CODEC.toBytes(new Envelope(sender, samples.get(i % samples.size())));
+      byte[] bytes =
+          Envelope.CODEC.toBytes(new Envelope(sender, 0, samples.get(i % samples.size())));
       assertArrayEquals(bytes, Envelope.CODEC.toBytes(Envelope.CODEC.fromBytes(bytes)));
       bytes[random.nextInt(bytes.length)] = (byte) random.nextInt(256);
       try {

@@ -12,6 +12,10 @@ import org.jspecify.annotations.Nullable;
 /** A computer with clocks, a disk, a network link and at most one process. */
 public final class Machine {
   public static final int NO_RACK = -1;
+
+  /** A machine outside the zones is as near to all as they are within one. */
+  private static final int NO_ZONE = -1;
+
   private static final int PORT = 7000;
   private static final int SEQUENCE_BITS = 43;
 
@@ -47,6 +51,8 @@ public final class Machine {
 
   private final int index;
   private final int rack;
+  private int zone = NO_ZONE;
+  private long zoneDelayNanos;
   private final Address address;
   private final Clock clock;
   private final Drive drive;
@@ -262,6 +268,16 @@ public final class Machine {
 
   public int rack() {
     return rack;
+  }
+
+  /** Call it before the machine starts. What it sends to another zone takes that much longer. */
+  public void placeInZone(int zone, long delayNanos) {
+    this.zone = zone;
+    zoneDelayNanos = delayNanos;
+  }
+
+  long zoneDelayNanosTo(Machine other) {
+    return other.zone == zone || other.zone == NO_ZONE ? 0 : zoneDelayNanos;
   }
 
   /** What the machine's processes have done so far. */

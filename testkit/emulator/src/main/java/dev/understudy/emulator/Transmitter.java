@@ -243,6 +243,9 @@ abstract class Transmitter {
   }
 
   private long pathNanos() {
-    return machine.world.hardware.latencyNanos() + machine.extraDelayNanos + remote.extraDelayNanos;
+    return machine.world.hardware.latencyNanos()
+        + machine.zoneDelayNanosTo(remote)
+        + machine.extraDelayNanos
+        + remote.extraDelayNanos;
   }
 }

@@ -17,6 +17,7 @@ import dev.understudy.node.NodeOptions;
 import dev.understudy.node.Timing;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Route;
 import dev.understudy.service.Service;
 import dev.understudy.settings.Tuning;
@@ -74,6 +75,7 @@ final class Cluster implements Targets.View {
               Machine.NO_RACK,
               1,
               (loop, machine, env) -> startManager(manager, machine, env)));
+      placeInZone(managers.get(id), fleet.zoneOfManager(id));
     }
     managerAddresses = managers.stream().map(host -> host.loops.get(0).address()).toList();
     LogSettings log = Tuning.log(scenario.settings());
@@ -88,7 +90,7 @@ final class Cluster implements Targets.View {
                   new NodeOptions(
                       NodeIds.of(node, loop),
                       fleet.loops(),
-                      machine.rack(),
+                      new Rack(fleet.zoneOfNode(node), machine.rack()),
                       machine.address(),
                       managerAddresses,
                       timing,
@@ -97,6 +99,7 @@ final class Cluster implements Targets.View {
                   machine,
                   env);
       nodes.add(host("node:" + node, fleet.rackOf(node), fleet.loops(), program));
+      placeInZone(nodes.get(node), fleet.zoneOfNode(node));
     }
     Targets targets = new Targets(scenario, this, new SeededRandom(0));
     for (Fault fault : scenario.faults()) {
@@ -109,6 +112,12 @@ final class Cluster implements Targets.View {
     plan =
         Tuning.plan(
             scenario.settings(), fleet.partitions(), fleet.replicas(), firstNodes * fleet.loops());
+  }
+
+  private void placeInZone(Host host, int zone) {
+    Fleet fleet = scenario.fleet();
+    long delayNanos = Math.max(0, fleet.zoneLatencyNanos() - fleet.latencyNanos());
+    host.loops.forEach(machine -> machine.placeInZone(zone, delayNanos));
   }
 
   private static Settings ownSettings(Settings settings, int node) {
@@ -162,7 +171,12 @@ final class Cluster implements Targets.View {
     ClusterPlan init = managers.get(id).damaged ? null : plan;
     ManagerOptions options =
         new ManagerOptions(
-            id, machine.address(), managerAddresses, init, Tuning.policy(scenario.settings()));
+            id,
+            machine.address(),
+            managerAddresses,
+            init,
+            Tuning.policy(scenario.settings()),
+            scenario.fleet().zoneOfManager(id));
     machine.certify(new Identity(Rights.MANAGER, id));
     Manager manager = Manager.start(env, options, watch.observer(NodeIds.NONE, machine, env));
     managers.get(id).manager = manager;

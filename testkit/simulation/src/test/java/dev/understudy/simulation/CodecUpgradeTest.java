@@ -102,7 +102,7 @@ class CodecUpgradeTest {
     Manager.start(
         rig.manager.start(),
         new ManagerOptions(
-            0, managers.get(0), managers, null, Tuning.policy(Scenario.parse("").settings())),
+            0, managers.get(0), managers, null, Tuning.policy(Scenario.parse("").settings()), 0),
         Observer.NONE);
     assertNull(objectionTo(meanwhile));
     for (int tries = 0;

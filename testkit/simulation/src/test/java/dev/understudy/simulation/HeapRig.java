@@ -20,6 +20,7 @@ import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
@@ -101,7 +102,8 @@ final class HeapRig implements AutoCloseable {
             manager.address(),
             managers,
             Tuning.plan(SETTINGS, partitions, replicas, 3),
-            Tuning.policy(SETTINGS)),
+            Tuning.policy(SETTINGS),
+            0),
         Observer.NONE);
   }
 
@@ -115,7 +117,7 @@ final class HeapRig implements AutoCloseable {
         new NodeOptions(
             NodeIds.of(node, 0),
             1,
-            node,
+            Rack.of(node),
             machine.address(),
             managers,
             Tuning.timing(SETTINGS),

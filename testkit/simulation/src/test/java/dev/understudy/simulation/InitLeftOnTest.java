@@ -14,6 +14,7 @@ import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Rack;
 import dev.understudy.service.Services;
 import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.Scenario;
@@ -161,7 +162,8 @@ class InitLeftOnTest {
                 machine.address(),
                 addresses,
                 Tuning.plan(SETTINGS, 3, 3, nodes.size()),
-                Tuning.policy(SETTINGS));
+                Tuning.policy(SETTINGS),
+                0);
         probes.put(machine, Manager.start(machine.start(), options, Observer.NONE)::isReady);
         return;
       }
@@ -170,7 +172,7 @@ class InitLeftOnTest {
           new NodeOptions(
               NodeIds.of(number, 0),
               1,
-              number,
+              Rack.of(number),
               machine.address(),
               addresses,
               Tuning.timing(SETTINGS),

@@ -87,8 +87,9 @@ class OperationsTest {
   void nodesComeInPages() {
     try (Story story = sixNodes()) {
       StoryOperator operator = new StoryOperator(story);
-      Nodes first = operator.ask(new OperatorMessage.AskNodes(0, -1, 4), Nodes.class);
-      Nodes rest = operator.ask(new OperatorMessage.AskNodes(first.nextNode(), -1, 4), Nodes.class);
+      Nodes first = operator.ask(new OperatorMessage.AskNodes(0, null, 4), Nodes.class);
+      Nodes rest =
+          operator.ask(new OperatorMessage.AskNodes(first.nextNode(), null, 4), Nodes.class);
       assertEquals(List.of(4, 5), rest.nodes().stream().map(NodeStatus::node).toList());
       assertEquals(NodeIds.NONE, rest.nextNode());
     }

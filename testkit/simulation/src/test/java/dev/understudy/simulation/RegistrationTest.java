@@ -24,6 +24,7 @@ import dev.understudy.node.NodeOptions;
 import dev.understudy.node.Timing;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.service.Services;
 import dev.understudy.state.StateSettings;
@@ -114,7 +115,7 @@ public class RegistrationTest {
         new NodeOptions(
             id,
             loops,
-            NodeIds.machine(id),
+            Rack.of(NodeIds.machine(id)),
             named.address(),
             addresses,
             Timing.DEFAULTS,

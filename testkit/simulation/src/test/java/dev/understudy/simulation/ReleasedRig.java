@@ -20,12 +20,12 @@ import dev.understudy.log.LogSettings;
 import dev.understudy.manager.Manager;
 import dev.understudy.manager.ManagerOptions;
 import dev.understudy.manager.Operator;
-import dev.understudy.manager.Policy;
 import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.node.Timing;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
@@ -135,8 +135,7 @@ final class ReleasedRig implements AutoCloseable {
   void startAllBut(List<Machine> absent, Service service) {
     for (Machine each : managers) {
       if (!each.isRunning()) {
-        var options =
-            new ManagerOptions(idOf(each), each.address(), addresses(), null, Policy.DEFAULTS);
+        var options = new ManagerOptions(idOf(each), each.address(), addresses(), null);
         each.start(env -> Manager.start(env, options, Observer.NONE));
       }
     }
@@ -150,7 +149,7 @@ final class ReleasedRig implements AutoCloseable {
         new NodeOptions(
             NodeIds.of(idOf(node), 0),
             1,
-            idOf(node),
+            Rack.of(idOf(node)),
             node.address(),
             addresses(),
             Timing.DEFAULTS,

@@ -14,6 +14,7 @@ import dev.understudy.node.NodeOptions;
 import dev.understudy.node.Timing;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.state.StateSettings;
 import java.util.List;
@@ -194,7 +195,7 @@ class ReplacedNodeTest {
         new NodeOptions(
             node,
             1,
-            machine.rack(),
+            Rack.of(machine.rack()),
             machine.address(),
             story.cluster.managerAddresses,
             Timing.DEFAULTS,

@@ -55,7 +55,7 @@ final class StoryOperator {
   }
 
   List<NodeStatus> nodes() {
-    return ask(new OperatorMessage.AskNodes(0, -1, 1000), Nodes.class).nodes();
+    return ask(new OperatorMessage.AskNodes(0, null, 1000), Nodes.class).nodes();
   }
 
   /** The subjects of the events of one kind, newest first. */

@@ -2,6 +2,7 @@ package dev.understudy.protocol.operations;
 
 import dev.understudy.env.Address;
 import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
 import java.util.List;
@@ -36,8 +37,8 @@ public sealed interface OperatorMessage {
   /** Answered with a {@link PartitionStatus}. */
   record AskPartition(int partition) implements Request {}
 
-  /** Asks for {@link Nodes} with ids from this one on, in one rack or, with -1, in all. */
-  record AskNodes(int fromNode, int rack, int limit) implements Request {}
+  /** Asks for {@link Nodes} with ids from this one on, in one rack or else in all. */
+  record AskNodes(int fromNode, @Nullable Rack rack, int limit) implements Request {}
 
   /** Asks for the {@link History}: the latest events with numbers below this one. */
   record AskHistory(long beforeNumber, int limit) implements Request {}
@@ -166,13 +167,14 @@ public sealed interface OperatorMessage {
       List<String> warnings)
       implements Reply {}
 
-  record ManagerStatus(int id, Address address, boolean voter, boolean reachable) {}
+  record ManagerStatus(int id, Address address, boolean voter, boolean reachable, int zone) {}
 
-  record RackStatus(int rack, int nodes, int nodesUp, int replicas, int primaries) {}
+  record RackStatus(int zone, int rack, int nodes, int nodesUp, int replicas, int primaries) {}
 
   /** The state is one of up, down, unheard, leaving, slow, draining and drained. */
   record NodeStatus(
       int node,
+      int zone,
       int rack,
       Address address,
       String state,

@@ -3,6 +3,7 @@ package dev.understudy.protocol.report;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
+import dev.understudy.protocol.Rack;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +57,7 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
       long knownVersion,
       boolean led,
       List<Mark> earlierBoots,
-      int rack,
+      Rack rack,
       Address address,
       byte[] schema,
       @Nullable Charter charter,

@@ -13,6 +13,7 @@ import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.wire.AboutPartition;
@@ -108,7 +109,7 @@ public sealed interface ReportMessage {
   record Register(
       long replacedBoot,
       boolean again,
-      int rack,
+      Rack rack,
       Address address,
       byte[] schema,
       Mark mark,

@@ -8,6 +8,7 @@ import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,6 +51,8 @@ public final class CopySlots {
     RACK_OUT,
     RACK_IN
   }
+
+  private final Map<Rack, Integer> rackNumbers = new HashMap<>();
 
   private record Ticket(Gate gate, long place) {}
 
@@ -168,15 +171,19 @@ public final class CopySlots {
 
   private List<Gate> gatesOf(int from, int to) {
     NodeView sender = fleet.find(from);
-    int toRack = fleet.view(to).record().rack();
-    int fromRack = sender == null ? toRack : sender.record().rack();
+    Rack toRack = fleet.view(to).record().rack();
+    Rack fromRack = sender == null ? toRack : sender.record().rack();
     List<Gate> needed =
         new ArrayList<>(List.of(gate(Limit.RECEIVER, to), gate(Limit.SENDER, from)));
-    if (fromRack != toRack) {
-      needed.add(gate(Limit.RACK_IN, toRack));
-      needed.add(gate(Limit.RACK_OUT, fromRack));
+    if (!fromRack.equals(toRack)) {
+      needed.add(gate(Limit.RACK_IN, numberOf(toRack)));
+      needed.add(gate(Limit.RACK_OUT, numberOf(fromRack)));
     }
     return needed;
+  }
+
+  private int numberOf(Rack rack) {
+    return rackNumbers.computeIfAbsent(rack, unused -> rackNumbers.size());
   }
 
   private Gate gate(Limit limit, int id) {

@@ -1,9 +1,11 @@
 package dev.understudy.manager.decide;
 
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.placement.Crowding;
 import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -113,13 +115,17 @@ final class Handovers {
                 Member.spanTwoMachines(Facts.those(draft.members(), other -> !other.equals(each))));
     backups = Facts.prefer(backups, each -> draft.isFilling(each.node()));
     backups = Facts.prefer(backups, each -> !facts.view(each).record().isAccepting());
-    backups = Facts.prefer(backups, each -> sharesRack(each, draft.members()));
+
     return Collections.max(
-        backups, Comparator.comparingInt(each -> facts.view(each).entry().partitionCount()));
+        backups,
+        Comparator.<Member>comparingInt(each -> crowding(each, draft.members()))
+            .thenComparingInt(each -> facts.view(each).entry().partitionCount()));
   }
 
-  private boolean sharesRack(Member member, List<Member> members) {
-    int rack = facts.view(member).record().rack();
-    return Facts.those(members, each -> facts.view(each).record().rack() == rack).size() > 1;
+  private int crowding(Member member, List<Member> members) {
+    Rack rack = facts.view(member).record().rack();
+    return members.stream()
+        .mapToInt(each -> Crowding.between(rack, facts.view(each).record().rack()))
+        .sum();
   }
 }

@@ -149,8 +149,7 @@ final class Repairs {
     if (missing <= 0) {
       return;
     }
-    long dueNanos = facts.state.shortSinceNanos(draft.partition) + policy.copyDelayNanos();
-    boolean patient = !facts.hasPassed(dueNanos, draft);
+    long shortSinceNanos = facts.state.shortSinceNanos(draft.partition);
     for (Member former : List.copyOf(draft.formers())) {
       NodeView view = facts.view(former);
       if (draft.isHolder(view.node())
@@ -159,6 +158,9 @@ final class Repairs {
           || missing == 0) {
         continue;
       }
+      long dueNanos =
+          fleet.zoneOutages().copyDueNanos(view, shortSinceNanos, policy.copyDelayNanos());
+      boolean patient = !facts.hasPassed(dueNanos, draft);
       if (draft.isIntactFormer(former.node())) {
         boolean mayRecover =
             view.health() == Health.SLOW && !facts.hasPassed(dueNanos + RECOVERY_NANOS, draft);

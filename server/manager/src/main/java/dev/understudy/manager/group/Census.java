@@ -15,6 +15,7 @@ import dev.understudy.manager.state.RebuiltState;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.service.Admissions;
@@ -347,7 +348,7 @@ final class Census {
     Answer answer = answers.get(node);
     byte[] runs =
         entry == null ? batch.enabledSchema : remembered.schemas().get(entry.record().schema());
-    int rack = entry == null ? 0 : entry.record().rack();
+    Rack rack = entry == null ? Rack.of(0) : entry.record().rack();
     Address address = entry == null ? UNKNOWN : entry.record().address();
     if (answer != null) {
       rack = answer.inventory.rack();

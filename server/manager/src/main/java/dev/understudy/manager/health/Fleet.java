@@ -55,6 +55,7 @@ public final class Fleet {
   private final Backoff probation;
   private final Strains strains;
   private final ClosedPorts closedPorts;
+  private final ZoneOutages zoneOutages = new ZoneOutages(this);
   private long lenientUntilNanos;
   private BooleanSupplier hearsMajority = () -> true;
   private long freshFromNanos;
@@ -82,6 +83,7 @@ public final class Fleet {
     view.registeredHere = true;
     view.changedNanos = agenda.now();
     views.add(view.node(), view);
+    zoneOutages.onChanged();
     reviewStarved();
   }
 
@@ -89,10 +91,15 @@ public final class Fleet {
     views.remove(view.node());
     changed.remove(view);
     marked.remove(view);
+    zoneOutages.onChanged();
   }
 
   public ClosedPorts closedPorts() {
     return closedPorts;
+  }
+
+  public ZoneOutages zoneOutages() {
+    return zoneOutages;
   }
 
   public Strains strains() {
@@ -127,6 +134,7 @@ public final class Fleet {
     view.record = record;
     view.changedNanos = agenda.now();
     changed.add(view);
+    zoneOutages.onChanged();
     if (state.isLaidOut()) {
       state.placement().setNode(view.node(), record.rack(), record.use());
     }

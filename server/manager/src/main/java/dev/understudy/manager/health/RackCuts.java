@@ -1,5 +1,6 @@
 package dev.understudy.manager.health;
 
+import dev.understudy.protocol.Rack;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,17 +16,17 @@ final class RackCuts {
   /** Fewer nodes than this are as likely to have troubles of their own. */
   private static final int LEAST_NODES = 3;
 
-  private final Map<Integer, Trouble> byRack = new HashMap<>();
+  private final Map<Rack, Trouble> byRack = new HashMap<>();
 
   /** When each of a rack's nodes, and each other rack, was last part of one of its cuts. */
   private static final class Trouble {
     final Map<Integer, Long> nodes = new HashMap<>();
-    final Map<Integer, Long> otherRacks = new HashMap<>();
+    final Map<Rack, Long> otherRacks = new HashMap<>();
   }
 
   /** Notes that two live nodes cannot work together. */
   void note(NodeView one, NodeView other, long nowNanos) {
-    if (one.record.rack() != other.record.rack()) {
+    if (!one.record.rack().equals(other.record.rack())) {
       noteEnd(one, other, nowNanos);
       noteEnd(other, one, nowNanos);
     }

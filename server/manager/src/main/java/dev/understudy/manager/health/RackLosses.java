@@ -2,6 +2,7 @@ package dev.understudy.manager.health;
 
 import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.Event;
 import java.util.HashMap;
 import java.util.List;
@@ -18,8 +19,8 @@ final class RackLosses {
   private static final int LEAST_LOST = 6;
 
   private final Fleet fleet;
-  private final Map<Integer, Map<Integer, Long>> lostNanosByRack = new HashMap<>();
-  private final Set<Integer> changedRacks = new TreeSet<>();
+  private final Map<Rack, Map<Integer, Long>> lostNanosByRack = new HashMap<>();
+  private final Set<Rack> changedRacks = new TreeSet<>();
 
   RackLosses(Fleet fleet) {
     this.fleet = fleet;
@@ -27,7 +28,7 @@ final class RackLosses {
 
   /** Notes a verdict that the rack's network or power would explain. */
   void onLost(NodeView view) {
-    int rack = view.record.rack();
+    Rack rack = view.record.rack();
     lostNanosByRack
         .computeIfAbsent(rack, unused -> new HashMap<>())
         .put(view.node(), fleet.agenda.now());
@@ -36,7 +37,7 @@ final class RackLosses {
 
   /** Takes a node's roles because of its rack, although it may still answer. */
   void blame(NodeView view, String trouble) {
-    String reason = "is in rack " + view.record.rack() + ", which " + trouble;
+    String reason = "is in " + view.record.rack() + ", which " + trouble;
     fleet.judge(view, Health.DOWN, Event.Kind.NODE_STALLED, reason);
     // Its peers stop complaining once it has no roles, which does not mean that it is well.
     view.heldDownUntilNanos = fleet.agenda.now() + RackCuts.MEMORY_NANOS;
@@ -44,7 +45,7 @@ final class RackLosses {
 
   /** Looks at the racks that have lost a node since the last call. */
   void weigh() {
-    for (int rack : changedRacks) {
+    for (Rack rack : changedRacks) {
       Map<Integer, Long> lost = lostNanosByRack.getOrDefault(rack, new HashMap<>());
       lost.values().removeIf(nanos -> fleet.agenda.now() - nanos > RackCuts.MEMORY_NANOS);
       if (lost.size() >= LEAST_LOST) {
@@ -54,9 +55,9 @@ final class RackLosses {
     changedRacks.clear();
   }
 
-  private void giveUpRest(int rack, int lost) {
+  private void giveUpRest(Rack rack, int lost) {
     List<NodeView> nodes =
-        fleet.views().stream().filter(view -> view.record.rack() == rack).toList();
+        fleet.views().stream().filter(view -> view.record.rack().equals(rack)).toList();
     if (3 * lost < 2 * nodes.size()) {
       return;
     }

@@ -4,6 +4,7 @@ import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
@@ -217,8 +218,8 @@ public final class Suspicions {
 
   /** Whether several nodes complain, other than a few that one bad switch would explain. */
   private boolean areIndependent(List<Complaint> complaints, NodeView suspect) {
-    int rack = complaints.get(0).accuser.record.rack();
-    return complaints.stream().anyMatch(each -> each.accuser.record.rack() != rack)
+    Rack rack = complaints.get(0).accuser.record.rack();
+    return complaints.stream().anyMatch(each -> !each.accuser.record.rack().equals(rack))
         || isMostPeers(complaints.size(), suspect);
   }
 

@@ -31,6 +31,10 @@ final class Copyset {
   }
 
   int racks() {
-    return (int) holders.stream().mapToInt(holder -> holder.rack).distinct().count();
+    return (int) holders.stream().map(holder -> holder.rack).distinct().count();
+  }
+
+  int zones() {
+    return (int) holders.stream().mapToInt(holder -> holder.rack.zone()).distinct().count();
   }
 }

@@ -1,6 +1,7 @@
 package dev.understudy.manager.placement;
 
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,56 +12,68 @@ import java.util.Random;
 import java.util.TreeMap;
 
 /**
- * Draws copysets from a set of nodes. Racks take turns in proportion to their size and so do the
- * nodes in a rack, which makes every prefix of the sequence about as even as the racks allow.
+ * Draws copysets from a set of nodes. Each node comes from a zone that the copyset has used least.
+ * Within that, racks take turns in proportion to their size and so do the nodes in a rack, which
+ * makes every prefix of the sequence about as even as the racks allow.
  */
 final class CopysetDraw {
   /** How many of a rack's waiting nodes are compared, to avoid pairing the same two again. */
   private static final int LOOKAHEAD = 4;
 
+  private static final Comparator<Row> NEXT_DUE =
+      Comparator.<Row>comparingDouble(rack -> rack.due).thenComparingLong(rack -> rack.lot);
+
   private final Random random;
   private final boolean trackPeers;
-  private final PriorityQueue<Rack> racks =
-      new PriorityQueue<>(
-          Comparator.<Rack>comparingDouble(rack -> rack.due).thenComparingLong(rack -> rack.lot));
+
+  /** The racks that wait for their turn, by zone. */
+  private final Map<Integer, PriorityQueue<Row>> zones = new TreeMap<>();
 
   private static final class Seat {
     final int node;
+    final int zone;
     final List<Seat> peers = new ArrayList<>();
 
-    Seat(int node) {
-      this.node = node;
+    Seat(Site site) {
+      node = site.node();
+      zone = site.rack().zone();
     }
   }
 
-  private static final class Rack {
+  /** The seats of one rack. */
+  private static final class Row {
+    final int zone;
     final List<Seat> seats = new ArrayList<>();
     long taken;
     double due;
     long lot;
+
+    Row(Rack rack) {
+      zone = rack.zone();
+    }
   }
 
   CopysetDraw(List<Site> sites, Random random, boolean trackPeers) {
     this.random = random;
     this.trackPeers = trackPeers;
-    Map<Integer, Rack> byNumber = new TreeMap<>();
+    Map<Rack, Row> byRack = new TreeMap<>();
     for (Site site : sites) {
-      byNumber.computeIfAbsent(site.rack(), number -> new Rack()).seats.add(new Seat(site.node()));
+      byRack.computeIfAbsent(site.rack(), Row::new).seats.add(new Seat(site));
     }
-    byNumber.values().forEach(this::enqueue);
+    byRack.values().forEach(this::enqueue);
   }
 
   /** The next copyset. There must be at least {@code size} machines. */
   int[] next(int size) {
     List<Seat> chosen = new ArrayList<>(size);
-    List<Rack> used = new ArrayList<>(size);
+    List<Row> used = new ArrayList<>(size);
     while (chosen.size() < size) {
-      if (racks.isEmpty()) {
+      if (zones.values().stream().allMatch(PriorityQueue::isEmpty)) {
         // There are fewer racks than replicas, so racks give a second node.
         used.forEach(this::enqueue);
         used.clear();
       }
-      Rack rack = racks.remove();
+      Row rack = nextRack(chosen);
       used.add(rack);
       take(rack, chosen);
     }
@@ -75,7 +88,20 @@ final class CopysetDraw {
     return nodes;
   }
 
-  private void enqueue(Rack rack) {
+  private Row nextRack(List<Seat> chosen) {
+    return zones.values().stream()
+        .filter(racks -> !racks.isEmpty())
+        .min(
+            Comparator.comparing(
+                PriorityQueue::element,
+                Comparator.<Row>comparingLong(
+                        rack -> chosen.stream().filter(seat -> seat.zone == rack.zone).count())
+                    .thenComparing(NEXT_DUE)))
+        .orElseThrow()
+        .remove();
+  }
+
+  private void enqueue(Row rack) {
     // A rack stays in a round until all its nodes have had a turn; within it, the rack with the
     // most nodes still waiting goes first, so that the round does not end inside one rack.
     int size = rack.seats.size();
@@ -83,11 +109,11 @@ final class CopysetDraw {
     long round = rack.taken / size;
     rack.due = round + 1.0 / (waiting + 1);
     rack.lot = random.nextLong();
-    racks.add(rack);
+    zones.computeIfAbsent(rack.zone, zone -> new PriorityQueue<>(NEXT_DUE)).add(rack);
   }
 
   /** Adds one of the rack's nodes, unless all are on machines that were chosen already. */
-  private void take(Rack rack, List<Seat> chosen) {
+  private void take(Row rack, List<Seat> chosen) {
     List<Seat> seats = rack.seats;
     int turn = (int) (rack.taken % seats.size());
     if (turn == 0) {

@@ -2,6 +2,7 @@ package dev.understudy.manager.placement;
 
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,7 +20,7 @@ final class Holder {
 
   final int id;
   final List<Copyset> copysets = new ArrayList<>();
-  int rack;
+  Rack rack = Rack.of(0);
   Use use = Use.DOWN;
   int replicas;
   int primaries;
@@ -47,16 +48,19 @@ final class Holder {
     return use == Use.UP;
   }
 
-  /** How many of the others are in this node's rack; the maximum if one is on its machine. */
+  /** See {@link Crowding}. */
   int crowding(List<Holder> others) {
-    int count = 0;
     for (Holder other : others) {
       if (NodeIds.machine(other.id) == NodeIds.machine(id)) {
-        return Integer.MAX_VALUE;
+        return Crowding.SAME_MACHINE;
       }
-      count += other.rack == rack ? 1 : 0;
     }
-    return count;
+    return Crowding.in(rack, others);
+  }
+
+  /** The most crowding that a node may have if it takes this one's place beside those staying. */
+  int mostCrowdingInItsPlace(List<Holder> staying) {
+    return Math.min(crowding(staying), Crowding.ANY);
   }
 
   /** Breaks ties without favouring low numbers. The multiplier is odd, so no two collide. */

@@ -22,23 +22,41 @@ final class HolderChoice {
     this.copysetsPerNode = copysetsPerNode;
   }
 
-  /**
-   * Shares a rack with at most {@code mostCrowding} of those staying, and with as few as it can.
-   */
+  /** A node with the least {@link Crowding} beside those staying, if that is within the limit. */
   @Nullable Holder choose(List<Holder> staying, int mostCrowding, Predicate<Holder> allowed) {
-    for (int crowding = 0; crowding <= mostCrowding; crowding++) {
-      int limit = crowding;
-      Predicate<Holder> fits =
-          node -> node.isUp() && node.crowding(staying) <= limit && allowed.test(node);
-      Holder stranger = stranger(staying, limit, fits);
-      if (stranger != null) {
-        Holder familiar = familiar(staying, fits);
-        boolean close =
-            familiar != null && familiar.replicas < burden(stranger, staying) + copysetWorth();
-        return close ? familiar : stranger;
+    for (int inZone = fewestInAZone(staying); inZone <= staying.size(); inZone++) {
+      for (int inRack = 0;
+          inRack <= inZone && Crowding.of(inZone, inRack) <= mostCrowding;
+          inRack++) {
+        Holder chosen = chooseWithin(Crowding.of(inZone, inRack), staying, allowed);
+        if (chosen != null) {
+          return chosen;
+        }
       }
     }
     return null;
+  }
+
+  /** Spares a search of every rack for a crowding that no zone offers. */
+  private int fewestInAZone(List<Holder> staying) {
+    return holdings.racks.zones().stream()
+        .mapToInt(zone -> (int) staying.stream().filter(node -> node.rack.zone() == zone).count())
+        .min()
+        .orElse(0);
+  }
+
+  private @Nullable Holder chooseWithin(
+      int mostCrowding, List<Holder> staying, Predicate<Holder> allowed) {
+    Predicate<Holder> fits =
+        node -> node.isUp() && node.crowding(staying) <= mostCrowding && allowed.test(node);
+    Holder stranger = stranger(staying, mostCrowding, fits);
+    if (stranger == null) {
+      return null;
+    }
+    Holder familiar = familiar(staying, fits);
+    boolean close =
+        familiar != null && familiar.replicas < burden(stranger, staying) + copysetWorth();
+    return close ? familiar : stranger;
   }
 
   /** The emptiest fitting node that already holds something with all of those staying. */
@@ -65,7 +83,7 @@ final class HolderChoice {
       if (best != null && (racksSeen >= SAMPLED_RACKS || first.replicas >= burden(best, staying))) {
         break;
       }
-      if (staying.stream().filter(node -> node.rack == first.rack).count() > mostCrowding) {
+      if (Crowding.in(first.rack, staying) > mostCrowding) {
         continue;
       }
       racksSeen++;

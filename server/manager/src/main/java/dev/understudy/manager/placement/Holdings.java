@@ -3,17 +3,16 @@ package dev.understudy.manager.placement;
 import dev.understudy.manager.index.NodeMap;
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Who holds and leads each partition, indexed by node and by copyset, in 16 bytes a partition. */
@@ -26,8 +25,8 @@ final class Holdings {
   private final NodeMap<Holder> nodes = new NodeMap<>();
   private final Map<List<Integer>, Copyset> copysets = new HashMap<>();
 
-  /** Copysets with two nodes in one rack, by the number of racks that they span. */
-  private final TreeMap<Integer, Set<Copyset>> crowded = new TreeMap<>();
+  private final CrowdedCopysets sharingZones = new CrowdedCopysets(Copyset::zones);
+  private final CrowdedCopysets sharingRacks = new CrowdedCopysets(Copyset::racks);
 
   private final Map<Integer, Double> loads = new HashMap<>();
   private final @Nullable Copyset[] copysetOf;
@@ -58,11 +57,11 @@ final class Holdings {
     return nodes.values();
   }
 
-  void setNode(int id, int rack, Use use) {
+  void setNode(int id, Rack rack, Use use) {
     Holder node = node(id);
     racks.remove(node);
-    if (node.rack != rack) {
-      node.copysets.forEach(copyset -> crowded.values().forEach(set -> set.remove(copyset)));
+    if (!node.rack.equals(rack)) {
+      node.copysets.forEach(this::forgetCrowding);
       node.rack = rack;
       node.copysets.forEach(this::noteCrowding);
     }
@@ -152,9 +151,13 @@ final class Holdings {
     return shortCopysets > 0;
   }
 
-  /** The copysets that share a rack although enough racks are up to span more. */
+  /** The copysets that share a zone or a rack although enough are up to span more. */
   List<Copyset> needlesslyCrowded() {
-    return crowded.headMap(racks.count()).values().stream().flatMap(Set::stream).toList();
+    return Stream.concat(
+            sharingZones.spanningFewerThan(racks.zones().size()),
+            sharingRacks.spanningFewerThan(racks.count()))
+        .distinct()
+        .toList();
   }
 
   private void lead(int partition, int sign) {
@@ -174,10 +177,13 @@ final class Holdings {
   }
 
   private void noteCrowding(Copyset copyset) {
-    int spanned = copyset.racks();
-    if (spanned < copyset.ids.size()) {
-      crowded.computeIfAbsent(spanned, key -> new LinkedHashSet<>()).add(copyset);
-    }
+    sharingZones.addIfCrowded(copyset);
+    sharingRacks.addIfCrowded(copyset);
+  }
+
+  private void forgetCrowding(Copyset copyset) {
+    sharingZones.remove(copyset);
+    sharingRacks.remove(copyset);
   }
 
   private void unlink(int partition, Copyset copyset) {
@@ -193,7 +199,7 @@ final class Holdings {
     if (copyset.first == END) {
       copysets.remove(copyset.ids);
       copyset.holders.forEach(holder -> holder.copysets.remove(copyset));
-      crowded.values().forEach(set -> set.remove(copyset));
+      forgetCrowding(copyset);
       shortCopysets -= copyset.ids.size() < replicas ? 1 : 0;
     }
   }

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.ToIntFunction;
+import java.util.function.Function;
 
 /**
  * The first placement of a new cluster. Partitions are dealt to a small number of copysets, so a
@@ -136,17 +136,20 @@ public final class Layout {
 
   /**
    * Groups the nodes by loop number, so that a loop's batches go to one loop of each peer. Loops
-   * that too few machines or racks run are put with the lowest.
+   * that too few machines, racks or zones run are put with the lowest.
    */
   private static List<List<Site>> lanes(List<Site> sites, int size) {
     TreeMap<Integer, List<Site>> byLoop = new TreeMap<>();
     sites.forEach(
         site ->
             byLoop.computeIfAbsent(NodeIds.loop(site.node()), loop -> new ArrayList<>()).add(site));
+    int zonesNeeded = Math.min(size, distinct(sites, site -> site.rack().zone()));
     int racksNeeded = Math.min(size, distinct(sites, Site::rack));
     List<List<Site>> lanes = new ArrayList<>();
     for (List<Site> lane : byLoop.values()) {
-      if (lane.size() >= size && distinct(lane, Site::rack) >= racksNeeded) {
+      if (lane.size() >= size
+          && distinct(lane, site -> site.rack().zone()) >= zonesNeeded
+          && distinct(lane, Site::rack) >= racksNeeded) {
         lanes.add(lane);
       } else if (lanes.isEmpty()) {
         return List.of(sites);
@@ -157,8 +160,8 @@ public final class Layout {
     return lanes;
   }
 
-  private static int distinct(List<Site> sites, ToIntFunction<Site> property) {
-    return (int) sites.stream().mapToInt(property).distinct().count();
+  private static int distinct(List<Site> sites, Function<Site, ?> property) {
+    return (int) sites.stream().map(property).distinct().count();
   }
 
   /**

@@ -103,7 +103,7 @@ final class LoadMoves {
     List<Holder> staying = copyset.without(leaver);
     return choice.choose(
         staying,
-        Math.min(leaver.crowding(staying), staying.size()),
+        leaver.mostCrowdingInItsPlace(staying),
         to ->
             couldTake(to, partition, from)
                 && !copyset.holders.contains(to)

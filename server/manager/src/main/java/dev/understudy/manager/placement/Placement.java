@@ -1,6 +1,7 @@
 package dev.understudy.manager.placement;
 
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -46,7 +47,7 @@ public final class Placement {
   }
 
   /** Adds a node or changes it. A node that has been removed is simply down. */
-  public void setNode(int node, int rack, Use use) {
+  public void setNode(int node, Rack rack, Use use) {
     holdings.setNode(node, rack, use);
   }
 
@@ -139,12 +140,12 @@ public final class Placement {
 
   /**
    * A node that is up and allowed, to hold a replica or stand in beside those staying; or NONE. It
-   * is never on one of their machines, and in one of their racks only if no other will do. A choice
-   * that is merely busy should be waited for: turning it down adds peers for good.
+   * is never on one of their machines, and in one of their zones or racks only if no other will do.
+   * A choice that is merely busy should be waited for: turning it down adds peers for good.
    */
   public int chooseHolder(int[] staying, IntPredicate allowed) {
     List<Holder> others = Arrays.stream(staying).mapToObj(holdings::node).toList();
-    Holder chosen = choice.choose(others, others.size(), node -> allowed.test(node.id));
+    Holder chosen = choice.choose(others, Crowding.ANY, node -> allowed.test(node.id));
     return chosen == null ? NodeIds.NONE : chosen.id;
   }
 
@@ -168,7 +169,7 @@ public final class Placement {
     replicas.drain();
     loadMoves.relieve(plan, heat);
     primaries.balance();
-    replicas.spreadOverRacks();
+    replicas.spread();
     replicas.balance();
     proposed = plan.finish();
     proposed.stream()

@@ -1,17 +1,20 @@
 package dev.understudy.manager.placement;
 
+import dev.understudy.protocol.Rack;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 
 /** The nodes that are up, by rack and by how much they hold. */
 final class Racks {
-  private final Map<Integer, TreeSet<Holder>> byNumber = new TreeMap<>();
+  private final Map<Rack, TreeSet<Holder>> byRack = new TreeMap<>();
+  private final Map<Integer, Integer> nodesByZone = new TreeMap<>();
   private final TreeSet<Holder> emptiestOfEach = new TreeSet<>(Holder.EMPTIEST_FIRST);
   private final TreeSet<Holder> fullestOfEach = new TreeSet<>(Holder.EMPTIEST_FIRST.reversed());
   private final List<Holder> unsorted = new ArrayList<>();
@@ -23,6 +26,7 @@ final class Racks {
       node.sortedReplicas = node.replicas;
       edit(node.rack, rack -> rack.add(node));
       nodes++;
+      nodesByZone.merge(node.rack.zone(), 1, Integer::sum);
     }
   }
 
@@ -30,6 +34,8 @@ final class Racks {
     if (node.isUp()) {
       edit(node.rack, rack -> rack.remove(node));
       nodes--;
+      nodesByZone.compute(
+          node.rack.zone(), (zone, count) -> count == null || count == 1 ? null : count - 1);
     }
   }
 
@@ -41,7 +47,11 @@ final class Racks {
   }
 
   int count() {
-    return byNumber.size();
+    return byRack.size();
+  }
+
+  Set<Integer> zones() {
+    return nodesByZone.keySet();
   }
 
   int nodes() {
@@ -62,7 +72,7 @@ final class Racks {
 
   /** The nodes in the rack of one that is up, emptiest first. */
   TreeSet<Holder> around(Holder node) {
-    return Objects.requireNonNull(byNumber.get(node.rack));
+    return Objects.requireNonNull(byRack.get(node.rack));
   }
 
   private void sort() {
@@ -76,16 +86,16 @@ final class Racks {
     unsorted.clear();
   }
 
-  private void edit(int number, Consumer<TreeSet<Holder>> change) {
+  private void edit(Rack place, Consumer<TreeSet<Holder>> change) {
     TreeSet<Holder> rack =
-        byNumber.computeIfAbsent(number, key -> new TreeSet<>(Holder.EMPTIEST_FIRST));
+        byRack.computeIfAbsent(place, key -> new TreeSet<>(Holder.EMPTIEST_FIRST));
     if (!rack.isEmpty()) {
       emptiestOfEach.remove(rack.first());
       fullestOfEach.remove(rack.last());
     }
     change.accept(rack);
     if (rack.isEmpty()) {
-      byNumber.remove(number);
+      byRack.remove(place);
     } else {
       emptiestOfEach.add(rack.first());
       fullestOfEach.add(rack.last());

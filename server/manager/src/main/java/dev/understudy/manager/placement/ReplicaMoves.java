@@ -3,14 +3,19 @@ package dev.understudy.manager.placement;
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Plans copies: off draining nodes, out of shared racks, and from full nodes to empty ones. */
+/**
+ * Plans copies: off draining nodes, out of shared zones and racks, and from full nodes to empty
+ * ones.
+ */
 final class ReplicaMoves {
   /** How many of a rack's fullest nodes are tried as donors. */
   private static final int DONORS_PER_RACK = 4;
@@ -35,22 +40,22 @@ final class ReplicaMoves {
       moved = false;
       for (Holder node : draining) {
         for (Copyset copyset : List.copyOf(node.copysets)) {
-          moved |= replace(copyset, node, holdings.replicas);
+          moved |= replace(copyset, node, Crowding.ANY);
         }
       }
     }
   }
 
-  void spreadOverRacks() {
+  void spread() {
     for (Copyset copyset : holdings.needlesslyCrowded()) {
+      ToIntFunction<Holder> crowding = node -> node.mostCrowdingInItsPlace(copyset.without(node));
       Holder leaver =
-          copyset.holders.stream()
-              .filter(node -> node.crowding(copyset.without(node)) > 0)
-              .max(Comparator.comparingInt(node -> node.replicas))
-              .orElseThrow();
+          Collections.max(
+              copyset.holders,
+              Comparator.comparingInt(crowding).thenComparingInt(node -> node.replicas));
       boolean moved = true;
       while (moved) {
-        moved = replace(copyset, leaver, 0);
+        moved = replace(copyset, leaver, crowding.applyAsInt(leaver) - 1);
       }
     }
   }
@@ -125,7 +130,7 @@ final class ReplicaMoves {
       for (Holder from :
           holdings.racks.around(fullest).descendingSet().stream().limit(DONORS_PER_RACK).toList()) {
         if (from.replicas - to.replicas >= 2
-            && (from.replicas > band.low() || from.rack == to.rack)) {
+            && (from.replicas > band.low() || sharePlace(from, to))) {
           for (Copyset source : fewestStrangersFirst(from, to)) {
             if (tryCopy(source, from, to)) {
               return true;
@@ -135,6 +140,13 @@ final class ReplicaMoves {
       }
     }
     return false;
+  }
+
+  /** The nodes of a place that is too large to reach the mean are still even among themselves. */
+  private boolean sharePlace(Holder one, Holder other) {
+    return holdings.racks.zones().size() > 1
+        ? one.rack.zone() == other.rack.zone()
+        : one.rack.equals(other.rack);
   }
 
   /**
@@ -174,7 +186,7 @@ final class ReplicaMoves {
       Holder to =
           choice.choose(
               staying,
-              Math.min(from.crowding(staying), staying.size()),
+              from.mostCrowdingInItsPlace(staying),
               node -> from.replicas - node.replicas >= 2);
       if (to != null && tryCopy(source, from, to)) {
         return true;
@@ -183,11 +195,11 @@ final class ReplicaMoves {
     return false;
   }
 
-  /** Every move narrows a gap and crowds no rack further, so balancing comes to an end. */
+  /** Every move narrows a gap and adds no crowding, so balancing comes to an end. */
   private boolean tryCopy(Copyset source, Holder from, Holder to) {
     List<Holder> staying = source.without(from);
     return from.replicas - to.replicas >= 2
-        && to.crowding(staying) <= Math.min(from.crowding(staying), staying.size())
+        && to.crowding(staying) <= from.mostCrowdingInItsPlace(staying)
         && plan.isHealthy(source)
         && plan.copy(source, from, to, heat.heavy());
   }

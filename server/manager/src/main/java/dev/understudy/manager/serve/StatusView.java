@@ -14,6 +14,7 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -167,7 +168,7 @@ public final class StatusView {
     List<NodeStatus> page =
         state.entries().stream()
             .filter(entry -> entry.record().node() >= ask.fromNode())
-            .filter(entry -> ask.rack() < 0 || entry.record().rack() == ask.rack())
+            .filter(entry -> ask.rack() == null || entry.record().rack().equals(ask.rack()))
             .limit(limit + 1L)
             .map(this::node)
             .toList();
@@ -284,7 +285,8 @@ public final class StatusView {
     boolean up = record.health() == Health.UP;
     return new NodeStatus(
         record.node(),
-        record.rack(),
+        record.rack().zone(),
+        record.rack().number(),
         record.address(),
         up && record.draining() ? drained : record.health().name().toLowerCase(Locale.ROOT),
         entry.partitionCount(),
@@ -294,18 +296,21 @@ public final class StatusView {
   }
 
   private ManagerStatus manager(Seat seat) {
-    return new ManagerStatus(seat.id(), seat.address(), seat.voter(), raft.isReachable(seat.id()));
+    return new ManagerStatus(
+        seat.id(), seat.address(), seat.voter(), raft.isReachable(seat.id()), raft.zoneOf(seat));
   }
 
   private List<RackStatus> racks() {
-    Map<Integer, RackStatus> racks = new TreeMap<>();
+    Map<Rack, RackStatus> racks = new TreeMap<>();
     for (NodeEntry entry : state.entries()) {
-      int rack = entry.record().rack();
-      RackStatus sum = racks.getOrDefault(rack, new RackStatus(rack, 0, 0, 0, 0));
+      Rack rack = entry.record().rack();
+      RackStatus sum =
+          racks.getOrDefault(rack, new RackStatus(rack.zone(), rack.number(), 0, 0, 0, 0));
       racks.put(
           rack,
           new RackStatus(
-              rack,
+              rack.zone(),
+              rack.number(),
               sum.nodes() + 1,
               sum.nodesUp() + (entry.record().health().isAlive() ? 1 : 0),
               sum.replicas() + entry.partitionCount(),
@@ -379,6 +384,10 @@ public final class StatusView {
               + " `restore --give-up`");
     }
     warnings.addAll(Rollout.warnings(state));
+    warnings.addAll(spreadWarnings());
+    if (fleet != null) {
+      fleet.zoneOutages().warnings().limit(SAMPLE / 5).forEach(warnings::add);
+    }
     if (alone > 0) {
       warnings.add(alone + " partitions save writes on ONE disk");
     }
@@ -414,6 +423,20 @@ public final class StatusView {
       }
     }
     return warnings;
+  }
+
+  private List<String> spreadWarnings() {
+    if (!state.isLaidOut()) {
+      return List.of();
+    }
+    return SpreadWarnings.of(
+        state.entries().stream()
+            .map(NodeEntry::record)
+            .filter(node -> !node.draining())
+            .map(NodeRecord::rack)
+            .toList(),
+        raft.seats().stream().filter(Seat::voter).map(raft::zoneOf).toList(),
+        state.plan().replicas());
   }
 
   /** Partitions that have a primary, but refuse every call until an operator resumes them. */

@@ -36,8 +36,8 @@ final class FirstFormat {
       int schema,
       Health health,
       boolean draining) {
-    NodeRecord migrated() {
-      return new NodeRecord(life, rack, address, earlierBoots, List.of(), schema, health, draining);
+    StoredNode migrated() {
+      return new StoredNode(life, rack, address, earlierBoots, List.of(), schema, health, draining);
     }
   }
 

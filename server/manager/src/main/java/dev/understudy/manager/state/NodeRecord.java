@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Standing;
 import java.util.List;
 
@@ -17,7 +18,7 @@ import java.util.List;
  */
 public record NodeRecord(
     Member life,
-    int rack,
+    Rack rack,
     Address address,
     List<Mark> earlierBoots,
     List<Long> provenBoots,

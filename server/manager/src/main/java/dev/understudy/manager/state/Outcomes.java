@@ -96,7 +96,8 @@ public final class Outcomes {
       Doubts.@Nullable Saved savedDoubts,
       List<KnownDisk> replacedDisks,
       List<Address> unseatedManagers,
-      List<Address> seatedManagers) {
+      List<Address> seatedManagers,
+      List<Integer> zonesOfNodes) {
     static final Codec<Rest> CODEC = Records.codec(Rest.class);
   }
 
@@ -105,7 +106,7 @@ public final class Outcomes {
       @Nullable ClusterPlan plan,
       List<byte[]> newSchemas,
       byte[] enabledSchema,
-      List<NodeRecord> nodes,
+      List<StoredNode> nodes,
       List<Integer> removedNodes,
       List<Mark> marks,
       @Nullable LayoutStep layout,
@@ -142,7 +143,7 @@ public final class Outcomes {
             plan,
             newSchemas,
             enabledSchema,
-            nodes,
+            nodes.stream().map(StoredNode::of).toList(),
             removedNodes,
             marks,
             layout,
@@ -162,7 +163,8 @@ public final class Outcomes {
             savedDoubts,
             replacedDisks,
             unseatedManagers,
-            seatedManagers),
+            seatedManagers,
+            nodes.stream().map(node -> node.rack().zone()).toList()),
         out);
     return out.toBytes();
   }
@@ -176,7 +178,8 @@ public final class Outcomes {
       throw new MalformedException(
           "the managers' log has format " + format + ", and this build reads 1 to " + FORMAT);
     }
-    Outcomes batch = of(BODY.decode(in), ConfigList.CODEC.decode(in));
+    Body body = BODY.decode(in);
+    Outcomes batch = of(body, ConfigList.CODEC.decode(in));
     if (format == FORMAT) {
       Rest rest = Rest.CODEC.decode(in);
       batch.notes.addAll(rest.notes());
@@ -188,6 +191,9 @@ public final class Outcomes {
       batch.replacedDisks.addAll(rest.replacedDisks());
       batch.unseatedManagers.addAll(rest.unseatedManagers());
       batch.seatedManagers.addAll(rest.seatedManagers());
+      for (int i = 0; i < rest.zonesOfNodes().size(); i++) {
+        batch.nodes.set(i, body.nodes().get(i).inZone(rest.zonesOfNodes().get(i)));
+      }
     }
     return batch;
   }
@@ -197,7 +203,7 @@ public final class Outcomes {
     batch.plan = body.plan();
     batch.newSchemas.addAll(body.newSchemas());
     batch.enabledSchema = body.enabledSchema();
-    batch.nodes.addAll(body.nodes());
+    body.nodes().forEach(node -> batch.nodes.add(node.inZone(0)));
     batch.removedNodes.addAll(body.removedNodes());
     batch.marks.addAll(body.marks());
     batch.layout = body.layout();

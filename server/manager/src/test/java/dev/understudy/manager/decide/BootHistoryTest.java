@@ -8,6 +8,7 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Rack;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -22,7 +23,14 @@ class BootHistoryTest {
 
   private static NodeRecord registered(long boot, Mark... history) {
     return new NodeRecord(
-        life(boot), 0, new Address("n", 1), List.of(history), List.of(), 0, Health.UP, false);
+        life(boot),
+        Rack.of(0),
+        new Address("n", 1),
+        List.of(history),
+        List.of(),
+        0,
+        Health.UP,
+        false);
   }
 
   @Test

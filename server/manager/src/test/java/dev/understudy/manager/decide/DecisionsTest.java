@@ -24,6 +24,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Openings;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Event;
 import java.time.Duration;
@@ -270,7 +271,7 @@ class DecisionsTest {
       boolean restarted = how == Node.PROVEN || how == Node.REBOOTED;
       return new NodeRecord(
           restarted ? new Member(node, 100 + node, 2) : firstLife(node),
-          node,
+          Rack.of(node),
           new Address("n" + node, 1),
           List.of(),
           how == Node.PROVEN ? List.of(1L) : List.of(),

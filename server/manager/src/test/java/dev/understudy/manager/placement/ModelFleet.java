@@ -2,6 +2,7 @@ package dev.understudy.manager.placement;
 
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
 
 /** Plays the manager's part: keeps each partition's members, primary first, and makes the moves. */
 final class ModelFleet {
-  final Map<Integer, Integer> rackOf = new TreeMap<>();
+  final Map<Integer, Rack> rackOf = new TreeMap<>();
   final int[][] members;
   final Placement placement;
   int copies;
@@ -37,17 +38,21 @@ final class ModelFleet {
 
   static List<Site> sites(int machines, int racks, int loops) {
     return IntStream.range(0, machines * loops)
-        .mapToObj(i -> new Site(NodeIds.of(i / loops, i % loops), i / loops % racks))
+        .mapToObj(i -> new Site(NodeIds.of(i / loops, i % loops), Rack.of(i / loops % racks)))
         .toList();
   }
 
   void add(int node, int rack) {
+    add(node, Rack.of(rack));
+  }
+
+  void add(int node, Rack rack) {
     rackOf.put(node, rack);
     placement.setNode(node, rack, Use.UP);
   }
 
   int rack(int node) {
-    return Objects.requireNonNull(rackOf.get(node));
+    return Objects.requireNonNull(rackOf.get(node)).number();
   }
 
   void set(int partition, int[] nodes) {
@@ -133,7 +138,15 @@ final class ModelFleet {
   /** The fewest racks that any partition spans. */
   long leastRacks() {
     return Arrays.stream(members)
-        .mapToLong(nodes -> Arrays.stream(nodes).map(this::rack).distinct().count())
+        .mapToLong(nodes -> Arrays.stream(nodes).mapToObj(rackOf::get).distinct().count())
+        .min()
+        .orElseThrow();
+  }
+
+  long leastZones() {
+    return Arrays.stream(members)
+        .mapToLong(
+            nodes -> Arrays.stream(nodes).map(node -> rackOf.get(node).zone()).distinct().count())
         .min()
         .orElseThrow();
   }

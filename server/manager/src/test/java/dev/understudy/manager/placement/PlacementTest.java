@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IntSummaryStatistics;
@@ -58,7 +59,7 @@ class PlacementTest {
     for (int[] members : new ModelFleet(sites, 240, 3, 8).members) {
       assertEquals(1, Arrays.stream(members).map(NodeIds::loop).distinct().count());
     }
-    sites.add(new Site(NodeIds.of(0, 2), 0));
+    sites.add(new Site(NodeIds.of(0, 2), Rack.of(0)));
     ModelFleet uneven = new ModelFleet(sites, 240, 3, 8);
     assertEquals(3, uneven.leastRacks());
     assertTrue(uneven.replicas().getMin() > 0);
@@ -120,7 +121,7 @@ class PlacementTest {
   @Test
   void drainingEmptiesANode() {
     ModelFleet fleet = fleet(12, 6, 900);
-    fleet.placement.setNode(5, fleet.rack(5), Use.DRAINING);
+    fleet.placement.setNode(5, fleet.rackOf.get(5), Use.DRAINING);
     fleet.settle();
     assertTrue(
         Arrays.stream(fleet.members).flatMapToInt(Arrays::stream).noneMatch(node -> node == 5));

@@ -12,6 +12,7 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
@@ -47,7 +48,8 @@ class ClusterStateTest {
     for (int node = 0; node < 4; node++) {
       Address address = new Address("n" + node, 1);
       batch.nodes.add(
-          new NodeRecord(life(node), node, address, List.of(), List.of(), 0, Health.UP, false));
+          new NodeRecord(
+              life(node), Rack.of(node), address, List.of(), List.of(), 0, Health.UP, false));
       batch.marks.add(new Mark(life(node), 10 + node));
     }
     ClusterState state = empty();

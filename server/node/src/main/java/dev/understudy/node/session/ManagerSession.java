@@ -8,6 +8,7 @@ import dev.understudy.protocol.Era;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.ReportMessage;
@@ -98,7 +99,7 @@ public final class ManagerSession implements Managers {
       NodeState state,
       byte[] schema,
       int loops,
-      int rack,
+      Rack rack,
       Address self,
       List<Address> managers,
       Listener listener) {

@@ -9,6 +9,7 @@ package dev.understudy.workload.scenario;
 public record Fleet(
     int nodes,
     int racks,
+    int zones,
     int managers,
     int partitions,
     int replicas,
@@ -16,11 +17,20 @@ public record Fleet(
     long networkMbit,
     long rackUplinkMbit,
     long latencyNanos,
+    long zoneLatencyNanos,
     long diskSyncNanos,
     long diskMbPerSecond,
     long ballastBytes) {
 
   public int rackOf(int node) {
     return node % racks;
+  }
+
+  public int zoneOfNode(int node) {
+    return rackOf(node) % zones;
+  }
+
+  public int zoneOfManager(int manager) {
+    return manager % zones;
   }
 }

@@ -30,6 +30,7 @@ final class Keys {
 
   static final Key<Long> NODES = new Key<>("nodes", whole(1, 100_000), 6L);
   static final Key<Long> RACKS = new Key<>("racks", whole(1, 100_000), 3L);
+  static final Key<Long> ZONES = new Key<>("zones", whole(1, 100_000), 1L);
   static final Key<Long> MANAGERS = new Key<>("managers", whole(1, 9), 3L);
   static final Key<Long> PARTITIONS = new Key<>("partitions", whole(1, 10_000_000), 60L);
   static final Key<Long> REPLICAS = new Key<>("replicas", whole(1, 7), 3L);
@@ -37,6 +38,7 @@ final class Keys {
   static final Key<Long> NETWORK = new Key<>("network_mbit", whole(1, 10_000_000), 10_000L);
   static final Key<Long> UPLINK = new Key<>("rack_uplink_mbit", whole(0, 1_000_000_000), 0L);
   static final Key<Long> LATENCY = new Key<>("latency", time(1000), 250_000L);
+  static final Key<Long> ZONE_LATENCY = new Key<>("zone_latency", time(1000), MILLISECOND);
   static final Key<Long> DISK_SYNC = new Key<>("disk_sync", TIME, MILLISECOND);
   static final Key<Long> DISK_RATE = new Key<>("disk_mb_s", whole(1, 1_000_000), 400L);
   static final Key<Long> BALLAST = new Key<>("ballast", size(0, 1_000_000_000_000L), 0L);
@@ -44,6 +46,7 @@ final class Keys {
       List.of(
           NODES,
           RACKS,
+          ZONES,
           MANAGERS,
           PARTITIONS,
           REPLICAS,
@@ -51,6 +54,7 @@ final class Keys {
           NETWORK,
           UPLINK,
           LATENCY,
+          ZONE_LATENCY,
           DISK_SYNC,
           DISK_RATE,
           BALLAST);

@@ -135,9 +135,16 @@ final class ScenarioReader {
 
   private static Fleet fleet(Table table) {
     int nodes = table.count(Keys.NODES);
+    int zones = fewerThanNodes(table, Keys.ZONES, nodes);
+    int racks = fewerThanNodes(table, Keys.RACKS, nodes);
+    table.require(
+        Keys.ZONES.name(),
+        zones <= racks || !table.has(Keys.RACKS),
+        zones + " is more than the " + racks + " racks");
     return new Fleet(
         nodes,
-        fewerThanNodes(table, Keys.RACKS, nodes),
+        Math.max(racks, zones),
+        zones,
         table.count(Keys.MANAGERS),
         table.count(Keys.PARTITIONS),
         fewerThanNodes(table, Keys.REPLICAS, nodes),
@@ -145,6 +152,7 @@ final class ScenarioReader {
         table.get(Keys.NETWORK),
         table.get(Keys.UPLINK),
         table.get(Keys.LATENCY),
+        table.get(Keys.ZONE_LATENCY),
         table.get(Keys.DISK_SYNC),
         table.get(Keys.DISK_RATE),
         table.get(Keys.BALLAST));
@@ -239,6 +247,7 @@ final class ScenarioReader {
           switch (target.kind()) {
             case NODE -> fleet.nodes() - 1;
             case RACK -> fleet.racks() - 1;
+            case ZONE -> fleet.zones() - 1;
             case MANAGER -> target.argument().equals(Target.LEADER) ? -1 : fleet.managers() - 1;
             case CLIENT -> traffic.clients() - 1;
             case ANY -> fleet.nodes();

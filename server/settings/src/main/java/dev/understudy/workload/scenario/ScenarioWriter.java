@@ -28,6 +28,7 @@ final class ScenarioWriter {
     header("[fleet]");
     always(Keys.NODES, (long) fleet.nodes());
     always(Keys.RACKS, (long) fleet.racks());
+    put(Keys.ZONES, (long) fleet.zones());
     always(Keys.MANAGERS, (long) fleet.managers());
     always(Keys.PARTITIONS, (long) fleet.partitions());
     put(Keys.REPLICAS, (long) fleet.replicas());
@@ -35,6 +36,7 @@ final class ScenarioWriter {
     put(Keys.NETWORK, fleet.networkMbit());
     put(Keys.UPLINK, fleet.rackUplinkMbit());
     put(Keys.LATENCY, fleet.latencyNanos());
+    put(Keys.ZONE_LATENCY, fleet.zoneLatencyNanos());
     put(Keys.DISK_SYNC, fleet.diskSyncNanos());
     put(Keys.DISK_RATE, fleet.diskMbPerSecond());
     put(Keys.BALLAST, fleet.ballastBytes());

@@ -14,6 +14,7 @@ public record Target(Kind kind, String argument) {
   public enum Kind {
     NODE,
     RACK,
+    ZONE,
     MANAGER,
     CLIENT,
     PRIMARY,
@@ -41,7 +42,7 @@ public record Target(Kind kind, String argument) {
     boolean number = argument.matches("[0-9]{1,9}");
     String expected =
         switch (kind) {
-          case NODE, RACK, CLIENT, ANY -> number ? null : kind + ":2";
+          case NODE, RACK, ZONE, CLIENT, ANY -> number ? null : kind + ":2";
           case MANAGER -> number || argument.equals(LEADER) ? null : "manager:0 or manager:leader";
           case PRIMARY, BACKUP, BACKUPS -> argument.isEmpty() ? kind + ":u42" : null;
           case NODES, MANAGERS, CLIENTS, ALL -> colon < 0 ? null : kind + ", with no colon";

@@ -60,6 +60,7 @@ public final class Targets {
                   Integer.parseInt(argument),
                   node -> node < fleet.nodes(),
                   node -> node + fleet.racks()));
+      case ZONE -> zone(Integer.parseInt(argument));
       case PRIMARY ->
           machines(
               Role.NODE,
@@ -81,6 +82,14 @@ public final class Targets {
       case ALL ->
           Stream.concat(every(Role.NODE, fleet.nodes()), every(Role.MANAGER, fleet.managers()));
     };
+  }
+
+  private Stream<ProcessId> zone(int zone) {
+    Fleet fleet = scenario.fleet();
+    return Stream.concat(
+        every(Role.NODE, fleet.nodes()).filter(node -> fleet.zoneOfNode(node.index()) == zone),
+        every(Role.MANAGER, fleet.managers())
+            .filter(manager -> fleet.zoneOfManager(manager.index()) == zone));
   }
 
   private Stream<Route> route(String key) {

@@ -44,7 +44,21 @@ class ScenarioTest {
   void readsValuesAndDefaults() {
     Scenario scenario = Scenario.read(Path.of("../../scenarios/fleet-rack-loss.toml"));
     assertEquals(
-        new Fleet(4000, 80, 5, 300_000, 3, 1, 10_000, 0, 250_000, 1_000_000, 400, 60_000_000),
+        new Fleet(
+            4000,
+            80,
+            1,
+            5,
+            300_000,
+            3,
+            1,
+            10_000,
+            0,
+            250_000,
+            1_000_000,
+            1_000_000,
+            400,
+            60_000_000),
         scenario.fleet());
     assertEquals(1000, scenario.workload().keep());
     assertEquals(20, scenario.workload().mix().get("mark_read"));
