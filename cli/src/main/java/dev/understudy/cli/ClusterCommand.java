@@ -71,16 +71,15 @@ final class ClusterCommand {
       throws IOException {
     try (LocalCluster cluster = LocalCluster.in(directory.path);
         Operations operations = cluster.operations()) {
-      // Nodes go first, since newer managers may rely on what only newer nodes do.
       List<LocalProcess> chosen =
           names == null
               ? cluster.processes().stream()
                   .sorted(Comparator.comparing(process -> !process.isNode()))
                   .toList()
               : names.stream().map(name -> cluster.process(Names.machine(name))).toList();
-      if (shouldAnswer(cluster)) {
-        // This fails at once, with the reason, if they run a release that cannot work with this.
-        operations.status();
+      if (cluster.shouldAnswer()) {
+        // It also fails if they cannot work with this release, which would convert a node's files.
+        cluster.checkService(operations);
       }
       // Waiting for a whole cluster here would make this machine miss its rack's turn.
       Predicate<Status> mayGoOn = byRack ? status -> true : ClusterCommand::canSpareOne;
@@ -96,6 +95,9 @@ final class ClusterCommand {
         if (byRack) {
           operations.complete(new OperatorMessage.TakeTurn(group.getKey()));
         }
+        if (group.getValue().stream().anyMatch(LocalProcess::isNode)) {
+          cluster.checkService(operations);
+        }
         System.err.printf("Restarting %s (%d of %d)%n", group.getKey(), ++done, groups.size());
         LocalProcess.stop("TERM", group.getValue());
         cluster.await(operations, cluster.start(group.getValue()), mayGoOn, RECOVERY_LIMIT);
@@ -104,16 +106,6 @@ final class ClusterCommand {
       System.out.println("Restarted " + chosen.size() + " processes.");
     }
     return 0;
-  }
-
-  /** Then it is asked before a stopped process is started, which would convert its files. */
-  private static boolean shouldAnswer(LocalCluster cluster) {
-    List<LocalProcess> managers =
-        cluster.processes().stream().filter(process -> !process.isNode()).toList();
-    long running = managers.stream().filter(LocalProcess::isRunning).count();
-    // A manager that is stopped here may be needed for a majority with those of other machines.
-    return cluster.processes().stream().anyMatch(LocalProcess::isRunning)
-        && (running == managers.size() || 2 * running > cluster.shape().managers());
   }
 
   @Command(

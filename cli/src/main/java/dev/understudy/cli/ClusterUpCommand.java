@@ -11,7 +11,6 @@ import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.process.FixedSettings;
-import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Hosts;
 import dev.understudy.process.support.Json;
 import dev.understudy.process.support.Ranges;
@@ -25,7 +24,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -115,6 +113,9 @@ final class ClusterUpCommand implements Callable<Integer> {
     boolean existed = ClusterFile.existsIn(directory);
     try (LocalCluster cluster = new LocalCluster(directory, false, this::plan);
         Operations operations = cluster.operations()) {
+      if (existed && cluster.shouldAnswer() && cluster.changesService()) {
+        cluster.checkService(operations);
+      }
       List<LocalProcess> started = cluster.start(cluster.processes());
       System.err.printf(
           "Started %d of %d processes; their logs are in %s%n",
@@ -161,9 +162,7 @@ final class ClusterUpCommand implements Callable<Integer> {
         file.shape().host(),
         file.shape().hosts().stream().map(host -> host.split("/", -1)[0]).toList());
     // The service as the nodes will get it, since options that were not given are remembered.
-    CommandLine.populateCommand(
-            new ServiceOptions(), file.launch().service().toArray(String[]::new))
-        .bind();
+    file.launch().serviceOptions().bind();
     return file;
   }
 

@@ -60,6 +60,7 @@ public final class Main {
     commands.put("call", CallCommand.class);
     commands.put("gateway", GatewayCommand.class);
     commands.put("dashboard", DashboardCommand.class);
+    commands.put("check-service", OperatorCommands.CheckService.class);
     commands.put("drain", OperatorCommands.Drain.class);
     commands.put("undrain", OperatorCommands.Undrain.class);
     commands.put("remove-node", OperatorCommands.RemoveNode.class);

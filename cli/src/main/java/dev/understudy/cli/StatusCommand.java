@@ -106,6 +106,7 @@ final class StatusCommand implements Callable<Integer> {
     }
     fields.put("cluster", "%016x".formatted(status.cluster()));
     fields.put("cluster_address", addressOf(status));
+    fields.put("feature_level", status.featureLevel());
     fields.put("unavailable", status.unavailable());
     fields.put("awaited", status.awaitedMachines().stream().map(id -> "node:" + id).toList());
     fields.put("restoring", status.restoring());
@@ -133,7 +134,9 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private static void print(Status status, @Nullable PartitionStatus partition) {
-    System.out.printf("Cluster %016x, led by manager:%d%n", status.cluster(), status.leader());
+    System.out.printf(
+        "Cluster %016x, led by manager:%d, at feature level %d%n",
+        status.cluster(), status.leader(), status.featureLevel());
     System.out.println(
         Operations.summary(status) + ", " + status.requestsPerSecond() + " requests/s");
     System.out.println("Address: " + addressOf(status));

@@ -65,7 +65,8 @@ public final class Fleets {
         some(down, id -> new CopyStatus(id, 3, 165, id * 1_000_000L, 60_000_000, 60 - id)),
         List.of(new PartitionLoad(42, 12_345)),
         List.of(),
-        some(Math.min(1, down), first -> "rack " + lostRack + " is down"));
+        some(Math.min(1, down), first -> "rack " + lostRack + " is down"),
+        1);
   }
 
   private static NodeStatus node(int id, int racks, String state) {

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +59,32 @@ class LineageTest {
       saved.down();
       restored.down();
     }
+  }
+
+  @Test
+  void aJarThatWouldBeRefusedStopsNoNode() throws Exception {
+    OneNode cluster = new OneNode(scratch, "cluster");
+    Object[] first = version("-g", "", "Pay");
+    Object[] swapped = version("-g", "", "Swapped");
+    String reason = "would refuse a node with this service";
+    try {
+      cluster.up(first).run("check-service", version("-g", "", "Pay")).exits(0);
+      String started = Files.readString(cluster.directory.resolve("cluster.json"));
+
+      cluster.run("check-service", swapped).refuses(1, reason);
+      cluster.starting(swapped).refuses(1, reason);
+      Files.copy(classOf(swapped), classOf(first), StandardCopyOption.REPLACE_EXISTING);
+      Run.start(scratch, "cluster", "restart", "--dir", cluster.directory).refuses(1, reason);
+
+      assertEquals(started, Files.readString(cluster.directory.resolve("cluster.json")));
+      cluster.run("call", "pay", "ann", "bob").exits(0);
+    } finally {
+      cluster.down();
+    }
+  }
+
+  private static Path classOf(Object[] version) {
+    return Path.of(version[1].toString().replace("--classpath=", ""), "Impl.class");
   }
 
   @Test

@@ -1,10 +1,12 @@
 package dev.understudy.cli.cluster;
 
+import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.options.StoreKind;
 import dev.understudy.workload.scenario.Settings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import picocli.CommandLine;
 
 /**
  * How a machine's processes are started. Unlike the {@link ClusterLayout}, most of it may change
@@ -32,6 +34,11 @@ public record Launch(
   public static Launch of(Settings settings) {
     return new Launch(
         StoreKind.of(settings), 0, 0, false, false, 0, List.of(), List.of(), List.of(), List.of());
+  }
+
+  /** Loads the service afresh, since its jar may have been overwritten. */
+  public ServiceOptions serviceOptions() {
+    return CommandLine.populateCommand(new ServiceOptions(), service.toArray(String[]::new));
   }
 
   public Launch withTuning(List<String> options) {

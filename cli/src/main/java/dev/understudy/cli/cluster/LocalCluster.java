@@ -110,6 +110,33 @@ public final class LocalCluster implements AutoCloseable {
     return new Operations(shape().managerAddresses(), security(Rights.OPERATOR));
   }
 
+  /** Whether a majority of the managers is likely to be running. */
+  public boolean shouldAnswer() {
+    List<LocalProcess> managers = processes().stream().filter(each -> !each.isNode()).toList();
+    long running = managers.stream().filter(LocalProcess::isRunning).count();
+    // A manager that is stopped here may be needed for a majority with those of other machines.
+    return processes().stream().anyMatch(LocalProcess::isRunning)
+        && (running == managers.size() || 2 * running > shape().managers());
+  }
+
+  /** Whether the plan has other options for the service than are on record. */
+  public synchronized boolean changesService() throws IOException {
+    return !ClusterFile.read(root).launch().service().equals(file.launch().service());
+  }
+
+  /** Fails if the managers would refuse a node that started here now. */
+  public void checkService(Operations operations) throws IOException {
+    if (processes().stream().anyMatch(LocalProcess::isNode)) {
+      operations.requireAdmissible(launch().serviceOptions());
+    } else {
+      operations.status();
+    }
+  }
+
+  private synchronized Launch launch() {
+    return file.launch();
+  }
+
   /** Starts those that are down, and returns them. If a port is taken, it starts none. */
   public synchronized List<LocalProcess> start(Collection<LocalProcess> wanted) throws IOException {
     List<LocalProcess> down =

@@ -38,6 +38,10 @@ final class Limits {
       if (fault.kind() == Kind.ROLL) {
         throw new IllegalArgumentException("a drill has no supervisor for a roll; `sim` has");
       }
+      if (fault.kind() == Kind.UPGRADE || fault.kind() == Kind.DOWNGRADE) {
+        throw new IllegalArgumentException(
+            "a drill has no other build for " + fault.kind() + "; `sim` plays one");
+      }
       if (namesClients(fault.target()) && !POSSIBLE_ON_CLIENTS.contains(fault.kind())) {
         throw new IllegalArgumentException(
             "a drill cannot inject "

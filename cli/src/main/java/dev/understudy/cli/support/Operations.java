@@ -2,22 +2,26 @@ package dev.understudy.cli.support;
 
 import dev.understudy.env.Address;
 import dev.understudy.manager.Operator;
+import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.AskNodes;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.CheckService;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
+import dev.understudy.protocol.operations.OperatorMessage.ServiceChecked;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +67,14 @@ public final class Operations implements AutoCloseable {
 
   public Status status() {
     return ask(new AskStatus(), Status.class);
+  }
+
+  /** Fails, with the reason, if the managers would refuse a node that hosts this service. */
+  public void requireAdmissible(ServiceOptions service) throws IOException {
+    String objection = ask(new CheckService(service.schema()), ServiceChecked.class).objection();
+    if (objection != null) {
+      throw new Failure("the cluster would refuse a node with this service: " + objection);
+    }
   }
 
   public List<NodeStatus> nodes() {

@@ -10,6 +10,12 @@ import java.util.random.RandomGenerator;
  * exception that escapes a callback stops the process.
  */
 public interface Environment {
+  /**
+   * The highest feature level that this build has. A release raises it if it can send or store
+   * anything that the one before would misread or must not ignore.
+   */
+  int BUILD_LEVEL = 1;
+
   /** Monotonic time in nanoseconds, read afresh on each call. It is always positive. */
   long nanos();
 
@@ -72,6 +78,11 @@ public interface Environment {
   /** The share of the heap that long-lived objects take, from 0 to 1. The emulator says 0. */
   default double heapShare() {
     return 0;
+  }
+
+  /** This process's {@link #BUILD_LEVEL}. The emulator plays later builds with it. */
+  default int buildLevel() {
+    return BUILD_LEVEL;
   }
 
   /** For how long the loop, and then each worker that has started, has had work so far. */

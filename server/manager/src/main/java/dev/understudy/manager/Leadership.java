@@ -9,6 +9,7 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.Callers;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.link.NodeLinks;
+import dev.understudy.manager.serve.Builds;
 import dev.understudy.manager.serve.Debts;
 import dev.understudy.manager.serve.Departures;
 import dev.understudy.manager.serve.Operations;
@@ -69,7 +70,9 @@ final class Leadership implements NodeLinks.Listener {
     planner = new Planner(state, agenda, judges, raft::propose, options.policy(), pusher);
     planner.expectCommitsToTake(raft.syncNanos());
     departures = new Departures(state, agenda, fleet);
-    operations = new Operations(state, agenda, fleet, planner, raft);
+    Builds builds = new Builds(state, fleet, raft, options.id(), env.buildLevel());
+    builds.watch(agenda, planner);
+    operations = new Operations(state, agenda, fleet, planner, raft, builds);
     debts = new Debts(state, fleet, operations.view());
     statuses = new StatusQueue(agenda, status);
     stragglers = new Stragglers(env, options.address(), raft, state, planner::onSeated);
@@ -307,6 +310,7 @@ final class Leadership implements NodeLinks.Listener {
                     judges.vitals().intervalNanos(view) / 1_000_000,
                     debts.of(view, report),
                     fleet.views().size(),
-                    links.managers())));
+                    links.managers(),
+                    state.level())));
   }
 }

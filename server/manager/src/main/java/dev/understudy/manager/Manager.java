@@ -83,6 +83,7 @@ public final class Manager {
     switchboard = new Switchboard(env, 0, self());
     callers = new Callers(env, switchboard::cluster);
     switchboard.onGreeting(callers::onGreeting);
+    switchboard.obeyManagers();
     links =
         new NodeLinks(
             env,
@@ -158,6 +159,11 @@ public final class Manager {
     return !state.isLaidOut() && callers.includeAnOlderCluster();
   }
 
+  /** The feature level that is enabled as far as it has applied the log. */
+  public int level() {
+    return state.level();
+  }
+
   /** A partition's configuration as applied here; null until the cluster is laid out. */
   public @Nullable Config config(int partition) {
     return state.hasPartition(partition) ? state.config(partition) : null;
@@ -167,7 +173,7 @@ public final class Manager {
   public OperatorMessage.Status status() {
     StatusView view =
         leadership == null
-            ? new StatusView(state, raft, null, null)
+            ? new StatusView(state, raft, null, null, null)
             : leadership.operations().view();
     return view.status(messages);
   }
@@ -273,6 +279,7 @@ public final class Manager {
     @Override
     public void apply(long term, long index, byte[] command) {
       Outcomes batch = Outcomes.decode(command);
+      switchboard.enableLevel(batch.level);
       state.apply(term, index, batch);
       dropped = state.isLaidOut() ? null : dropped;
       if (batch.doubtsConfirmed) {
@@ -305,7 +312,9 @@ public final class Manager {
 
     @Override
     public void restore(byte[] chunk) {
-      state.restore(Outcomes.decode(chunk));
+      Outcomes batch = Outcomes.decode(chunk);
+      switchboard.enableLevel(batch.level);
+      state.restore(batch);
       dropped = state.isLaidOut() ? null : dropped;
     }
 

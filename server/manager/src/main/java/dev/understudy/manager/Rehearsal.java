@@ -104,7 +104,7 @@ final class Rehearsal implements ClusterState.Listener {
             new ReportMessage.Synced(
                 1, 1, index, 0, false, PARTITIONS, addresses, new byte[0], List.of()),
             new ReportMessage.Ack(index),
-            new ReportMessage.Reported(1, 1, 1, 1, Debt.NONE, NODES, addresses));
+            new ReportMessage.Reported(1, 1, 1, 1, Debt.NONE, NODES, addresses, 1));
     for (int node = 0; node < EXCHANGES; node++) {
       Encoder out = new Encoder(256);
       messages.forEach(message -> ReportMessage.CODEC.encode(message, out));

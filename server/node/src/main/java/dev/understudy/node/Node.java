@@ -14,6 +14,7 @@ import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
 import dev.understudy.node.session.StartNotice;
+import dev.understudy.node.session.StoredLevel;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.NodeIds;
@@ -46,6 +47,7 @@ public final class Node {
   private final Service service;
   private final Observer observer;
   private final long bootNanos;
+  private final StoredLevel level;
   private @Nullable NodeLog openLog;
   private @Nullable Running running;
   private @Nullable CallMeter meter;
@@ -59,6 +61,7 @@ public final class Node {
     this.service = service;
     this.observer = observer;
     this.bootNanos = env.nanos();
+    this.level = new StoredLevel(env);
   }
 
   /** Starts a node. Without disk stores, state is kept in memory and checkpointed to files. */
@@ -70,14 +73,20 @@ public final class Node {
       Observer observer) {
     Node node = new Node(env, options, service, observer);
     new StartNotice(env, options.node(), options.managers(), () -> node.hasArrived).schedule();
+    node.level.read(() -> node.open(diskStores));
+    return node;
+  }
+
+  private void open(@Nullable List<? extends DiskStore> diskStores) {
     SharedLog.open(
         env,
         options.node(),
         options.log(),
         observer,
         log -> {
-          node.openLog = log;
+          openLog = log;
           Switchboard switchboard = new Switchboard(env, log.cluster(), log.self());
+          level.applyTo(switchboard);
           NodeStates.open(
               env,
               switchboard,
@@ -86,9 +95,8 @@ public final class Node {
               options.state(),
               diskStores,
               observer,
-              state -> node.running = node.new Running(switchboard, log, state));
+              state -> running = new Running(switchboard, log, state));
         });
-    return node;
   }
 
   /**
@@ -254,6 +262,11 @@ public final class Node {
         setVersion();
         calls.setGate(service.gate(schema, partitions));
       }
+    }
+
+    @Override
+    public void onLevel(int enabled) {
+      level.onEnabled(enabled, parts.switchboard());
     }
 
     private void setVersion() {

@@ -63,6 +63,7 @@ public final class ManagerRole implements Role, Observer {
               status.underReplicated())
           .gauge("partitions_unavailable", "Partitions with no live primary.", status.unavailable())
           .gauge("partitions_alone", "Partitions that take writes on one disk.", status.alone())
+          .gauge("feature_level", "The feature level that is enabled.", status.featureLevel())
           .gauge("nodes", "Registered nodes.", status.nodes())
           .gauge("nodes_up", "Nodes that are up.", status.nodesUp())
           .gauge("copies_running", "Full copies in progress.", status.copiesRunning())

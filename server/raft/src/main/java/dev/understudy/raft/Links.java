@@ -80,6 +80,12 @@ final class Links {
     return channel != null && channel.isOpen() ? channel.unacknowledgedNanos() : 0;
   }
 
+  /** See {@link Raft#buildLevel}. */
+  int buildLevel(Address to) {
+    Link link = outgoing.get(to);
+    return link == null || link.channel == null ? 0 : link.buildLevel;
+  }
+
   /** Whether the last dial found no such host, or nothing listening. Silence shows neither. */
   boolean isVacant(Address address) {
     return vacant.contains(address);
@@ -107,6 +113,7 @@ final class Links {
     private @Nullable Channel<Envelope> channel;
     private @Nullable Address speaker;
     private long heardAtTick = ticks;
+    private int buildLevel;
     private boolean worked;
     private boolean replacesBroken;
 
@@ -134,6 +141,7 @@ final class Links {
     @Override
     public void onOpen(Channel<Envelope> opened, Hello hello) {
       channel = opened;
+      buildLevel = hello.levels().built();
       if (dialled == null) {
         incoming.add(this);
       } else {

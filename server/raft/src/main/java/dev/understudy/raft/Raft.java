@@ -106,6 +106,9 @@ public interface Raft {
   /** On the leader, whether that manager has answered lately. */
   boolean isReachable(int id);
 
+  /** The feature level of that manager's build, or 0 unless this one is connected to it. */
+  int buildLevel(Address manager);
+
   /**
    * Starts adding a manager, as a learner that is promoted when it has caught up. Safe to repeat.
    *

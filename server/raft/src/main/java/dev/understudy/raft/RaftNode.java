@@ -180,6 +180,11 @@ final class RaftNode implements Raft {
   }
 
   @Override
+  public int buildLevel(Address manager) {
+    return replica == null ? 0 : replica.links.buildLevel(manager);
+  }
+
+  @Override
   public String add(int id, Address address) {
     return changeSeats(seating -> seating.add(id, address));
   }

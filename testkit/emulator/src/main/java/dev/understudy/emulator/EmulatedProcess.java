@@ -31,6 +31,7 @@ final class EmulatedProcess implements Environment {
   private static final int[] RARITIES = {0, 0, 0, 200, 20, 3};
 
   final Machine machine;
+  private final int buildLevel;
   final Sockets sockets;
   final Workers workers = new Workers(this);
   final Ticks ticks = new Ticks(this);
@@ -53,6 +54,7 @@ final class EmulatedProcess implements Environment {
 
   EmulatedProcess(Machine machine) {
     this.machine = machine;
+    buildLevel = machine.buildLevel;
     random = new SeededRandom(machine.random.nextLong());
     sockets = new Sockets(this);
     disk = new EmulatedDisk(this);
@@ -278,6 +280,11 @@ final class EmulatedProcess implements Environment {
             machine.world.monitor.onEvent(machine, partition, event);
           });
     }
+  }
+
+  @Override
+  public int buildLevel() {
+    return buildLevel;
   }
 
   @Override

@@ -34,6 +34,7 @@ public final class Machine {
   @Nullable String haltReason;
   byte[] bootMemory = new byte[0];
   Identity identity = Identity.any(Rights.ALL);
+  int buildLevel = Environment.BUILD_LEVEL;
   boolean powered = true;
   boolean isolated;
   boolean portClosed;
@@ -102,6 +103,11 @@ public final class Machine {
   /** Makes others see its connections as they would under TLS with that certificate. */
   public void certify(Identity holder) {
     identity = holder;
+  }
+
+  /** Sets {@link Environment#buildLevel} for the processes that start here from now on. */
+  public void install(int level) {
+    buildLevel = level;
   }
 
   /** Makes all work take this share of its price, as on a slower or faster machine. */

@@ -1,5 +1,6 @@
 package dev.understudy.emulator;
 
+import dev.understudy.env.Environment;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,6 +44,7 @@ public final class World implements AutoCloseable {
       new PriorityQueue<>(Comparator.comparingLong(Action::time).thenComparingLong(Action::order));
   private long actionCount;
   private long now;
+  private int buildLevel = Environment.BUILD_LEVEL;
 
   record Breakpoint(String machine, long nanos, Runnable task) {}
 
@@ -76,9 +78,15 @@ public final class World implements AutoCloseable {
     Shard shard = shards[(sharesUplink ? rack : index) % shards.length];
     Machine machine = new Machine(this, shard, index, name, rack);
     machine.drive().onDamage = () -> monitor.onHarm(machine, Monitor.Harm.DAMAGED);
+    machine.install(buildLevel);
     fabric.plugIn(machine);
     machines.add(machine);
     return machine;
+  }
+
+  /** See {@link Machine#install}. It is for the machines that are added from now on. */
+  public void install(int level) {
+    buildLevel = level;
   }
 
   public List<Machine> machines() {

@@ -134,6 +134,11 @@ final class Cluster implements Targets.View {
     nodes.stream().filter(node -> !joiners.contains(node)).forEach(Host::release);
   }
 
+  /** Whether the node is part of the first placement. */
+  boolean isFounder(Host node) {
+    return joining.stream().noneMatch(each -> each.role() == Role.NODE && host(each).equals(node));
+  }
+
   void join(Host host) {
     if (joiners.remove(host)) {
       host.release();

@@ -56,6 +56,11 @@ final class Host {
   /** Whether it has stopped, saying that its disks hold a last copy. */
   boolean leftWithLastCopy;
 
+  /** The feature level of the build that it last started with, and the highest so far. */
+  int level;
+
+  int highestLevel;
+
   /** What runs on each loop, if it is a node. */
   final @Nullable Node[] nodes;
 
@@ -299,6 +304,8 @@ final class Host {
       int loop = each;
       Machine machine = loops.get(loop);
       Environment env = machine.start();
+      level = env.buildLevel();
+      highestLevel = Math.max(highestLevel, level);
       Consumer<Runnable> notStarted = Runnable::run;
       List<Consumer<Runnable>> farewell = new ArrayList<>(List.of(notStarted));
       env.schedule(0, () -> farewell.set(0, program.start(loop, machine, env)));

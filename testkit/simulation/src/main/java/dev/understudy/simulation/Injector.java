@@ -83,6 +83,10 @@ final class Injector {
     } else if (fault.kind() == Kind.ROLL) {
       roll(fault, hit);
       return;
+    } else if (Upgrades.isStep(fault)) {
+      hit.forEach(host -> Upgrades.install(host, fault.kind() == Kind.UPGRADE));
+      restart(fault, hit);
+      return;
     }
     List<Runnable> undo = new ArrayList<>();
     if (fault.kind() == Kind.CUT) {
@@ -176,7 +180,8 @@ final class Injector {
       case POWER_LOSS -> stop(host, Machine::powerLoss);
       case WIPE -> stop(damage(host), Machine::wipe);
       case ROLLBACK -> stop(damage(host), machine -> rollbacks.rollBack(machine, fault));
-      case RESTART, ROLL -> throw new IllegalStateException("a restart ends in its own time");
+      case RESTART, ROLL, UPGRADE, DOWNGRADE ->
+          throw new IllegalStateException("a restart ends in its own time");
       case CORRUPT_DISK -> {
         damage(host).loops.forEach(this::corrupt);
         yield host::revive;
@@ -233,7 +238,7 @@ final class Injector {
    */
   private Runnable hitClient(Fault fault, Host host) {
     return switch (fault.kind()) {
-      case KILL, POWER_LOSS, WIPE, ROLLBACK, RESTART -> {
+      case KILL, POWER_LOSS, WIPE, ROLLBACK, RESTART, UPGRADE, DOWNGRADE -> {
         Runnable thaw = mark(Fault.of(0, Kind.PAUSE, List.of(), 0), host);
         Runnable rejoin = mark(Fault.of(0, Kind.ISOLATE, List.of(), 0), host);
         yield () -> {

@@ -6,10 +6,12 @@ import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.log.SharedLog;
 import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.simulation.trace.Sighting;
 import dev.understudy.simulation.trace.Step;
 import java.time.Duration;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges how processes end and what they complain of: only a fault that explains it is an excuse.
@@ -24,6 +26,9 @@ final class Mishaps implements Monitor {
   private final Harms harms;
   private final Alarms alarms;
   private final boolean tracing;
+
+  /** Null unless the scenario has two builds. */
+  @Nullable Upgrades upgrades;
 
   Mishaps(World world, Cluster cluster, Watch watch, Harms harms, boolean tracing) {
     this.harms = harms;
@@ -92,7 +97,10 @@ final class Mishaps implements Monitor {
   public void onHalt(long nanos, Machine machine, String reason) {
     watch.note(nanos, machine.name(), "HALT " + reason);
     Host host = cluster.hostOf(machine);
-    if (host != null && host.mayHalt) {
+    Upgrades operator = upgrades;
+    if (host != null && operator != null && reason.contains(Levels.TOO_OLD)) {
+      world.after(Duration.ZERO, () -> operator.onRefused(host));
+    } else if (host != null && host.mayHalt) {
       world.after(Duration.ZERO, host::onHalted);
     } else {
       watch.verdicts.broken("halt", -1, machine + ": " + reason);

@@ -92,7 +92,12 @@ final class Run implements Injector.Listener {
     harms = new Harms(world, cluster, watch.checkers, scenario.settings());
     circumstances = new Circumstances(world, cluster, watch.checkers, harms);
     meter = new Meter(world, cluster, watch);
-    world.monitor(new Mishaps(world, cluster, watch, harms, options.trace != null));
+    Mishaps mishaps = new Mishaps(world, cluster, watch, harms, options.trace != null);
+    world.monitor(mishaps);
+    if (scenario.faults().stream().anyMatch(Upgrades::isStep)) {
+      mishaps.upgrades = new Upgrades(world, cluster, watch.verdicts, this::onDisturbance);
+      mishaps.upgrades.watch();
+    }
     world.takeRareBranches(
         scenario.settings().share("rare_branches", 0)
             > new SeededRandom(options.seed).nextDouble());

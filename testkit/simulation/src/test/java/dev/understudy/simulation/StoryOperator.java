@@ -4,7 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.emulator.Machine;
 import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
 import dev.understudy.manager.Operator;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -33,11 +35,20 @@ final class StoryOperator {
     this(story, story.cluster.managerAddresses);
   }
 
+  /** With a tool of that feature level. */
+  StoryOperator(Story story, int buildLevel) {
+    this(story, story.cluster.managerAddresses, buildLevel);
+  }
+
   StoryOperator(Story story, List<Address> managers) {
+    this(story, managers, Environment.BUILD_LEVEL);
+  }
+
+  private StoryOperator(Story story, List<Address> managers, int buildLevel) {
     this.story = story;
-    operator =
-        new Operator(
-            story.world.add("operator:" + story.world.machines().size()).start(), managers);
+    Machine machine = story.world.add("operator:" + story.world.machines().size());
+    machine.install(buildLevel);
+    operator = new Operator(machine.start(), managers);
   }
 
   <R extends Reply> R ask(Request request, Class<R> expected) {

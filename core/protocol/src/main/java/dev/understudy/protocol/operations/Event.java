@@ -52,6 +52,7 @@ public record Event(
     ONE_COPY,
     ALARM,
     /** It has more work than time, while its peers have not. */
-    NODE_SATURATED
+    NODE_SATURATED,
+    LEVEL_ENABLED
   }
 }

@@ -98,6 +98,12 @@ public sealed interface OperatorMessage {
   /** Adds the lineage of a backup's schema to the cluster's. Answered with {@link Progress}. */
   record Inherit(byte[] savedSchema) implements Request {}
 
+  /** Asks whether a node with that schema would be admitted. */
+  record CheckService(byte[] schema) implements Request {}
+
+  /** The objection is null if it would. */
+  record ServiceChecked(@Nullable String objection) implements Reply {}
+
   record Refused(String reason) implements Reply {}
 
   /** The manager does not lead. Operators never see this: their client follows it. */
@@ -164,7 +170,8 @@ public sealed interface OperatorMessage {
       List<CopyStatus> copies,
       List<PartitionLoad> hotPartitions,
       List<Integer> awaitedMachines,
-      List<String> warnings)
+      List<String> warnings,
+      int featureLevel)
       implements Reply {}
 
   record ManagerStatus(int id, Address address, boolean voter, boolean reachable, int zone) {}
@@ -273,5 +280,7 @@ public sealed interface OperatorMessage {
           .with(23, RecoverAll.class)
           .with(24, RecoveryOfAll.class)
           .with(25, TakeTurn.class)
-          .with(26, Inherit.class);
+          .with(26, Inherit.class)
+          .with(27, CheckService.class)
+          .with(28, ServiceChecked.class);
 }

@@ -201,7 +201,8 @@ public sealed interface ReportMessage {
       long intervalMillis,
       Debt debt,
       int fleetSize,
-      List<NodeAddress> managers)
+      List<NodeAddress> managers,
+      int level)
       implements FromLeader {}
 
   /** All of the node's complaints. They go to every manager, and lapse unless they are repeated. */

@@ -294,9 +294,13 @@ public final class Channel<M> {
       }
       dialAccepted = hello.refusal().isEmpty();
       Identity listener = Objects.requireNonNull(connection).identity();
+      String unfit = hello.objectionToListener(listener, Objects.requireNonNull(dialedFor));
+      if (unfit.isEmpty()) {
+        switchboard.onAnswered(dialedFor, hello);
+      }
       String objection = switchboard.objection(hello, false);
       if (objection.isEmpty()) {
-        objection = hello.objectionToListener(listener, Objects.requireNonNull(dialedFor));
+        objection = unfit;
       }
       if (objection.isEmpty()) {
         open(listener, hello);

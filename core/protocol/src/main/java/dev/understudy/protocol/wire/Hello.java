@@ -11,10 +11,13 @@ import dev.understudy.protocol.NodeIds;
  * @param cluster the cluster's id, or 0 from a side that has yet to learn it
  * @param sender the node or manager that speaks; {@link Member#NOBODY} from a client
  * @param refusal why the accepting side will close the connection, or empty
- * @param revision which additions to the protocol the sender understands. Release 0.1.0 sends none,
- *     which counts as 0, and ignores the other side's.
+ * @param revision tells the releases from before feature levels, so that each is refused in words.
+ *     Release 0.1.0 sends none, which counts as 0.
+ * @param levels zeros from those releases. They do not bind a client, which gets only the messages
+ *     that it asks for.
  */
-public record Hello(long cluster, Purpose purpose, Member sender, String refusal, int revision) {
+public record Hello(
+    long cluster, Purpose purpose, Member sender, String refusal, int revision, Levels levels) {
   /** The version of every wire format that clients use. */
   public static final int PROTOCOL_VERSION = 1;
 
@@ -32,13 +35,14 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
 
   private static final int MAGIC = 0x59445355;
   private static final Codec<Body> BODY = Records.codec(Body.class);
+  private static final Codec<Levels> LEVELS = Records.growing(Levels.class);
 
   static final Codec<Hello> CODEC =
       Codec.of(
           (hello, out) -> {
             Body body = new Body(hello.cluster, hello.purpose, hello.sender, hello.refusal);
             BODY.encode(body, out.putInt(MAGIC).putInt(hello.version()));
-            out.putVar(hello.revision);
+            LEVELS.encode(hello.levels, out.putVar(hello.revision));
           },
           in -> {
             if (in.getInt() != MAGIC) {
@@ -51,7 +55,9 @@ public record Hello(long cluster, Purpose purpose, Member sender, String refusal
             }
             Body body = BODY.decode(in);
             int revision = in.remaining() > 0 ? in.getVarInt() : 0;
-            return new Hello(body.cluster, body.purpose, body.sender, body.refusal, revision);
+            Levels levels = revision < REVISION ? new Levels(0, 0) : LEVELS.decode(in);
+            return new Hello(
+                body.cluster, body.purpose, body.sender, body.refusal, revision, levels);
           });
 
   /** Every release must be able to read why it is refused. */

@@ -40,6 +40,8 @@ public final class Switchboard {
   private long quietUntilNanos;
   private long cluster;
   private Member self;
+  private int level = Levels.FIRST;
+  private boolean obeysManagers;
 
   /** The cluster is 0 until it is known. */
   public Switchboard(Environment env, long cluster, Member self) {
@@ -56,6 +58,43 @@ public final class Switchboard {
 
   public long cluster() {
     return cluster;
+  }
+
+  /** The enabled feature level, as far as this process knows. It may use nothing of a later one. */
+  public int level() {
+    return level;
+  }
+
+  /** Keeps older builds out from now on, or stops this process if it is one. */
+  public void enableLevel(int enabled) {
+    if (enabled > env.buildLevel()) {
+      env.halt(Levels.tooOld("this process", env.buildLevel(), enabled));
+    } else {
+      level = Math.max(level, enabled);
+    }
+  }
+
+  /** Has the process stop when a manager that it dials knows its build to be too old. */
+  public void obeyManagers() {
+    obeysManagers = true;
+  }
+
+  /** Takes the greeting of a listener whose certificate allows it to serve what was dialled. */
+  void onAnswered(Hello.Purpose dialed, Hello hello) {
+    if (obeysManagers
+        && dialed.isServedBy(Rights.MANAGER)
+        && !isForeign(hello)
+        && hello.levels().enabled() > env.buildLevel()) {
+      enableLevel(hello.levels().enabled());
+    }
+  }
+
+  private Levels levels() {
+    return new Levels(level, env.buildLevel());
+  }
+
+  private boolean isForeign(Hello hello) {
+    return cluster != 0 && hello.cluster() != 0 && hello.cluster() != cluster;
   }
 
   /** Makes small frames wait this long for more messages. With 0 they leave with their turn. */
@@ -91,7 +130,8 @@ public final class Switchboard {
   }
 
   void greet(Connection connection, Hello.Purpose purpose, String refusal) {
-    byte[] frame = Hello.CODEC.toBytes(new Hello(cluster, purpose, self, refusal, Hello.REVISION));
+    byte[] frame =
+        Hello.CODEC.toBytes(new Hello(cluster, purpose, self, refusal, Hello.REVISION, levels()));
     if (purpose == Hello.Purpose.REPLICATION && refusal.isEmpty()) {
       frame = Arrays.copyOf(frame, PEER_GREETING_BYTES);
     }
@@ -100,10 +140,16 @@ public final class Switchboard {
 
   /** What is wrong with the other side's greeting, or empty. */
   String objection(Hello hello, boolean itDialed) {
-    if (cluster != 0 && hello.cluster() != 0 && hello.cluster() != cluster) {
+    if (isForeign(hello)) {
       return "cluster %016x cannot talk to cluster %016x".formatted(hello.cluster(), cluster);
     }
     String outdated = hello.objectionToRevision(itDialed);
+    if (outdated.isEmpty() && !hello.purpose().isOpenTo(Rights.CLIENT)) {
+      outdated =
+          itDialed
+              ? Levels.objection(hello.levels(), levels())
+              : Levels.objection(levels(), hello.levels());
+    }
     return outdated.isEmpty() ? hello.refusal() : outdated;
   }
 

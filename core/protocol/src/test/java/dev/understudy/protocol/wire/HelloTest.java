@@ -14,12 +14,12 @@ class HelloTest {
   @Test
   void onlyAClientOfTheLastReleaseIsTalkedTo() {
     for (Hello.Purpose purpose : Hello.Purpose.values()) {
-      Hello last = new Hello(1, purpose, Member.NOBODY, "", 5);
+      Hello last = new Hello(1, purpose, Member.NOBODY, "", 5, new Levels(0, 0));
       assertEquals(purpose.isOpenTo(Rights.CLIENT), last.objectionToRevision(true).isEmpty());
       assertTrue(last.objectionToRevision(false).contains("stop every node and manager"));
       assertEquals(
           purpose.isOpenTo(Rights.CLIENT) ? "upgrade the client" : "stop every node and manager",
-          new Hello(1, purpose, Member.NOBODY, "", 4)
+          new Hello(1, purpose, Member.NOBODY, "", 4, new Levels(0, 0))
               .objectionToRevision(true)
               .split("[:,] ", -1)[1]);
     }
@@ -34,14 +34,15 @@ class HelloTest {
   }
 
   private static Hello ofRevision(int revision) {
-    return new Hello(7, Hello.Purpose.REPORTS, new Member(1, 2, 3), "", revision);
+    return new Hello(7, Hello.Purpose.REPORTS, new Member(1, 2, 3), "", revision, new Levels(0, 0));
   }
 
   @Test
   void aGreetingThatEndsBeforeItsRevisionIsOfTheFirstRelease() {
     byte[] bytes = Hello.CODEC.toBytes(ofRevision(1));
     assertEquals(ofRevision(1), Hello.CODEC.decode(new Decoder(bytes, 0, bytes.length)));
-    assertEquals(ofRevision(0), Hello.CODEC.decode(new Decoder(bytes, 0, bytes.length - 1)));
+    int added = 1 + Records.growing(Levels.class).toBytes(new Levels(0, 0)).length;
+    assertEquals(ofRevision(0), Hello.CODEC.decode(new Decoder(bytes, 0, bytes.length - added)));
   }
 
   @Test
@@ -53,7 +54,7 @@ class HelloTest {
   }
 
   private static int versionOf(Hello.Purpose purpose, String refusal) {
-    Hello hello = new Hello(1, purpose, Member.NOBODY, refusal, Hello.REVISION);
+    Hello hello = new Hello(1, purpose, Member.NOBODY, refusal, Hello.REVISION, new Levels(0, 0));
     return new Decoder(Hello.CODEC.toBytes(hello), Integer.BYTES, Integer.BYTES).getInt();
   }
 

@@ -82,7 +82,9 @@ class SwitchboardTest {
 
   @Test
   void aDialersTextIsNeitherSentBackNorLogged() {
-    Hello hello = new Hello(CLUSTER, Hello.Purpose.CALLS, Member.NOBODY, "ALARM", Hello.REVISION);
+    Hello hello =
+        new Hello(
+            CLUSTER, Hello.Purpose.CALLS, Member.NOBODY, "ALARM", Hello.REVISION, new Levels(0, 0));
     byte[] frame = Hello.CODEC.toBytes(hello);
     List<String> refusals = new ArrayList<>();
     Receiver replies =

@@ -30,6 +30,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -313,6 +314,20 @@ public final class Planner {
           registrar.inherit(savedSchema, round);
           round.afterCommit.add(then);
         });
+  }
+
+  /** Enables the level that is due when the next batch is decided, and then calls back. */
+  public void enableLevel(IntSupplier due, Runnable then) {
+    submit(
+        round -> {
+          registrar.enableLevel(due.getAsInt(), round);
+          round.afterCommit.add(then);
+        });
+  }
+
+  /** Why a node with that schema would be refused now, or null. */
+  public @Nullable String objectionTo(byte[] schema) {
+    return registrar.objectionTo(schema, new Round(state));
   }
 
   public void onSeated(List<Address> managers) {

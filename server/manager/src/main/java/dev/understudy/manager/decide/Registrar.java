@@ -13,6 +13,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Admissions;
 import dev.understudy.service.Schemas;
 import java.util.ArrayList;
@@ -108,7 +109,11 @@ final class Registrar {
       reject(link, "another process has taken its place as " + view.name(), round);
       return true;
     }
-    String objection = Admissions.objection(form.schema(), withAllAdmitted(round));
+    int level = Math.max(state.level(), round.batch.level);
+    String objection =
+        link.levels().built() < level
+            ? Levels.tooOld("it", link.levels().built(), level)
+            : objectionTo(form.schema(), round);
     if (objection == null && view != null && mayStillRun(view)) {
       if (!fleet.wasHeardSince(view, application.sinceNanos() + LAST_WORDS_NANOS)) {
         fleet.probe(view);
@@ -129,6 +134,22 @@ final class Registrar {
     // In the same batch, or the news that has waited for the node would reach it first.
     answer(link, form, round);
     return true;
+  }
+
+  @Nullable String objectionTo(byte[] schema, Round round) {
+    return Admissions.objection(schema, withAllAdmitted(round));
+  }
+
+  /** It must come before a batch's registrations, which it may have to refuse. */
+  void enableLevel(int level, Round round) {
+    if (level > state.level()) {
+      round.batch.level = level;
+      facts.agenda.reached("manager: a feature level is enabled");
+      facts.agenda.note(
+          Event.Kind.LEVEL_ENABLED,
+          NodeIds.NONE,
+          "feature level " + level + " is enabled, and older builds are refused");
+    }
   }
 
   /** A deposed leader, which may have missed the node's admission, cannot commit. */

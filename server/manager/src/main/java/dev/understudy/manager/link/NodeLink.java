@@ -9,6 +9,7 @@ import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Levels;
 import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public final class NodeLink {
   private final Channel<ReportMessage> channel;
   private final Observer observer;
   private final long cluster;
+  private final Levels levels;
   private final LongSupplier epoch;
   private long toldEpoch;
   private @Nullable Charter toldCharter;
@@ -32,6 +34,7 @@ public final class NodeLink {
   NodeLink(Hello hello, Channel<ReportMessage> channel, LongSupplier epoch, Observer observer) {
     this.life = hello.sender();
     this.cluster = hello.cluster();
+    this.levels = hello.levels();
     this.epoch = epoch;
     this.channel = channel;
     this.observer = observer;
@@ -44,6 +47,11 @@ public final class NodeLink {
   /** The cluster that the node was in when it dialled, or 0. */
   public long cluster() {
     return cluster;
+  }
+
+  /** As they were when the node dialled. */
+  public Levels levels() {
+    return levels;
   }
 
   /** The synced version in its last ping, or -1 before the first. */

@@ -36,13 +36,14 @@ public final class Operations {
   private final WriteOffs writeOffs;
   private final RestartTurns turns;
 
-  public Operations(ClusterState state, Agenda agenda, Fleet fleet, Planner planner, Raft raft) {
+  public Operations(
+      ClusterState state, Agenda agenda, Fleet fleet, Planner planner, Raft raft, Builds builds) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
     this.planner = planner;
     this.raft = raft;
-    view = new StatusView(state, raft, fleet, planner);
+    view = new StatusView(state, raft, fleet, planner, builds);
     inspector = new Inspector(state, agenda, fleet, planner);
     recoveries = new Recoveries(state, agenda, fleet, planner, view, inspector);
     forgotten = new ForgottenHistories(state, planner, inspector);
@@ -99,6 +100,9 @@ public final class Operations {
       reply.accept(turns.ask(take.group(), agenda.now(), recovery()));
     } else if (request instanceof OperatorMessage.Inherit inherit && exists(0, reply)) {
       inherit(inherit.savedSchema(), reply);
+    } else if (request instanceof OperatorMessage.CheckService check) {
+      String objection = planner.objectionTo(check.schema());
+      reply.accept(new OperatorMessage.ServiceChecked(objection));
     }
   }
 

@@ -43,13 +43,12 @@ final class Rollout {
     text.append(" until all nodes have the same");
     holders.forEach(
         (version, nodes) ->
-            text.append("; ")
-                .append(version)
-                .append(" is on ")
-                .append(
-                    nodes.size() > MOST_NAMED
-                        ? nodes.size() + " nodes"
-                        : String.join(", ", nodes)));
+            text.append("; ").append(version).append(" is on ").append(some(nodes, "nodes")));
     return List.of(text.toString());
+  }
+
+  /** The names, or how many they are. */
+  static String some(Set<String> names, String plural) {
+    return names.size() > MOST_NAMED ? names.size() + " " + plural : String.join(", ", names);
   }
 }

@@ -49,10 +49,16 @@ public final class StatusView {
   private final Raft raft;
   private final @Nullable Fleet fleet;
   private final @Nullable Planner planner;
+  private final @Nullable Builds builds;
 
   /** A follower has no fleet and no planner, and so knows of nothing that serves or is copied. */
   public StatusView(
-      ClusterState state, Raft raft, @Nullable Fleet fleet, @Nullable Planner planner) {
+      ClusterState state,
+      Raft raft,
+      @Nullable Fleet fleet,
+      @Nullable Planner planner,
+      @Nullable Builds builds) {
+    this.builds = builds;
     this.state = state;
     this.raft = raft;
     this.fleet = fleet;
@@ -111,7 +117,8 @@ public final class StatusView {
         copies.stream().limit(SAMPLE).toList(),
         hotPartitions(),
         machinesOf(waits.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
-        warnings(waits, (int) unsettled.stream().filter(this::lacksSecondMachine).count(), alone));
+        warnings(waits, (int) unsettled.stream().filter(this::lacksSecondMachine).count(), alone),
+        state.level());
   }
 
   List<Config> unavailable() {
@@ -387,6 +394,9 @@ public final class StatusView {
     warnings.addAll(spreadWarnings());
     if (fleet != null) {
       fleet.zoneOutages().warnings().limit(SAMPLE / 5).forEach(warnings::add);
+    }
+    if (builds != null) {
+      warnings.addAll(builds.warnings());
     }
     if (alone > 0) {
       warnings.add(alone + " partitions save writes on ONE disk");

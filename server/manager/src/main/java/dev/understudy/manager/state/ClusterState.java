@@ -12,6 +12,7 @@ import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.Charter;
+import dev.understudy.protocol.wire.Levels;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -61,6 +62,7 @@ public final class ClusterState {
   private long version;
   private long schemaVersion;
   private long reconfigurations;
+  private int level = Levels.FIRST;
 
   /** Hears of changes as they are applied. */
   public interface Listener {
@@ -102,6 +104,7 @@ public final class ClusterState {
       configs = new Config[plan.partitions()];
       shortSinceNanos = new long[plan.partitions()];
     }
+    level = Math.max(level, batch.level);
     schemas.addAll(batch.newSchemas);
     batch.nodes.forEach(this::putNode);
     if (batch.enabledSchema.length > 0) {
@@ -501,6 +504,11 @@ public final class ClusterState {
   /** What every node can run; empty until a node has registered. */
   public byte[] enabledSchema() {
     return enabledSchema;
+  }
+
+  /** The enabled feature level. */
+  public int level() {
+    return level;
   }
 
   /** That of the latest batch. */

@@ -69,6 +69,9 @@ public final class Outcomes {
   /** Those of them that have got a seat since. */
   public final List<Address> seatedManagers = new ArrayList<>();
 
+  /** The feature level that is enabled from here on, or 0 if it does not change. */
+  public int level;
+
   @Nullable Totals totals;
 
   /**
@@ -97,8 +100,9 @@ public final class Outcomes {
       List<KnownDisk> replacedDisks,
       List<Address> unseatedManagers,
       List<Address> seatedManagers,
-      List<Integer> zonesOfNodes) {
-    static final Codec<Rest> CODEC = Records.codec(Rest.class);
+      List<Integer> zonesOfNodes,
+      int level) {
+    static final Codec<Rest> CODEC = Records.growing(Rest.class);
   }
 
   /** Its notes are those of the formats before 3. */
@@ -125,6 +129,7 @@ public final class Outcomes {
     return plan == null
         && layout == null
         && versionFloor == 0
+        && level == 0
         && heard.isEmpty()
         && seatedManagers.isEmpty()
         && !doubtsConfirmed
@@ -164,7 +169,8 @@ public final class Outcomes {
             replacedDisks,
             unseatedManagers,
             seatedManagers,
-            nodes.stream().map(node -> node.rack().zone()).toList()),
+            nodes.stream().map(node -> node.rack().zone()).toList(),
+            level),
         out);
     return out.toBytes();
   }
@@ -184,6 +190,7 @@ public final class Outcomes {
       Rest rest = Rest.CODEC.decode(in);
       batch.notes.addAll(rest.notes());
       batch.doubt = rest.doubt();
+      batch.level = rest.level();
       batch.heard.addAll(rest.heard());
       batch.endedUnheard.addAll(rest.endedUnheard());
       batch.doubtsConfirmed = rest.doubtsConfirmed();

@@ -19,6 +19,7 @@ public final class Snapshot implements Iterator<byte[]> {
   public Snapshot(ClusterState state) {
     Outcomes first = new Outcomes();
     first.plan = state.hasPlan() ? state.plan() : null;
+    first.level = state.level();
     first.newSchemas.addAll(state.schemas);
     first.enabledSchema = state.enabledSchema();
     first.events.addAll(state.history());

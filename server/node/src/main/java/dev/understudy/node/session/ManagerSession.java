@@ -452,6 +452,7 @@ public final class ManagerSession implements Managers {
       if (message instanceof ReportMessage.Reported answer) {
         reporter.onReported(answer);
         heard.onReported(answer.raftTerm(), answer.version());
+        node.onLevel(answer.level());
         group.follow(answer.managers());
         group.setFleetSize(answer.fleetSize());
       } else if (message instanceof ReportMessage.Configs part) {

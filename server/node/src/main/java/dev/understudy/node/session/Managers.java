@@ -129,6 +129,9 @@ public interface Managers {
     /** The schema that every node can run. Called before {@link #onRegistered}, and on a change. */
     void onSchema(byte[] enabledSchema);
 
+    /** The feature level that the managers have enabled. */
+    default void onLevel(int enabled) {}
+
     /** Committed configurations, including those that no longer name this node. */
     void onConfigs(List<Config> configs);
 

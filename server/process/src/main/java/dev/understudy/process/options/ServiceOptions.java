@@ -102,6 +102,15 @@ public final class ServiceOptions {
         : KeptVersions.open(nodeDirectory, bound, entries().toList());
   }
 
+  /** The schema that a node with these options would register with. */
+  public byte[] schema() throws IOException {
+    BoundService bound = bind();
+    return bound.implementation().getClassLoader() != loader
+        ? bound.schema()
+        : new NamedService(bound, Classpath.versionOf(bound.implementation(), entries().toList()))
+            .schema();
+  }
+
   /** Loads a user's class, from {@code --classpath} or beside Understudy's own. */
   public Class<?> load(String name) {
     if (loader == null) {

@@ -131,7 +131,11 @@ public record Fault(
     /** An operator replaces the manager with one that has an empty disk. */
     REPLACE_MANAGER,
     /** A supervisor gives each an empty disk in turn, as soon as every process is ready. */
-    ROLL;
+    ROLL,
+    /** A planned restart with a build of the next feature level. */
+    UPGRADE,
+    /** The same with this build. An operator puts the other one back if it is refused. */
+    DOWNGRADE;
 
     /** The name in a scenario file. */
     @Override

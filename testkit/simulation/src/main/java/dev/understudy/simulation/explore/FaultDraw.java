@@ -55,7 +55,7 @@ final class FaultDraw {
     joined = ownFaults;
     kinds.add(dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
-    for (Kind kind : EnumSet.complementOf(EnumSet.of(Kind.ROLL))) {
+    for (Kind kind : EnumSet.range(Kind.KILL, Kind.REPLACE_MANAGER)) {
       if ((kind == Kind.SLOW_STORE || kind == Kind.CORRUPT_STORE)
           ? (onDisk && dice.oneIn(2))
           : dice.oneIn(3)) {

@@ -136,6 +136,10 @@ final class ScenarioDraw {
     if (base == null && !disaster && supervisor.oneIn(16)) {
       FaultDraw.addRoll(supervisor, faults, stormMillis);
     }
+    Dice releases = new Dice(SeededRandom.mix(seed, 140));
+    if (base == null && releases.oneIn(12)) {
+      UpgradeDraw.addTo(faults, releases, drawn.fleet(), stormMillis);
+    }
     // A file's limits are for its own faults. The promises hold under any.
     return new Scenario(
         drawn.fleet(),

@@ -1,0 +1,109 @@
+package dev.understudy.manager.serve;
+
+import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.raft.Raft;
+import dev.understudy.raft.Seat;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Has a feature level enabled once every node and manager is running a build that has it. One that
+ * is absent may be on its way back to an older build, so what it ran last does not count.
+ */
+public final class Builds {
+  private static final long PERIOD_NANOS = 500_000_000L;
+  private static final int ABSENT = 0;
+
+  private final ClusterState state;
+  private final Fleet fleet;
+  private final Raft raft;
+  private final int ownId;
+  private final int ownLevel;
+  private long askedNanos = Long.MAX_VALUE;
+
+  public Builds(ClusterState state, Fleet fleet, Raft raft, int ownId, int ownLevel) {
+    this.state = state;
+    this.fleet = fleet;
+    this.raft = raft;
+    this.ownId = ownId;
+    this.ownLevel = ownLevel;
+  }
+
+  /** Looks again and again, until nothing is left that this leader's build could enable. */
+  public void watch(Agenda agenda, Planner planner) {
+    if (state.level() < ownLevel) {
+      planner.enableLevel(
+          () -> levelToEnable(agenda.now()),
+          () -> agenda.after(PERIOD_NANOS, () -> watch(agenda, planner)));
+    }
+  }
+
+  private int levelToEnable(long now) {
+    int level = state.isLaidOut() ? namesByLevel().firstKey() : ABSENT;
+    // A node without peers can be gone, and still count as up.
+    if (level > state.level()
+        && !fleet.views().stream().allMatch(view -> fleet.wasHeardSince(view, askedNanos))) {
+      askedNanos = Math.min(askedNanos, now);
+      fleet.views().forEach(fleet::probe);
+      level = ABSENT;
+    } else {
+      askedNanos = Long.MAX_VALUE;
+    }
+    // Managers that were rebuilt or restored may have forgotten a level that nodes already use.
+    for (NodeView view : fleet.views()) {
+      NodeLink link = fleet.link(view);
+      level = Math.max(level, link == null ? ABSENT : link.levels().enabled());
+    }
+    return level;
+  }
+
+  /** Says what an upgrade waits for, if one has begun. */
+  List<String> warnings() {
+    TreeMap<Integer, Set<String>> names = namesByLevel();
+    int newest = names.lastKey();
+    if (newest <= state.level() || names.size() == 1) {
+      return List.of();
+    }
+    StringBuilder text =
+        new StringBuilder(
+            "feature level %d waits until every node and manager runs it, and until then you can go back"
+                .formatted(newest));
+    names.forEach(
+        (level, each) ->
+            text.append(level == ABSENT ? "; absent: " : "; level " + level + ": ")
+                .append(Rollout.some(each, "processes")));
+    return List.of(text.toString());
+  }
+
+  private TreeMap<Integer, Set<String>> namesByLevel() {
+    TreeMap<Integer, Set<String>> names = new TreeMap<>();
+    for (NodeView view : fleet.views()) {
+      NodeLink link = fleet.link(view);
+      int level =
+          link != null && view.health().isAlive() && !fleet.isMute(view)
+              ? link.levels().built()
+              : ABSENT;
+      add(names, level, NodeIds.processName(view.node()));
+    }
+    add(names, ownLevel, "manager:" + ownId);
+    for (Seat seat : raft.seats()) {
+      if (seat.id() != ownId) {
+        int level = raft.isReachable(seat.id()) ? raft.buildLevel(seat.address()) : ABSENT;
+        add(names, level, "manager:" + seat.id());
+      }
+    }
+    return names;
+  }
+
+  private static void add(TreeMap<Integer, Set<String>> names, int level, String name) {
+    names.computeIfAbsent(level, unused -> new LinkedHashSet<>()).add(name);
+  }
+}
