@@ -50,7 +50,7 @@ public final class Dashboard implements WebServer.Site {
       case "/api/history" -> ask(new AskHistory(Long.MAX_VALUE, EVENTS));
       case "/api/nodes" -> ask(new AskNodes(0, rack(query), OperatorMessage.MAX_PAGE));
       case "/api/failovers" -> ask(new AskTimeline());
-      
+
       case "/api/key" -> ask(new AskKey(parameter(query, "key")));
       default ->
           CompletableFuture.completedFuture(

@@ -288,5 +288,7 @@ public sealed interface OperatorMessage {
           .with(25, TakeTurn.class)
           .with(26, Inherit.class)
           .with(27, CheckService.class)
-          .with(28, ServiceChecked.class).with(80, AskTimeline.class).with(81, Timeline.class);
+          .with(28, ServiceChecked.class)
+          .with(80, AskTimeline.class)
+          .with(81, Timeline.class);
 }

@@ -19,7 +19,7 @@ final class DiskWatch {
   private static final int BETTER_FACTOR = 3;
 
   // These are in disk stalls.
-  private static final int STORE_STALLS = 2;
+  private static final int STORE_STALLS = 3;
   private static final int RECOVERY_STALLS = 4;
   private static final int MOST_HABIT_STALLS = 8;
   private static final int HOPELESS_STALLS = 20;
