@@ -158,8 +158,8 @@ final class Repairs {
           || missing == 0) {
         continue;
       }
-      long dueNanos =
-          fleet.zoneOutages().copyDueNanos(view, shortSinceNanos, policy.copyDelayNanos());
+      boolean cutOff = facts.cuts.areZonesCut(draft.primary().node(), view.node());
+long dueNanos = fleet.zoneOutages().copyDueNanos(view, cutOff, shortSinceNanos, policy.copyDelayNanos());
       boolean patient = !facts.hasPassed(dueNanos, draft);
       if (draft.isIntactFormer(former.node())) {
         boolean mayRecover =

@@ -31,6 +31,7 @@ public final class Cuts {
 
   private final Fleet fleet;
   private final Backoff penalties;
+final ZoneCuts zones;
   private final Map<Integer, Set<Integer>> partners = new HashMap<>();
   private final Map<Long, Spell> spells = new TreeMap<>();
 
@@ -38,7 +39,7 @@ public final class Cuts {
   private record Spell(NodeView one, NodeView other, long firstNanos, long lastNanos) {}
 
   public Cuts(Fleet fleet) {
-    this.fleet = fleet;
+    this.fleet = fleet; zones = new ZoneCuts(fleet);
     penalties = new Backoff(fleet.agenda, FIRST_NANOS, LONGEST_NANOS);
     fleet.agenda.every(LONGEST_NANOS, () -> spells.values().removeIf(this::isOver));
   }
@@ -46,7 +47,7 @@ public final class Cuts {
   void record(NodeView accuser, NodeView suspect) {
     int one = accuser.node();
     int other = suspect.node();
-    penalties.strike(key(one, other));
+    penalties.strike(key(one, other)); zones.note(accuser, suspect);
     onSeen(accuser, suspect);
     partners.computeIfAbsent(one, unused -> new TreeSet<>()).add(other);
     partners.computeIfAbsent(other, unused -> new TreeSet<>()).add(one);
@@ -56,7 +57,7 @@ public final class Cuts {
         one,
         accuser.name() + " gets nowhere with " + suspect.name() + ", which is alive");
     fleet.agenda.reviewAll(suspect.entry);
-    fleet.agenda.after(untilNanos(one, other) - fleet.agenda.now(), fleet::reviewStarved);
+    fleet.agenda.after(penalties.untilNanos(key(one, other)) - fleet.agenda.now(), fleet::reviewStarved);
   }
 
   /** One live node complains of another, whether that makes a cut or outvotes the suspect. */
@@ -71,9 +72,10 @@ public final class Cuts {
   }
 
   /** Names the lasting cuts for an operator. */
-  public Stream<String> warnings() {
-    return spells.values().stream()
-        .filter(this::isLasting)
+  public Stream<String> warnings() { return Stream.concat(zones.warnings(), warningsOfNodes()); }
+
+private Stream<String> warningsOfNodes() { return spells.values().stream()
+        .filter(spell -> isLasting(spell) && !areZonesCut(spell.one.node(), spell.other.node()))
         .filter(spell -> spell.one.health().isAlive() && spell.other.health().isAlive())
         .map(
             spell ->
@@ -102,18 +104,19 @@ public final class Cuts {
   }
 
   public boolean isCut(int one, int other) {
-    return penalties.isActive(key(one, other));
-  }
+    return penalties.isActive(key(one, other)) || areZonesCut(one, other); }
+
+public boolean areZonesCut(int one, int other) { return zones.separate(one, other); }
 
   public long untilNanos(int one, int other) {
-    return penalties.untilNanos(key(one, other));
+    return Math.max(penalties.untilNanos(key(one, other)), zones.untilNanos(one, other));
   }
 
   /** Whether the node has lately been cut from one of these. */
   public boolean isDoubted(int node, List<Member> others) {
     return !partners.isEmpty()
         && others.stream()
-            .anyMatch(other -> penalties.isRecent(key(node, other.node()), DOUBTED_LENGTHS));
+            .anyMatch(other -> penalties.isRecent(key(node, other.node()), DOUBTED_LENGTHS) || areZonesCut(node, other.node()));
   }
 
   /** From how many nodes it is cut now. */

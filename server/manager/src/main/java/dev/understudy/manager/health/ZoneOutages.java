@@ -25,11 +25,15 @@ public final class ZoneOutages {
     this.fleet = fleet;
   }
 
-  /** When a replica that is missing on that node since that time should be copied to another. */
-  public long copyDueNanos(NodeView view, long missingSinceNanos, long delayNanos) {
+  /**
+ * When a replica that is missing on that node since that time should be copied to another.
+ *
+ * @param cutOff whether the node's zone is cut from the primary's, and so is out for this partition
+ */
+  public long copyDueNanos(NodeView view, boolean cutOff, long missingSinceNanos, long delayNanos) {
     int zone = view.record.rack().zone();
     // A zone's machines come back one by one, so the last of them get the usual time from the end.
-    return outZones().contains(zone)
+    return cutOff || outZones().contains(zone)
         ? missingSinceNanos
             + Math.min(delayNanos, Long.MAX_VALUE / 2 / DELAYS_FOR_A_ZONE) * DELAYS_FOR_A_ZONE
         : Math.max(missingSinceNanos, endedNanos.getOrDefault(zone, 0L)) + delayNanos;
@@ -83,7 +87,7 @@ public final class ZoneOutages {
     return found;
   }
 
-  private void onEnded(int zone) {
+  void onEnded(int zone) {
     endedNanos.put(zone, fleet.agenda.now());
     for (NodeView view : fleet.views()) {
       if (view.record.rack().zone() == zone && !view.health().isAlive()) {

@@ -140,7 +140,11 @@ final class ScenarioDraw {
     if (base == null && releases.oneIn(12)) {
       UpgradeDraw.addTo(faults, releases, drawn.fleet(), stormMillis);
     }
-    // A file's limits are for its own faults. The promises hold under any.
+    Dice places = new Dice(SeededRandom.mix(seed, 170));
+if (base == null && !disaster && drawn.fleet().racks() >= 3 && places.oneIn(6)) {
+drawn = drawn.with("fleet.zones", places.pick(2, 3, 3));
+FaultDraw.addZoneFault(places, faults, stormMillis); }
+// A file's limits are for its own faults. The promises hold under any.
     return new Scenario(
         drawn.fleet(),
         drawn.workload(),

@@ -1,0 +1,106 @@
+package dev.understudy.simulation;
+
+import static dev.understudy.simulation.Seen.copyReceived;
+import static dev.understudy.simulation.Seen.decided;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.Event;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Eighteen nodes and three managers in three zones. A missing replica is usually copied after 2 s. */
+class ZonesTest {
+  private static Story inThreeZones(long seed) {
+    return new Story(seed, "fleet.nodes", 18, "fleet.racks", 6, "fleet.zones", 3, "fleet.partitions", 96, "settings.copy_delay", "2s");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aLostZoneIsWaitedForAndTakenBackWithoutACopy(int lost) {
+    try (Story story = inThreeZones(1)) {
+      StoryOperator operator = new StoryOperator(story);
+      assertEquals(List.of(), operator.status().warnings());
+      zone(story, lost).forEach(Machine::isolate);
+      story.run(ofSeconds(30));
+
+      assertEquals(96, operator.status().serving());
+      assertWarns(operator, "zone " + lost + " is out");
+
+      story.world.heal();
+      operator.awaitWhole();
+      assertEquals(0, story.count(copyReceived()));
+    }
+  }
+
+  @Test
+  void aZoneThatStaysAwayIsMadeGoodInTheOthers() {
+    try (Story story = inThreeZones(1)) {
+      zone(story, 1).forEach(Machine::isolate);
+      story.run(ofSeconds(118));
+      assertEquals(0, story.count(copyReceived()));
+
+      new StoryOperator(story).awaitWhole();
+    }
+  }
+
+  @Test
+  void aSingleNodeIsStillReplacedSoonAndInItsZone() {
+    try (Story story = inThreeZones(1)) {
+      story.node(story.primary()).isolate();
+      story.run(ofSeconds(3));
+      new StoryOperator(story).awaitWhole();
+
+      assertEquals(3, story.config().members().stream().map(each -> each.node() % 3).distinct().count());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aCutBetweenTwoZonesIsDecidedOnceAndCostsNoCopy(int whole) {
+    try (Story story = inThreeZones(1)) {
+      StoryOperator operator = new StoryOperator(story);
+      Runnable mend = story.world.cut(zone(story, (whole + 1) % 3), zone(story, (whole + 2) % 3));
+      story.run(ofSeconds(10));
+      long changes = operator.status().reconfigurations();
+      story.run(ofSeconds(30));
+
+      assertEquals(changes, operator.status().reconfigurations());
+      assertEquals(96, operator.status().serving());
+      assertEquals(0, story.count(decided(Event.Kind.NODE_STALLED)));
+      assertWarns(operator, "zones ");
+
+      mend.run();
+      operator.awaitWhole();
+      assertEquals(0, story.count(copyReceived()));
+    }
+  }
+
+  @Test
+  void statusSaysWhereTwoZonesFallShort() {
+    try (Story story = new Story(1, "fleet.nodes", 8, "fleet.racks", 4, "fleet.zones", 2)) {
+      StoryOperator operator = new StoryOperator(story);
+
+      assertWarns(operator, "2 zones cannot keep 3 replicas apart");
+      assertWarns(operator, "zone 0 has 2 of 3 managers");
+    }
+  }
+
+  private static void assertWarns(StoryOperator operator, String start) {
+    List<String> warnings = operator.status().warnings();
+    assertTrue(warnings.stream().anyMatch(each -> each.startsWith(start)), warnings.toString());
+  }
+
+  private static List<Machine> zone(Story story, int zone) {
+    return Stream.concat(
+            IntStream.range(0, 18).filter(node -> node % 3 == zone).mapToObj(story::node),
+            Stream.of(story.managers().get(zone)))
+        .toList();
+  }
+}
