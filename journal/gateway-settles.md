@@ -59,6 +59,9 @@ On real processes, clients pipelined 20,000 appends through an outage of 35 s, a
 node-redis and redis-py 4.3, whose programs did the resending. ioredis itself failed the rest of a partly answered `pipeline()`. It still resends what was sent behind that pipeline, which then passes the failed part (`GatewayRestartTest`).
 The gateway cannot prevent that. Nothing on the wire says where a pipeline ends, a cut can split even replies that are sent together, and the dropped write may never have reached it. The manual warns of it.
 
+Refusing in both runs was weighed too. What the gateway sees is a write, a new connection, and a write with an older id, which is also every ordinary resend and every program's first command. Refusing that would end retries.
+The caller is told that the dropped write failed, and each answer is right, so nothing saved is lost.
+
 ## Overload
 
 `checks/bench/gateway/run` offers appends on 64 connections. Each closes at a time-out of 1 s and resends. The figures are leads: three nodes, the gateway and the load shared three cores of a busy machine,

@@ -15,10 +15,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Eighteen nodes and three managers in three zones. A missing replica is usually copied after 2 s. */
+/**
+ * Eighteen nodes and three managers in three zones. A missing replica is usually copied after 2 s.
+ */
 class ZonesTest {
   private static Story inThreeZones(long seed) {
-    return new Story(seed, "fleet.nodes", 18, "fleet.racks", 6, "fleet.zones", 3, "fleet.partitions", 96, "settings.copy_delay", "2s");
+    return new Story(
+        seed,
+        "fleet.nodes",
+        18,
+        "fleet.racks",
+        6,
+        "fleet.zones",
+        3,
+        "fleet.partitions",
+        96,
+        "settings.copy_delay",
+        "2s");
   }
 
   @ParameterizedTest
@@ -57,7 +70,8 @@ class ZonesTest {
       story.run(ofSeconds(3));
       new StoryOperator(story).awaitWhole();
 
-      assertEquals(3, story.config().members().stream().map(each -> each.node() % 3).distinct().count());
+      assertEquals(
+          3, story.config().members().stream().map(each -> each.node() % 3).distinct().count());
     }
   }
 

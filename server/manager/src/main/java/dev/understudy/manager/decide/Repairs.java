@@ -159,7 +159,8 @@ final class Repairs {
         continue;
       }
       boolean cutOff = facts.cuts.areZonesCut(draft.primary().node(), view.node());
-long dueNanos = fleet.zoneOutages().copyDueNanos(view, cutOff, shortSinceNanos, policy.copyDelayNanos());
+      long dueNanos =
+          fleet.zoneOutages().copyDueNanos(view, cutOff, shortSinceNanos, policy.copyDelayNanos());
       boolean patient = !facts.hasPassed(dueNanos, draft);
       if (draft.isIntactFormer(former.node())) {
         boolean mayRecover =

@@ -31,7 +31,7 @@ public final class Cuts {
 
   private final Fleet fleet;
   private final Backoff penalties;
-final ZoneCuts zones;
+  final ZoneCuts zones;
   private final Map<Integer, Set<Integer>> partners = new HashMap<>();
   private final Map<Long, Spell> spells = new TreeMap<>();
 
@@ -39,7 +39,8 @@ final ZoneCuts zones;
   private record Spell(NodeView one, NodeView other, long firstNanos, long lastNanos) {}
 
   public Cuts(Fleet fleet) {
-    this.fleet = fleet; zones = new ZoneCuts(fleet);
+    this.fleet = fleet;
+    zones = new ZoneCuts(fleet);
     penalties = new Backoff(fleet.agenda, FIRST_NANOS, LONGEST_NANOS);
     fleet.agenda.every(LONGEST_NANOS, () -> spells.values().removeIf(this::isOver));
   }
@@ -47,7 +48,8 @@ final ZoneCuts zones;
   void record(NodeView accuser, NodeView suspect) {
     int one = accuser.node();
     int other = suspect.node();
-    penalties.strike(key(one, other)); zones.note(accuser, suspect);
+    penalties.strike(key(one, other));
+    zones.note(accuser, suspect);
     onSeen(accuser, suspect);
     partners.computeIfAbsent(one, unused -> new TreeSet<>()).add(other);
     partners.computeIfAbsent(other, unused -> new TreeSet<>()).add(one);
@@ -57,7 +59,8 @@ final ZoneCuts zones;
         one,
         accuser.name() + " gets nowhere with " + suspect.name() + ", which is alive");
     fleet.agenda.reviewAll(suspect.entry);
-    fleet.agenda.after(penalties.untilNanos(key(one, other)) - fleet.agenda.now(), fleet::reviewStarved);
+    fleet.agenda.after(
+        penalties.untilNanos(key(one, other)) - fleet.agenda.now(), fleet::reviewStarved);
   }
 
   /** One live node complains of another, whether that makes a cut or outvotes the suspect. */
@@ -72,9 +75,12 @@ final ZoneCuts zones;
   }
 
   /** Names the lasting cuts for an operator. */
-  public Stream<String> warnings() { return Stream.concat(zones.warnings(), warningsOfNodes()); }
+  public Stream<String> warnings() {
+    return Stream.concat(zones.warnings(), warningsOfNodes());
+  }
 
-private Stream<String> warningsOfNodes() { return spells.values().stream()
+  private Stream<String> warningsOfNodes() {
+    return spells.values().stream()
         .filter(spell -> isLasting(spell) && !areZonesCut(spell.one.node(), spell.other.node()))
         .filter(spell -> spell.one.health().isAlive() && spell.other.health().isAlive())
         .map(
@@ -104,9 +110,12 @@ private Stream<String> warningsOfNodes() { return spells.values().stream()
   }
 
   public boolean isCut(int one, int other) {
-    return penalties.isActive(key(one, other)) || areZonesCut(one, other); }
+    return penalties.isActive(key(one, other)) || areZonesCut(one, other);
+  }
 
-public boolean areZonesCut(int one, int other) { return zones.separate(one, other); }
+  public boolean areZonesCut(int one, int other) {
+    return zones.separate(one, other);
+  }
 
   public long untilNanos(int one, int other) {
     return Math.max(penalties.untilNanos(key(one, other)), zones.untilNanos(one, other));
@@ -116,7 +125,10 @@ public boolean areZonesCut(int one, int other) { return zones.separate(one, othe
   public boolean isDoubted(int node, List<Member> others) {
     return !partners.isEmpty()
         && others.stream()
-            .anyMatch(other -> penalties.isRecent(key(node, other.node()), DOUBTED_LENGTHS) || areZonesCut(node, other.node()));
+            .anyMatch(
+                other ->
+                    penalties.isRecent(key(node, other.node()), DOUBTED_LENGTHS)
+                        || areZonesCut(node, other.node()));
   }
 
   /** From how many nodes it is cut now. */

@@ -1,8 +1,8 @@
 package dev.understudy.manager.health;
 
-import java.util.List;
 import dev.understudy.protocol.Rack;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,14 +21,19 @@ final class RackCuts {
 
   /** When each of a rack's nodes, and each other rack, was last part of one of its cuts. */
   private static final class Trouble {
-final Rack rack;
+    final Rack rack;
     final Map<Integer, Long> nodes = new HashMap<>();
     final Map<Rack, Long> otherRacks = new HashMap<>();
 
-Trouble(Rack rack) { this.rack = rack; }
+    Trouble(Rack rack) {
+      this.rack = rack;
+    }
 
-/** Then the way to that zone is at fault, and not this rack. */
-boolean isWithOneFarZone() { List<Integer> zones = otherRacks.keySet().stream().map(Rack::zone).distinct().toList(); return zones.size() == 1 && zones.get(0) != rack.zone(); }
+    /** Then the way to that zone is at fault, and not this rack. */
+    boolean isWithOneFarZone() {
+      List<Integer> zones = otherRacks.keySet().stream().map(Rack::zone).distinct().toList();
+      return zones.size() == 1 && zones.get(0) != rack.zone();
+    }
   }
 
   /** Notes that two live nodes cannot work together. */
@@ -47,7 +52,8 @@ boolean isWithOneFarZone() { List<Integer> zones = otherRacks.keySet().stream().
   }
 
   private static boolean outweighs(Trouble heavy, Trouble light) {
-    return heavy.nodes.size() >= LEAST_NODES && !heavy.isWithOneFarZone()
+    return heavy.nodes.size() >= LEAST_NODES
+        && !heavy.isWithOneFarZone()
         && heavy.otherRacks.size() >= 2 * Math.max(1, light.otherRacks.size());
   }
 

@@ -107,8 +107,9 @@ public final class Surveys {
     }
   }
 
-  public void onSurveyed(NodeView primary, ReportMessage.Surveyed answer) { cuts.zones.onSurveyed(primary, answer);
-Outlook outlook = byPrimary.get(primary.node());
+  public void onSurveyed(NodeView primary, ReportMessage.Surveyed answer) {
+    cuts.zones.onSurveyed(primary, answer);
+    Outlook outlook = byPrimary.get(primary.node());
     if (outlook == null) {
       return;
     }

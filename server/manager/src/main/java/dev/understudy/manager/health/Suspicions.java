@@ -208,7 +208,10 @@ public final class Suspicions {
       return false;
     }
     open.forEach(complaint -> cuts.onSeen(complaint.accuser, suspect));
-    if (!isJustBack(suspect) && isMostPeers(all.size(), suspect) && spanMachines(all) && !areOfOneFarZone(all, suspect)) {
+    if (!isJustBack(suspect)
+        && isMostPeers(all.size(), suspect)
+        && spanMachines(all)
+        && !areOfOneFarZone(all, suspect)) {
       agenda.reached("manager: a live node is outvoted by its peers");
       fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_STALLED, "is alive but stalled" + count);
       return true;
@@ -223,13 +226,22 @@ public final class Suspicions {
         || isMostPeers(complaints.size(), suspect);
   }
 
-  /** A cut between two zones makes half of a node's peers complain, and is not that node's fault. */
-private boolean areOfOneFarZone(List<Complaint> complaints, NodeView suspect) {
-int zone = complaints.get(0).accuser.record.rack().zone();
-return zone != suspect.record.rack().zone() && complaints.stream().allMatch(each -> each.accuser.record.rack().zone() == zone)
-&& fleet.views().stream().anyMatch(view -> view != suspect && view.health().isAlive() && view.record.rack().zone() != zone); }
+  /**
+   * A cut between two zones makes half of a node's peers complain, and is not that node's fault.
+   */
+  private boolean areOfOneFarZone(List<Complaint> complaints, NodeView suspect) {
+    int zone = complaints.get(0).accuser.record.rack().zone();
+    return zone != suspect.record.rack().zone()
+        && complaints.stream().allMatch(each -> each.accuser.record.rack().zone() == zone)
+        && fleet.views().stream()
+            .anyMatch(
+                view ->
+                    view != suspect
+                        && view.health().isAlive()
+                        && view.record.rack().zone() != zone);
+  }
 
-/** The loops of one machine that is cut off may be most of a node's peers. */
+  /** The loops of one machine that is cut off may be most of a node's peers. */
   private static boolean spanMachines(List<Complaint> complaints) {
     return Member.spanTwoMachines(complaints.stream().map(Complaint::life).toList());
   }

@@ -17,8 +17,8 @@ import java.util.stream.Stream;
 
 /**
  * Pairs of zones that cannot reach each other. Once most machines of both have shown it, it holds
- * for all of them, until a greeting gets across. Trying each partition again and again, as for a cut
- * between two nodes, would keep the whole cluster changing.
+ * for all of them, until a greeting gets across. Trying each partition again and again, as for a
+ * cut between two nodes, would keep the whole cluster changing.
  */
 final class ZoneCuts {
   /** Partitions are also reviewed as soon as a cut ends. */
@@ -61,7 +61,9 @@ final class ZoneCuts {
     machines.values().removeIf(nanos -> agenda.now() - nanos > RackCuts.MEMORY_NANOS);
     int before = machines.size();
     Stream.of(one, other).forEach(end -> machines.put(NodeIds.machine(end.node()), agenda.now()));
-    if (machines.size() > before && areMostOf(pair.low, machines.keySet()) && areMostOf(pair.high, machines.keySet())) {
+    if (machines.size() > before
+        && areMostOf(pair.low, machines.keySet())
+        && areMostOf(pair.high, machines.keySet())) {
       agenda.reached("manager: a cut between two zones");
       agenda.note(Event.Kind.CUT, other.node(), one.node(), pair + " cannot reach each other");
       ends.remove(pair);

@@ -26,10 +26,11 @@ public final class ZoneOutages {
   }
 
   /**
- * When a replica that is missing on that node since that time should be copied to another.
- *
- * @param cutOff whether the node's zone is cut from the primary's, and so is out for this partition
- */
+   * When a replica that is missing on that node since that time should be copied to another.
+   *
+   * @param cutOff whether the node's zone is cut from the primary's, and so is out for this
+   *     partition
+   */
   public long copyDueNanos(NodeView view, boolean cutOff, long missingSinceNanos, long delayNanos) {
     int zone = view.record.rack().zone();
     // A zone's machines come back one by one, so the last of them get the usual time from the end.

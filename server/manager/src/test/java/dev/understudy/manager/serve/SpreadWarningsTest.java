@@ -20,12 +20,18 @@ class SpreadWarningsTest {
 
   @Test
   void aLoneNodeInAThirdRackHoldsEverything() {
-    assertEquals(List.of("the racks are uneven: a node in rack 2 holds 300% of an even share, to keep replicas apart"), warnings(Rack::of, 4, 4, 1));
+    assertEquals(
+        List.of(
+            "the racks are uneven: a node in rack 2 holds 300% of an even share, to keep replicas apart"),
+        warnings(Rack::of, 4, 4, 1));
   }
 
   @Test
   void aHugeZoneBurdensAllOthers() {
-    assertEquals(List.of("the zones are uneven: a node in zone 3 holds 200% of an even share, to keep replicas apart"), warnings(zone -> new Rack(zone, 0), 12, 2, 2, 2));
+    assertEquals(
+        List.of(
+            "the zones are uneven: a node in zone 3 holds 200% of an even share, to keep replicas apart"),
+        warnings(zone -> new Rack(zone, 0), 12, 2, 2, 2));
   }
 
   @Test

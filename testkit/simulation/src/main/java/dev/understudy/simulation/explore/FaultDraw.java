@@ -288,16 +288,18 @@ final class FaultDraw {
   }
 
   /** For a fleet of at least two zones. */
-static void addZoneFault(Dice dice, List<Fault> faults, long stormMillis) {
-int at = dice.below((int) stormMillis / 2);
-long lasting = (1 + dice.below((int) stormMillis - at)) * MILLIS;
-Kind kind = dice.pick(Kind.CUT, Kind.CUT, Kind.POWER_LOSS, Kind.ISOLATE);
-int zone = dice.below(2);
-Fault fault = Fault.of(at * MILLIS, kind, targets("zone:" + zone), lasting);
-faults.add(kind == Kind.CUT ? fault.withCut(targets("zone:" + (1 - zone)), dice.oneIn(4)) : fault);
-faults.sort(Comparator.comparingLong(Fault::atNanos)); }
+  static void addZoneFault(Dice dice, List<Fault> faults, long stormMillis) {
+    int at = dice.below((int) stormMillis / 2);
+    long lasting = (1 + dice.below((int) stormMillis - at)) * MILLIS;
+    Kind kind = dice.pick(Kind.CUT, Kind.CUT, Kind.POWER_LOSS, Kind.ISOLATE);
+    int zone = dice.below(2);
+    Fault fault = Fault.of(at * MILLIS, kind, targets("zone:" + zone), lasting);
+    faults.add(
+        kind == Kind.CUT ? fault.withCut(targets("zone:" + (1 - zone)), dice.oneIn(4)) : fault);
+    faults.sort(Comparator.comparingLong(Fault::atNanos));
+  }
 
-static List<Target> targets(String... names) {
+  static List<Target> targets(String... names) {
     return Arrays.stream(names).map(Target::parse).toList();
   }
 }

@@ -141,10 +141,11 @@ final class ScenarioDraw {
       UpgradeDraw.addTo(faults, releases, drawn.fleet(), stormMillis);
     }
     Dice places = new Dice(SeededRandom.mix(seed, 170));
-if (base == null && !disaster && drawn.fleet().racks() >= 3 && places.oneIn(6)) {
-drawn = drawn.with("fleet.zones", places.pick(2, 3, 3));
-FaultDraw.addZoneFault(places, faults, stormMillis); }
-// A file's limits are for its own faults. The promises hold under any.
+    if (base == null && !disaster && drawn.fleet().racks() >= 3 && places.oneIn(6)) {
+      drawn = drawn.with("fleet.zones", places.pick(2, 3, 3));
+      FaultDraw.addZoneFault(places, faults, stormMillis);
+    }
+    // A file's limits are for its own faults. The promises hold under any.
     return new Scenario(
         drawn.fleet(),
         drawn.workload(),
