@@ -58,6 +58,7 @@ public final class Main {
     commands.put("manager", ManagerCommand.class);
     commands.put("status", StatusCommand.class);
     commands.put("call", CallCommand.class);
+    commands.put("watch", WatchCommand.class);
     commands.put("gateway", GatewayCommand.class);
     commands.put("dashboard", DashboardCommand.class);
     commands.put("check-service", OperatorCommands.CheckService.class);

@@ -3,11 +3,14 @@ package dev.understudy.cli.backup;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.EventType;
 import dev.understudy.service.Names;
 import dev.understudy.service.Shape;
 import dev.understudy.service.Signature;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.TimerRow;
+import dev.understudy.service.events.EventRows;
+import dev.understudy.service.events.StoredEvent;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.saved.HeapRows;
 import dev.understudy.state.saved.KeyMachine;
@@ -42,6 +45,8 @@ public final class Exporter {
       @Nullable String op,
       @Nullable List<@Nullable Object> args,
       boolean dropped) {}
+
+  private record EventLine(int partition, String key, String cursor, @Nullable Object event) {}
 
   private record KeyLine(int partition, String key, @Nullable Object state) {}
 
@@ -125,7 +130,15 @@ public final class Exporter {
         yield List.of(new KeyLine(partition, ownerOf(group).key(), state));
       }
       case DUE, OUTBOX, BACKLOGS, RECEIVED, SETBACKS -> List.of();
-      case EVENTS, FEED -> List.of();
+      case FEED -> List.of();
+      case EVENTS -> {
+        if (!EventRows.isEvent(key)) {
+          yield List.of();
+        }
+        StoredEvent event = EventRows.eventIn(ownerOf(group).key(), key, value).event();
+        Object plain = decode(EventType.of(partitions.schema).shape(), event.value());
+        yield List.of(new EventLine(partition, event.key(), event.cursor().toString(), plain));
+      }
     };
   }
 

@@ -40,6 +40,7 @@ public final class Client {
 
   private long nextSerial = 1;
   private byte[] schema = new byte[0];
+  private final Watches watches;
   private @Nullable Runnable whenReady;
 
   /**
@@ -67,6 +68,7 @@ public final class Client {
         new Switchboard(env, ClusterAddress.idOf(managers, settings.cluster()), Member.NOBODY);
     directory = new Directory(env, switchboard, managers, routes, new News());
     dispatcher = new Dispatcher(env, switchboard, settings, routes, directory, clock);
+    watches = new Watches(env, switchboard, routes, this::readIn);
   }
 
   public boolean isReady() {
@@ -171,6 +173,17 @@ public final class Client {
     submit(used, write && id != null, null, key, command, callback, madeNanos, now);
   }
 
+  /** For the events of the service's keys. */
+  public Watches watches() {
+    checkReady();
+    return watches;
+  }
+
+  private void readIn(int partition, byte[] command, Callback callback) {
+    long now = env.nanos();
+    submit(null, false, null, partition, 0, command, callback, now, now);
+  }
+
   public Chain newChain() {
     return new Chain(env.random().nextLong());
   }
@@ -197,6 +210,7 @@ public final class Client {
 
   /** Ends the open calls, whose callbacks run before this returns, and closes the connections. */
   public void close() {
+    watches.close();
     directory.close();
     dispatcher.close();
     dispatcher.endings.deliver();
@@ -212,10 +226,23 @@ public final class Client {
       long madeNanos,
       long now) {
     checkReady();
-    long serial = nextSerial++;
     int partition = Partitioning.partitionOf(key, routes.partitions());
+    submit(id, explicit, chained, partition, key.hashCode(), command, callback, madeNanos, now);
+  }
+
+  private void submit(
+      @Nullable RequestId id,
+      boolean explicit,
+      Chain.@Nullable Member chained,
+      int partition,
+      int keyHash,
+      byte[] command,
+      Callback callback,
+      long madeNanos,
+      long now) {
+    long serial = nextSerial++;
     String objection = dispatcher.objection(command.length, chained, madeNanos, now);
-    if (objection == null && dispatcher.shedder.refuses(partition, key.hashCode(), now)) {
+    if (objection == null && dispatcher.shedder.refuses(partition, keyHash, now)) {
       objection = Shedder.REASON;
     }
     if (objection != null) {
@@ -227,7 +254,7 @@ public final class Client {
     }
     Lane lane = dispatcher.lane(partition);
     Call call = new Call(serial, lane, command, callback, madeNanos, now);
-    call.keyHash = key.hashCode();
+    call.keyHash = keyHash;
     call.id = id;
     call.explicit = explicit;
     call.chained = chained;

@@ -7,6 +7,7 @@ import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Rights;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
+import dev.understudy.service.EventType;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -61,6 +62,16 @@ public final class Cluster implements AutoCloseable {
    */
   public <S> Remote<S> service(Class<S> type) {
     return connection.service(type);
+  }
+
+  /**
+   * The events of the hosted service.
+   *
+   * @param type that in its {@code Events<E>}, of any version
+   * @throws IllegalArgumentException if it has none, or they are of another type
+   */
+  public <E> RemoteEvents<E> events(Class<E> type) {
+    return new RemoteEvents<>(connection, EventType.of(connection.schema()).decoderAs(type));
   }
 
   /** An id that can be written down, and retried from any process until it expires. */

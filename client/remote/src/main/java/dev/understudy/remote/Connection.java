@@ -43,6 +43,7 @@ public final class Connection implements AutoCloseable {
   private final CompletableFuture<Boolean> ready = new CompletableFuture<>();
   private final CompletableFuture<String> stopped = new CompletableFuture<>();
   private final Queue<Submission<?>> submitted = new ConcurrentLinkedQueue<>();
+  private final Queue<Errand> errands = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean startDue = new AtomicBoolean();
   private final Runnable startSubmitted = this::startSubmitted;
   private final AtomicBoolean callerSpins = new AtomicBoolean();
@@ -50,6 +51,16 @@ public final class Connection implements AutoCloseable {
   private boolean stopping;
   private byte[] schemaBytes = new byte[0];
   private @Nullable Schema schema;
+
+  private record Errand(CompletableFuture<?> future, Runnable task) {
+    void run() {
+      try {
+        task.run();
+      } catch (IllegalArgumentException bad) {
+        future.completeExceptionally(bad);
+      }
+    }
+  }
 
   /**
    * Connects, and waits up to 15 seconds, or a call's time-out if that is less, for a manager.
@@ -89,6 +100,44 @@ public final class Connection implements AutoCloseable {
 
   public <S> Remote<S> service(Class<S> type) {
     return new Remote<>(this, type);
+  }
+
+  /** For a tool that has no class for them. */
+  public RemoteEvents<byte[]> encodedEvents() {
+    return new RemoteEvents<>(this, Function.identity());
+  }
+
+  int partitions() {
+    return onLoop(client::partitions);
+  }
+
+  /** A stopped loop drops the task. */
+  void runOnLoop(Runnable task) {
+    if (env.inLoop()) {
+      task.run();
+    } else {
+      env.execute(task);
+    }
+  }
+
+  /** Runs a task on the loop that will settle a future. That fails if it throws or cannot run. */
+  void startFor(CompletableFuture<?> future, Runnable task) {
+    Errand errand = new Errand(future, task);
+    if (env.inLoop() && !stopping) {
+      errand.run();
+      return;
+    }
+    errands.add(errand);
+    env.execute(
+        () -> {
+          Errand next = stopping ? null : errands.poll();
+          if (next != null) {
+            next.run();
+          }
+        });
+    if (stopped.isDone()) {
+      refuseSubmitted();
+    }
   }
 
   void spinFor(Duration time) {
@@ -142,10 +191,15 @@ public final class Connection implements AutoCloseable {
    */
   public CompletableFuture<Optional<Signature>> askPrimaryAbout(
       Signature method, String key, byte[] result) {
-    return submit(new Submission<>(false, null, key, Schema.question(), Schema::decode))
+    return schemaAtPrimaryOf(key)
         .thenApply(
             own -> Optional.ofNullable(own.counterpart(method)).filter(it -> it.knowsAllOf(result)))
         .exceptionally(unanswered -> Optional.empty());
+  }
+
+  /** That of the code which the key's primary has, which may not be enabled yet. */
+  public CompletableFuture<Schema> schemaAtPrimaryOf(String key) {
+    return submit(new Submission<>(false, null, key, Schema.question(), Schema::decode));
   }
 
   public RequestId newId() {
@@ -235,6 +289,9 @@ public final class Connection implements AutoCloseable {
     for (Submission<?> call = submitted.poll(); call != null; call = submitted.poll()) {
       call.refuse(stopped.join());
     }
+    for (Errand next = errands.poll(); next != null; next = errands.poll()) {
+      next.future.completeExceptionally(new CallFailedException(Outcome.REFUSED, stopped.join()));
+    }
   }
 
   private void checkMayBlock() {
@@ -245,7 +302,7 @@ public final class Connection implements AutoCloseable {
     }
   }
 
-  private <T> T onLoop(Supplier<T> task) {
+  <T> T onLoop(Supplier<T> task) {
     if (env.inLoop()) {
       return task.get();
     }

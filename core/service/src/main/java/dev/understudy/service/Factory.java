@@ -1,6 +1,8 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Codec;
+import dev.understudy.api.Events;
+import dev.understudy.api.KeepFor;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
 import dev.understudy.api.Timers;
@@ -113,12 +115,26 @@ final class Factory {
       timed.add(generic.getActualTypeArguments()[0]);
       codecs.add(StoredType.TIMERS);
       return Offers::timers;
+    } else if (wanted == Events.class
+        && parameter.getAnnotatedType() instanceof AnnotatedParameterizedType generic) {
+      return eventsOf(generic.getAnnotatedActualTypeArguments()[0], parameter);
     }
     throw mistake(
         "asks for a "
             + wanted.getName()
-            + ". Its constructor may take a Store, a Codec<T>, Timers<S>, a Clock, a"
+            + ". Its constructor may take a Store, a Codec<T>, Events<E>, Timers<S>, a Clock, a"
             + " RandomGenerator and values marked @Setting; a nested class must be static");
+  }
+
+  private Function<Offers, @Nullable Object> eventsOf(AnnotatedType event, Parameter parameter) {
+    if (codecs.stream().anyMatch(StoredType::isEvents)) {
+      throw mistake("may ask for Events only once");
+    }
+    usesContext = true;
+    JavaType stored = JavaTypes.ofCodec(event);
+    codecs.add(new StoredType(StoredType.EVENTS, stored.shape()));
+    long keepMillis = ServiceEvents.keepMillisOf(parameter.getAnnotation(KeepFor.class));
+    return offers -> new ServiceEvents(stored, keepMillis, offers.store, offers.context);
   }
 
   private byte[] choose(Setting setting, Shape shape, Map<String, String> settings) {

@@ -3,6 +3,7 @@ package dev.understudy.service;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.events.EventQuery;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a command or a result says of itself, without decoding its values. */
@@ -12,7 +13,9 @@ public final class Glance {
   /** The {@link Signature#id} that a command names, or 0 if it names none. */
   public static int methodOf(byte[] command) {
     try {
-      return Heading.read(new Decoder(command)).methodId();
+      return EventQuery.isIn(command)
+          ? EventQuery.METHOD_ID
+          : Heading.read(new Decoder(command)).methodId();
     } catch (MalformedException none) {
       return 0;
     }

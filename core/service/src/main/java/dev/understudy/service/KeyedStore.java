@@ -2,6 +2,7 @@ package dev.understudy.service;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
+import dev.understudy.service.events.EventWriter;
 
 /**
  * A store as the framework sees it during a call. What it changes in its own groups is part of the
@@ -13,6 +14,19 @@ public interface KeyedStore extends Store {
 
   /** The rows of one of the {@link SystemGroups}. */
   Rows system(byte[] group);
+
+  /** Adds an event of the running call's key, given the time and the seed of that write. */
+  default void emit(byte[] event, long keepMillis, long wallMillis, long seed) {
+    EventWriter.Sink sink =
+        (group, name, value) -> {
+          if (value == null) {
+            system(group).delete(name);
+          } else {
+            system(group).put(name, value);
+          }
+        };
+    new EventWriter(this::system, sink).emit(key(), event, keepMillis, wallMillis, seed);
+  }
 
   @Override
   default Rows own(String table) {

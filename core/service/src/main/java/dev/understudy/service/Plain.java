@@ -37,6 +37,10 @@ final class Plain {
     };
   }
 
+  static String toJson(Object value) {
+    return Json.print(value);
+  }
+
   private static @Nullable String nullOr(Shape shape, String text) {
     return shape.isOptional() && text.equals("null") ? null : text;
   }
@@ -190,6 +194,14 @@ final class Plain {
       SimpleModule module = new SimpleModule();
       module.setDeserializers(new SimpleDeserializers(Map.of(Number.class, new Numerals())));
       return module;
+    }
+
+    static String print(Object value) {
+      try {
+        return MAPPER.writeValueAsString(value);
+      } catch (JsonProcessingException impossible) {
+        throw new IllegalStateException(impossible);
+      }
     }
 
     static @Nullable Object parse(String text) {

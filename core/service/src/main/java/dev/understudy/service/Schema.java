@@ -94,7 +94,11 @@ public record Schema(
 
   /** Whether a partition may have anything in its {@link DueIndex}. */
   public boolean hasDueWork() {
-    return codecs != null && codecs.contains(StoredType.TIMERS);
+    return hasEvents() || (codecs != null && codecs.contains(StoredType.TIMERS));
+  }
+
+  public boolean hasEvents() {
+    return codecs != null && codecs.stream().anyMatch(StoredType::isEvents);
   }
 
   /** What each key saves, or null unless the service is a {@code KeyState}. */

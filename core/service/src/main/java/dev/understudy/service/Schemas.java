@@ -122,6 +122,11 @@ public final class Schemas {
     if (stored.equals(StoredType.TIMERS)) {
       return "the cluster may hold timers, but this node's service has none. Keep Timers in its constructor.";
     }
+    if (stored.isEvents()) {
+      return ("the cluster may hold events of %s. A new version must keep Events in its constructor,"
+              + " and may add only optional fields at the end of their type, and enum constants.")
+          .formatted(stored.shape());
+    }
     return ("the cluster may hold rows from a Codec of %s, but this node's codecs are %s. A new"
             + " version may add optional fields at the end, and enum constants; it must keep"
             + " the rest, and the order of the constants in a set or among a map's keys. For"

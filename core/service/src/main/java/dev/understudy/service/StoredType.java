@@ -17,6 +17,13 @@ public record StoredType(String name, Shape shape) {
   /** Listed for a service that asks for timers, so that no later version leaves them unfired. */
   static final StoredType TIMERS = new StoredType("(Timers)", Shape.of(Shape.Kind.INSTANT));
 
+  /** The name under which the type of a service's events is listed. */
+  static final String EVENTS = "(Events)";
+
+  boolean isEvents() {
+    return name.equals(EVENTS);
+  }
+
   boolean isKeyState() {
     return name.equals(KEY_STATE);
   }
@@ -27,6 +34,7 @@ public record StoredType(String name, Shape shape) {
    */
   List<StoredType> candidates(List<StoredType> peers, List<StoredType> others) {
     return others.stream()
+        .filter(other -> other.isEvents() == isEvents())
         .filter(other -> other.isKeyState() == isKeyState())
         .filter(other -> other.equals(TIMERS) == equals(TIMERS))
         .filter(other -> other.name.equals(name) || !isNamedIn(others) || !other.isNamedIn(peers))

@@ -48,10 +48,23 @@ final class WriteContext implements RandomGenerator {
 
   /** Throws outside a write. */
   void use(String what) {
+    requireWrite(what);
+    onUse.run();
+  }
+
+  /** The same, for a use that cannot change what the service does. */
+  void requireWrite(String what) {
     if (!writing) {
       throw new Misuse("only a @Write method may use " + what);
     }
-    onUse.run();
+  }
+
+  long wallMillis() {
+    return wallMillis;
+  }
+
+  long seed() {
+    return seed;
   }
 
   private final class LoggedClock extends Clock {

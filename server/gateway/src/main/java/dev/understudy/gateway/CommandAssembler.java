@@ -21,8 +21,8 @@ import java.util.List;
  * this gives up a command at the header that shows it to be too large, or to find no room.
  */
 final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
-  /** A method has at most 255 parameters, and its name and an id make three more words. */
-  static final int MAX_WORDS = 258;
+  /** Enough for an XREAD of 10,000 keys. */
+  static final int MAX_WORDS = 20_006;
 
   private static final int OVERHEAD_BYTES = 64;
 

@@ -7,6 +7,7 @@ import dev.understudy.gateway.pipeline.Reply.Result;
 import dev.understudy.gateway.pipeline.Reply.Status;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape;
+import dev.understudy.service.events.StoredEvent;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
@@ -27,6 +28,8 @@ final class Replies {
       line(resp3 ? '_' : '$', resp3 ? "" : "-1", out);
     } else if (reply instanceof Result result) {
       write(decode(result), resp3, out);
+    } else if (reply instanceof Reply.Streams streams) {
+      writeStreams(streams, resp3, out);
     } else if (reply instanceof Long number) {
       line(':', number.toString(), out);
     } else if (reply instanceof Boolean truth) {
@@ -50,6 +53,25 @@ final class Replies {
           reply instanceof byte[] raw ? raw : reply.toString().getBytes(StandardCharsets.UTF_8);
       line('$', Integer.toString(bytes.length), out);
       out.writeBytes(bytes).writeByte('\r').writeByte('\n');
+    }
+  }
+
+  /** RESP2 has a null of its own for an array, and here has a pair for each key. */
+  private static void writeStreams(Reply.Streams streams, boolean resp3, ByteBuf out) {
+    if (streams.keys().isEmpty()) {
+      line(resp3 ? '_' : '*', resp3 ? "" : "-1", out);
+      return;
+    }
+    line(resp3 ? '%' : '*', Integer.toString(streams.keys().size()), out);
+    for (List<StoredEvent> events : streams.keys()) {
+      if (!resp3) {
+        line('*', "2", out);
+      }
+      write(events.get(0).key(), resp3, out);
+      line('*', Integer.toString(events.size()), out);
+      for (StoredEvent event : events) {
+        write(List.of(event.cursor(), streams.type().fieldsOf(event.value())), resp3, out);
+      }
     }
   }
 

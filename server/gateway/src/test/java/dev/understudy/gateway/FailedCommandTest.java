@@ -148,7 +148,7 @@ class FailedCommandTest extends GatewayFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"*1\r\n:1", "*259", "*1\r\n$5000000"})
+  @ValueSource(strings = {"*1\r\n:1", "*20007", "*1\r\n$5000000"})
   void aProtocolErrorBehindAFailureLosesNoReply(String nonsense) throws Exception {
     RespClient client = connect();
     client.send("DOCS.PUT d 1", "DOCS.PUT other x", nonsense);

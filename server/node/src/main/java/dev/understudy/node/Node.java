@@ -15,6 +15,7 @@ import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
 import dev.understudy.node.session.StartNotice;
 import dev.understudy.node.session.StoredLevel;
+import dev.understudy.node.watch.Watchers;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.NodeIds;
@@ -310,11 +311,15 @@ public final class Node {
           new Calls(
               parts,
               replicas,
+              partitions,
               service.schema(),
               service.gate(schema, partitions),
               command -> own.methodOf(command).key(command));
       LogCalls.accept(parts, replicas, service, description, () -> schema);
       RestoreCalls.accept(parts.switchboard(), replicas);
+      if (own.hasEvents()) {
+        Watchers.accept(parts, replicas);
+      }
       if (service instanceof Versions versions) {
         versions.onAdmitted();
       }

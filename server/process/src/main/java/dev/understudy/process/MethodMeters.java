@@ -6,6 +6,7 @@ import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.service.Glance;
 import dev.understudy.service.Schema;
+import dev.understudy.service.events.EventQuery;
 import java.util.Locale;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -56,6 +57,9 @@ final class MethodMeters implements CallMeter {
 
   MethodMeters(Schema schema) {
     schema.methods().forEach(method -> byId.put(method.id(), new Meter(method.name())));
+    if (schema.hasEvents()) {
+      byId.put(EventQuery.METHOD_ID, new Meter(EventQuery.NAME));
+    }
   }
 
   @Override
@@ -66,7 +70,7 @@ final class MethodMeters implements CallMeter {
       meter.errors[kindOf(status).ordinal()]++;
       return;
     }
-    ServiceException thrown = Glance.thrownIn(body);
+    ServiceException thrown = method == EventQuery.METHOD_ID ? null : Glance.thrownIn(body);
     if (thrown != null) {
       meter.errors[(thrown.wasDropped() ? Kind.DROPPED : Kind.THROWN).ordinal()]++;
     }

@@ -28,7 +28,7 @@ final class Clients {
   }
 
   /** Starts them all at once, knowing no route, but for those that join later. */
-  void start(int count, Load load) {
+  void start(int count, Load load, @Nullable EventReaders readers) {
     drivers.addAll(Collections.nCopies(count, null));
     environments.addAll(Collections.nCopies(count, null));
     ClientSettings settings = ClientSettings.DEFAULTS.withTimeoutNanos(Long.MAX_VALUE);
@@ -43,6 +43,9 @@ final class Clients {
                     () -> {
                       LoadDriver driver = load.driver(index, env, client[0], machine::trueNanos);
                       machine.tell(() -> onReady(index, driver));
+                      if (readers != null) {
+                        readers.join(index, machine, env, client[0]);
+                      }
                     };
                 client[0] = Client.start(env, cluster.managerAddresses, settings, ready);
                 return Runnable::run;

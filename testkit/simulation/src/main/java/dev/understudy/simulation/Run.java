@@ -6,6 +6,7 @@ import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
+import dev.understudy.simulation.check.EventsInOrder;
 import dev.understudy.simulation.check.TimersOnce;
 import dev.understudy.simulation.check.Violation;
 import dev.understudy.simulation.trace.Timeline;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -60,6 +62,7 @@ final class Run implements Injector.Listener {
   private final Harms harms;
   private final Circumstances circumstances;
   private final @Nullable TimersOnce timers;
+  private final @Nullable EventReaders readers;
   private final Map<Fault, ArrayDeque<List<LongConsumer>>> drawnFaults = new HashMap<>();
   private final List<Fault> unfired;
   private long reportedAt = startedAt;
@@ -83,6 +86,7 @@ final class Run implements Injector.Listener {
     load.hint(watch.checkers.trueOrder());
     BoundService latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
     timers = latest.description().hasDueWork() ? watch.checkers.expectTimers() : null;
+    readers = latest.description().hasEvents() ? new EventReaders(watch, service, options) : null;
     if (recovers()) {
       watch.checkers.expectRecoveries();
       load.revise(
@@ -215,7 +219,7 @@ final class Run implements Injector.Listener {
       return false;
     }
     meter.onClusterStarted();
-    clients.start(scenario.workload().clients(), load);
+    clients.start(scenario.workload().clients(), load, readers);
     if (!await(clients::areDone, START_LIMIT, "the clients did not all get their routes")) {
       return false;
     }
@@ -258,6 +262,9 @@ final class Run implements Injector.Listener {
     if (timers != null && !watch.hasClockJumps) {
       awaitTimers(timers);
     }
+    if (readers != null) {
+      awaitReaders(readers);
+    }
     return !mustStop();
   }
 
@@ -273,6 +280,17 @@ final class Run implements Injector.Listener {
           .ifPresent(
               partition ->
                   watch.verdicts.broken(TimersOnce.RULE, partition, "a timer has not fired"));
+    }
+  }
+
+  /** Wherever a write could be committed, readers must catch up and old events must go. */
+  private void awaitReaders(EventReaders all) {
+    world.deliverKeyed();
+    IntPredicate owed = circumstances::canCommit;
+    world.runUntil(() -> mustStop() || all.objection(owed) == null, TIMERS_LIMIT);
+    String objection = mustStop() ? null : all.objection(owed);
+    if (objection != null && (disturbedAt == 0 || circumstances.hasOwedAll())) {
+      watch.verdicts.broken(EventsInOrder.RULE, -1, objection);
     }
   }
 

@@ -73,7 +73,15 @@ public final class Subject {
 
   private static Class<?> inboxOf(Scenario scenario) {
     boolean timed = scenario.settings().flag("inbox_timers", false);
-    return switch (scenario.settings().text("inbox_state", "store")) {
+    String state = scenario.settings().text("inbox_state", "store");
+    if (scenario.settings().flag("inbox_events", false)) {
+      return switch (state) {
+        case "key" -> EmittingInbox.ByKey.class;
+        case "heap" -> EmittingInbox.OnHeap.class;
+        default -> timed ? EmittingInbox.WithTimers.class : EmittingInbox.InTables.class;
+      };
+    }
+    return switch (state) {
       case "own" -> timed ? TimedInbox.InTables.class : OwnInbox.class;
       case "key" -> timed ? TimedInbox.ByKey.class : KeyInbox.class;
       case "heap" -> timed ? TimedInbox.OnHeap.class : PartitionInbox.class;

@@ -6,25 +6,22 @@ import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
 import dev.understudy.api.Timers;
 import dev.understudy.inbox.Inbox;
-import dev.understudy.inbox.Message;
 import java.time.Clock;
-import java.util.List;
 import java.util.Map;
 
 /**
  * An inbox in which each message sets one of its user's few timers, and marking one read cancels
  * that. A timer deletes the message or appends a reminder, so a wrong firing changes some answer.
  */
-abstract class TimedInbox<T extends Inbox> implements Inbox {
+abstract class TimedInbox<T extends Inbox> extends ForwardingInbox<T> {
   private static final int TIMERS = 5;
   private static final long[] DELAYS_MILLIS = {0, 2, 20, 150, 600, 1500, 4000};
 
-  final T inbox;
   private final Timers<Inbox> timers;
   private final Clock clock;
 
   TimedInbox(T inbox, Timers<Inbox> timers, Clock clock) {
-    this.inbox = inbox;
+    super(inbox);
     this.timers = timers;
     this.clock = clock;
   }
@@ -47,21 +44,6 @@ abstract class TimedInbox<T extends Inbox> implements Inbox {
   public int markRead(String user, long upToId) {
     timers.cancel(timerOf(upToId));
     return inbox.markRead(user, upToId);
-  }
-
-  @Override
-  public boolean delete(String user, long id) {
-    return inbox.delete(user, id);
-  }
-
-  @Override
-  public List<Message> list(String user, int limit) {
-    return inbox.list(user, limit);
-  }
-
-  @Override
-  public int unread(String user) {
-    return inbox.unread(user);
   }
 
   static final class InTables extends TimedInbox<OwnInbox> {

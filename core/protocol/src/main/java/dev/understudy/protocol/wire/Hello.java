@@ -126,12 +126,14 @@ public record Hello(
     /** From an operator to a node, to back a partition up or restore it. */
     BACKUPS,
     /** From an operator to a node, for committed entries. */
-    LOGS;
+    LOGS,
+    /** From a client to a node, to hear of events. */
+    WATCHES;
 
     boolean isOpenTo(Rights rights) {
       return rights == Rights.ALL
           || switch (this) {
-            case CALLS, ROUTES -> true;
+            case CALLS, WATCHES, ROUTES -> true;
             case OPERATIONS, BACKUPS, LOGS -> rights == Rights.OPERATOR;
             case COPY -> isServedBy(rights) || rights == Rights.OPERATOR;
             case REPLICATION, RAFT -> isServedBy(rights);
@@ -143,7 +145,7 @@ public record Hello(
       return rights == Rights.ALL
           || rights == Rights.SERVER
           || switch (this) {
-            case CALLS, REPLICATION, COPY, BACKUPS, LOGS -> rights == Rights.NODE;
+            case CALLS, WATCHES, REPLICATION, COPY, BACKUPS, LOGS -> rights == Rights.NODE;
             case ROUTES, OPERATIONS, REPORTS, RAFT -> rights == Rights.MANAGER;
           };
     }

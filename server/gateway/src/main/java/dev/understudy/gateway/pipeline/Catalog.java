@@ -4,6 +4,7 @@ import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Environment;
+import dev.understudy.service.EventType;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Shape;
 import dev.understudy.service.Signature;
@@ -74,6 +75,11 @@ final class Catalog {
                             : Optional.empty()));
           }
         });
+  }
+
+  /** Throws {@link IllegalArgumentException} if the service has no events. */
+  EventType eventType() {
+    return EventType.of(schema);
   }
 
   /** A line for each method. */

@@ -35,6 +35,10 @@ final class Housekeeping {
     return resp3;
   }
 
+  boolean isInTransaction() {
+    return inTransaction;
+  }
+
   /** The reply, or null if the command is a call to the service. */
   @Nullable Object answer(String name, Command command) {
     if (inTransaction) {

@@ -25,6 +25,7 @@ public final class Pipeline {
   /** See {@link #onInputEnded}. */
   private static final long GIVEN_UP_NANOS = 500_000_000L;
 
+  private final Backend backend;
   private final Environment env;
   private final Wire wire;
   private final Catalog catalog;
@@ -52,6 +53,9 @@ public final class Pipeline {
   /** How many of the unstarted commands had come before the schema was last asked for. */
   private int coveredByNews;
 
+  /** Null unless the first of the unstarted commands is an XREAD, which has the turn to itself. */
+  private @Nullable StreamTurn streamTurn;
+
   private Stage stage = Stage.OPEN;
   private Reply.@Nullable Failure lastWords;
 
@@ -64,6 +68,7 @@ public final class Pipeline {
   }
 
   public Pipeline(Backend backend, Wire wire) {
+    this.backend = backend;
     this.wire = wire;
     env = backend.env;
     catalog = backend.catalog;
@@ -88,7 +93,7 @@ public final class Pipeline {
 
   /** Whether another command would start at once. Otherwise it is best left unread. */
   public boolean hasRoom() {
-    return !awaitingNews && exchanges.hasRoom() && takesReplies();
+    return !awaitingNews && streamTurn == null && exchanges.hasRoom() && takesReplies();
   }
 
   public long unstartedBytes() {
@@ -102,11 +107,18 @@ public final class Pipeline {
       lastWords = error;
       wire.dropInput(error != null);
     }
+    if (streamTurn != null && streamTurn.read != null) {
+      streamTurn.read.stopBlocking();
+    }
     proceedSoon();
   }
 
   /** As {@link #end}, and drops the commands that have not begun. */
   public void drain() {
+    if (streamTurn != null && streamTurn.read != null) {
+      streamTurn.read.cancel();
+    }
+    streamTurn = null;
     if (!unstarted.isEmpty()) {
       unstarted.clear();
       budget.commands.giveBack(unstartedBytes);
@@ -198,6 +210,12 @@ public final class Pipeline {
       unstartedBytes -= next.bytes();
       start(next);
     }
+    if (streamTurn != null
+        && streamTurn.read == null
+        && exchanges.first() == null
+        && takesReplies()) {
+      streamTurn.start();
+    }
     wire.adjustReading();
   }
 
@@ -205,6 +223,11 @@ public final class Pipeline {
     boolean covered = coveredByNews > 0;
     coveredByNews -= covered ? 1 : 0;
     String name = command.keyword(0);
+    if (name.equals("XREAD") && !housekeeping.isInTransaction()) {
+      putBack(command);
+      streamTurn = new StreamTurn();
+      return;
+    }
     Catalog.Invocation call;
     try {
       Object reply = name.equals("QUIT") ? quit() : housekeeping.answer(name, command);
@@ -257,9 +280,13 @@ public final class Pipeline {
     }
   }
 
-  private void retryAfterNews(Command command) {
+  private void putBack(Command command) {
     unstarted.addFirst(command);
     unstartedBytes += command.bytes();
+  }
+
+  private void retryAfterNews(Command command) {
+    putBack(command);
     awaitingNews = true;
     coveredByNews = unstarted.size();
     catalog.news.await(
@@ -305,5 +332,35 @@ public final class Pipeline {
   private void breakOff(long delayNanos) {
     env.schedule(delayNanos, exchanges.hasUnrepeatable() ? wire::reset : wire::close);
     abandon();
+  }
+
+  /**
+   * An XREAD sees every command before it, and none behind it. While it waits it is no exchange,
+   * and so takes nothing from the share of other connections.
+   */
+  private final class StreamTurn {
+    /** Null until the earlier commands have been answered. */
+    @Nullable StreamRead read;
+
+    void start() {
+      try {
+        StreamQuery query = StreamQuery.parse(unstarted.element());
+        read = new StreamRead(backend, query, catalog.eventType(), this::onReply);
+        if (stage != Stage.OPEN) {
+          read.stopBlocking();
+        }
+      } catch (IllegalArgumentException bad) {
+        onReply(Reply.Failure.usage(bad.getMessage()));
+      }
+    }
+
+    private void onReply(Object reply) {
+      if (streamTurn == this) {
+        streamTurn = null;
+        Command command = unstarted.remove();
+        unstartedBytes -= command.bytes();
+        answer(command, reply);
+      }
+    }
   }
 }

@@ -1,6 +1,9 @@
 package dev.understudy.gateway.pipeline;
 
+import dev.understudy.service.EventType;
 import dev.understudy.service.Signature;
+import dev.understudy.service.events.StoredEvent;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The replies that are not plain values or bytes. */
@@ -25,6 +28,9 @@ public final class Reply {
 
   /** A service's result. It stays encoded until it is written, as values take far more memory. */
   public record Result(Signature method, byte[] encoded) {}
+
+  /** What XREAD has found: for each key that has any, its events. */
+  public record Streams(EventType type, List<List<StoredEvent>> keys) {}
 
   public static final Status OK = new Status("OK");
 

@@ -13,6 +13,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
+import dev.understudy.service.events.EventQuery;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,20 +35,26 @@ public final class Calls {
 
   @Nullable CallMeter meter;
   private final Relay relay;
+  private final int partitions;
   private final byte[] ownSchema;
   private Service.Gate gate;
 
   public Calls(
       NodeParts parts,
       Replicas replicas,
+      int partitions,
       byte[] ownSchema,
       Service.Gate gate,
       Function<byte[], String> keyOf) {
     this.ownSchema = ownSchema;
     this.parts = parts;
     this.replicas = replicas;
+    this.partitions = partitions;
     this.gate = gate;
-    hotKeys = new HotKeys(keyOf, parts.env().nanos());
+    hotKeys =
+        new HotKeys(
+            command -> EventQuery.isIn(command) ? EventQuery.NAME : keyOf.apply(command),
+            parts.env().nanos());
     floodGate = new FloodGate(parts.env(), parts.clock());
     locator = new Locator(parts.clock(), replicas);
     relay = new Relay(parts, replicas::onNotGreetedBy);
@@ -108,8 +115,11 @@ public final class Calls {
   private @Nullable String objectionTo(Request request) {
     byte[] command = commandOf(request);
     Write write = request instanceof CallMessage.WriteRequest sent ? sent.write() : null;
-    return command.length > Write.MAX_COMMAND_BYTES
-        ? "a request may have at most " + Write.MAX_COMMAND_BYTES + " bytes"
+    if (command.length > Write.MAX_COMMAND_BYTES) {
+      return "a request may have at most " + Write.MAX_COMMAND_BYTES + " bytes";
+    }
+    return write == null && EventQuery.isIn(command)
+        ? EventQuery.objection(command, request.partition(), partitions)
         : gate.objection(command, write != null && !write.onlyReads(), request.partition());
   }
 

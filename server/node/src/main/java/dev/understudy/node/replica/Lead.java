@@ -21,6 +21,17 @@ public final class Lead {
     return replica.commitIndex();
   }
 
+  /** Whether the term has committed, so that a read sees all that earlier ones did. */
+  public boolean isServing() {
+    return primary.isServing();
+  }
+
+  /** Whether it is known that no successor had answered a write by that time. */
+  public boolean wasSolePrimaryAt(long nanos, long nowNanos) {
+    return primary.isServing()
+        && primary.readRight.groundFor(nanos, nowNanos) != ReadRight.Ground.NONE;
+  }
+
   /** Whether a command may be logged now. Reads would wait behind one that cannot be committed. */
   public boolean canRun() {
     return primary.isServing()

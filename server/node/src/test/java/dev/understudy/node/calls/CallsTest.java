@@ -64,6 +64,7 @@ class CallsTest {
     new Calls(
         parts,
         new Replicas(parts, 1, 1, List.of(), partition -> {}),
+        1,
         OWN_SCHEMA,
         (command, write, home) -> null,
         command -> "key");

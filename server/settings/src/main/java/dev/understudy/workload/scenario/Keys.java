@@ -154,6 +154,7 @@ final class Keys {
               Map.entry("mixed_settings", FLAG),
               Map.entry("misbehaving", FLAG),
               Map.entry("inbox_timers", FLAG),
+              Map.entry("inbox_events", FLAG),
               Map.entry(
                   "inbox_state",
                   choice("inbox_state", new String[] {"store", "own", "key", "heap"})),

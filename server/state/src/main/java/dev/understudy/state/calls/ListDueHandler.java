@@ -4,7 +4,9 @@ import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.DueIndex;
 import dev.understudy.service.Schema;
+import dev.understudy.service.SystemGroups;
 import dev.understudy.service.TimerRow;
+import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.PartitionMachine;
@@ -35,7 +37,10 @@ record ListDueHandler(long throughMillis) implements SystemHandler {
         && item.atMillis() <= throughMillis
         && commands.size() < MOST_COMMANDS
         && bytes < ENOUGH_BYTES) {
-      byte[] command = commandFor(item, by.latestRows(machine, item.group()), own);
+      byte[] command =
+          SystemGroups.spaceOf(item.group()) == SystemGroups.Space.FEED
+              ? new ExpireEvents(throughMillis).encode()
+              : commandFor(item, by.latestRows(machine, item.group()), own);
       commands.add(command);
       bytes += command.length;
       item = index.after(item);

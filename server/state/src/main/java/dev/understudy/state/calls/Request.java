@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.service.events.EventQuery;
 import dev.understudy.state.machine.SystemCommand;
 import java.util.Arrays;
 import java.util.Objects;
@@ -21,7 +22,9 @@ public record Request(
   }
 
   static Request toRead(byte[] command) {
-    return of(null, command, 0, command.length);
+    return EventQuery.isIn(command)
+        ? new Request(null, new byte[0], 0, 0, EventHandlers.reading(EventQuery.decode(command)))
+        : of(null, command, 0, command.length);
   }
 
   private static Request of(@Nullable Entry draft, byte[] bytes, int offset, int length) {

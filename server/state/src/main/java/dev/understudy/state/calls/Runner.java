@@ -98,7 +98,11 @@ final class Runner {
     if (request.isWrite() && !shared.hasRoomToWrite(uncommittedBytes)) {
       return NO_ROOM;
     }
-    return shared.hasRoom(openBytes.get()) ? null : NO_ROOM;
+    return hasRoomForResult() ? null : NO_ROOM;
+  }
+
+  boolean hasRoomForResult() {
+    return shared.hasRoom(openBytes.get());
   }
 
   boolean isClosedByRestore(PartitionMachine machine) {

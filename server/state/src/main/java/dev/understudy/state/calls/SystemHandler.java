@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.KeyedStore;
+import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.PartitionMachine;
@@ -38,6 +39,8 @@ interface SystemHandler {
       return new RestoreHandler(step);
     } else if (command instanceof ListDue list) {
       return new ListDueHandler(list.throughMillis());
+    } else if (command instanceof ExpireEvents expire) {
+      return EventHandlers.expiring(expire);
     } else if (command instanceof Fire fire) {
       return new FireHandler(fire);
     } else if (command instanceof PutOff putOff) {

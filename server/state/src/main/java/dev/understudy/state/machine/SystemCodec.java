@@ -15,6 +15,7 @@ final class SystemCodec {
       List.of(
           kind("RST1", RestoreStep.class),
           kind("UPG1", Upgrade.class),
+          kind("EXP1", ExpireEvents.class),
           kind("DUE1", ListDue.class),
           kind("FIR1", Fire.class),
           kind("OFF1", PutOff.class));

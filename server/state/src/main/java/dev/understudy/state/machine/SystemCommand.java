@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It has no request id. Each kind is safe to repeat because of the state that it reads.
  */
-public sealed interface SystemCommand permits RestoreStep, Upgrade, ListDue, Fire, PutOff {
+public sealed interface SystemCommand
+    permits RestoreStep, Upgrade, ListDue, Fire, PutOff, ExpireEvents {
   /** The service's call that it runs, if it runs one. */
   default byte @Nullable [] call() {
     return null;

@@ -12,10 +12,12 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Dropped;
+import dev.understudy.service.events.StoredEvent;
 import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
@@ -47,6 +49,7 @@ public final class Checkers {
 
   private final Function<Entry, String> describe;
   private @Nullable TimersOnce timers;
+  private @Nullable EventsInOrder events;
   private final LongSupplier clock;
   private final Verdicts verdicts;
 
@@ -113,6 +116,17 @@ public final class Checkers {
     return timers;
   }
 
+  /**
+   * To be called before anything is applied, if the service has events.
+   *
+   * @param objection says what is wrong with those that an entry has, or null
+   */
+  public EventsInOrder expectEvents(
+      BiFunction<Entry, List<StoredEvent>, @Nullable String> objection) {
+    events = new EventsInOrder(configurations.partitions(), objection, verdicts);
+    return events;
+  }
+
   /** The operator is about to accept a dry run that keeps all through that entry. */
   public void onLossAccepted(int partition, long keptIndex) {
     accepted.get(partition).onAccepted(keptIndex);
@@ -157,6 +171,9 @@ public final class Checkers {
     EntryId floor = config.evidence().floor();
     if (before != null && before.forcedAt() != config.forcedAt()) {
       losses.onRecovered(partition);
+      if (events != null) {
+        events.onRecovered(partition);
+      }
       config.formers().forEach(former -> copies.of(partition, former.node()).onGivenUp());
     } else {
       losses.onSettled(partition, floor.index(), floor.term());
@@ -224,6 +241,9 @@ public final class Checkers {
     }
     if (timers != null) {
       timers.onFirstApplied(partition, entry);
+    }
+    if (events != null) {
+      events.onFirstApplied(partition, entry);
     }
     for (Execution each : applied.executed) {
       once.onExecuted(partition, entry, idDigestOf(each.write), each.resultDigest);

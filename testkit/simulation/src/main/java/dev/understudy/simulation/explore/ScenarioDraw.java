@@ -110,6 +110,9 @@ final class ScenarioDraw {
     }
     if (base == null && inbox) {
       draw.inboxState(new Dice(SeededRandom.mix(seed, 81)));
+      if (draw.hasSmallInboxes() && new Dice(SeededRandom.mix(seed, 120)).oneIn(4)) {
+        draw.set("settings.inbox_events", true);
+      }
     }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
@@ -242,8 +245,12 @@ final class ScenarioDraw {
    * A state that is saved whole at each write must stay small, and so must one that the model
    * copies.
    */
+  private boolean hasSmallInboxes() {
+    return scenario.workload().maxBodyBytes() <= 100 && scenario.workload().keep() <= 20;
+  }
+
   private void inboxState(Dice kinds) {
-    if (scenario.workload().maxBodyBytes() > 100 || scenario.workload().keep() > 20) {
+    if (!hasSmallInboxes()) {
       return;
     } else if (kinds.oneIn(2)) {
       set("settings.inbox_state", kinds.pick("key", "heap", "heap"));

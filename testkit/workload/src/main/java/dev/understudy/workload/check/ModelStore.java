@@ -3,6 +3,7 @@ package dev.understudy.workload.check;
 import dev.understudy.api.Rows;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Names;
+import dev.understudy.service.events.EventWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Collections;
@@ -48,6 +49,12 @@ final class ModelStore implements KeyedStore {
   @Override
   public byte[] key() {
     return owner.getBytes(StandardCharsets.UTF_8);
+  }
+
+  /** No call can read events, so orders that differ only in them lead to the same state. */
+  @Override
+  public void emit(byte[] event, long keepMillis, long wallMillis, long seed) {
+    EventWriter.requireFits(key(), event);
   }
 
   @Override

@@ -1,0 +1,166 @@
+package dev.understudy.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.cli.options.ClusterOptions;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.client.FeedCursor;
+import dev.understudy.env.Rights;
+import dev.understudy.process.support.Json;
+import dev.understudy.remote.CallFailedException;
+import dev.understudy.remote.Connection;
+import dev.understudy.remote.CursorException;
+import dev.understudy.remote.Event;
+import dev.understudy.remote.Feed;
+import dev.understudy.remote.RemoteEvents;
+import dev.understudy.runtime.DurableFiles;
+import dev.understudy.service.EventType;
+import dev.understudy.service.events.EventQuery;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "watch",
+    description = "Prints the events of a key, or of all keys, as JSON Lines, and waits for more.")
+final class WatchCommand implements Callable<Integer> {
+  @Mixin private ClusterOptions options = new ClusterOptions();
+
+  @Parameters(paramLabel = "KEY", arity = "0..1", description = "Leave it out with --all.")
+  private @Nullable String key;
+
+  @Option(names = "--all", description = "Follow every key.")
+  private boolean all;
+
+  @Option(
+      names = "--after",
+      paramLabel = "CURSOR",
+      description = "Where to begin: a cursor, `now`, or by default 0 for the oldest kept.")
+  private String after = "0";
+
+  @Option(
+      names = "--cursor-file",
+      paramLabel = "FILE",
+      description = "Save the cursor here after printing. If it exists, begin from it instead.")
+  private @Nullable Path cursorFile;
+
+  @Option(
+      names = "--count",
+      paramLabel = "N",
+      description = "End after so many events, or with --all after the batch that has the last.")
+  private long count = Long.MAX_VALUE;
+
+  @Option(names = "--no-wait", description = "End once the events so far have been printed.")
+  private boolean noWait;
+
+  private record Line(String key, String cursor, @Nullable Object event) {}
+
+  @Override
+  public Integer call() throws IOException {
+    if (all == (key != null)) {
+      throw new IllegalArgumentException("name either a key or --all");
+    } else if (count < 1) {
+      throw new IllegalArgumentException("--count must be at least 1");
+    }
+    if (cursorFile != null && DurableFiles.exists(cursorFile)) {
+      after = Files.readString(cursorFile).strip();
+    }
+    try (Connection cluster =
+        Connection.connect(
+            options.managers(),
+            options.security(Rights.CLIENT),
+            options.clientSettings().withLoadAllRoutes(all))) {
+      Printer printer = new Printer(cluster);
+      if (key == null) {
+        followAll(cluster.encodedEvents(), printer);
+      } else {
+        follow(key, cluster.encodedEvents(), printer);
+      }
+      return 0;
+    } catch (CallFailedException failed) {
+      throw new Failure(String.valueOf(failed.getMessage()));
+    } catch (CompletionException failed) {
+      Throwable cause = failed.getCause();
+      throw cause instanceof CursorException || cause instanceof CallFailedException
+          ? new Failure(String.valueOf(cause.getMessage()))
+          : failed;
+    }
+  }
+
+  private void follow(String followed, RemoteEvents<byte[]> events, Printer printer)
+      throws IOException {
+    Cursor cursor = after.equals("now") ? events.now(followed).join() : Cursor.parse(after);
+    save(cursor);
+    while (count > 0) {
+      List<Event<byte[]>> page =
+          (noWait
+                  ? events.read(followed, cursor, EventQuery.MOST_EVENTS)
+                  : events.next(followed, cursor))
+              .join();
+      if (page.isEmpty()) {
+        return;
+      }
+      page = page.subList(0, (int) Math.min(count, page.size()));
+      printer.print(page);
+      count -= page.size();
+      cursor = page.get(page.size() - 1).cursor();
+      save(cursor);
+    }
+  }
+
+  private void followAll(RemoteEvents<byte[]> events, Printer printer) throws IOException {
+    FeedCursor cursor = after.equals("now") ? events.feedNow().join() : FeedCursor.parse(after);
+    try (Feed<byte[]> feed = noWait ? events.feedSoFar(cursor) : events.feed(cursor)) {
+      save(cursor);
+      while (count > 0) {
+        Feed.Batch<byte[]> batch = feed.next().join();
+        printer.print(batch.events());
+        count = batch.events().isEmpty() ? 0 : count - batch.events().size();
+        save(batch.cursor());
+      }
+    }
+  }
+
+  private void save(Object cursor) throws IOException {
+    if (cursorFile != null) {
+      DurableFiles.replace(cursorFile, (cursor + "\n").getBytes(UTF_8));
+    }
+  }
+
+  private static final class Printer {
+    private final Connection cluster;
+    private EventType type;
+
+    Printer(Connection cluster) {
+      this.cluster = cluster;
+      type = EventType.of(cluster.schema());
+    }
+
+    /** The cursor must not pass what nobody has taken. */
+    void print(List<Event<byte[]>> events) throws IOException {
+      ByteArrayOutputStream lines = new ByteArrayOutputStream();
+      for (Event<byte[]> event : events) {
+        if (!type.holdsAllOf(event.value())) {
+          type = type.orLater(cluster.schemaAtPrimaryOf(event.key()).join());
+        }
+        lines.write(
+            Json.utf8(new Line(event.key(), event.cursor().toString(), type.plain(event.value()))));
+        lines.write('\n');
+      }
+      lines.writeTo(System.out);
+      if (System.out.checkError()) {
+        throw new Failure("the output was closed");
+      }
+    }
+  }
+}

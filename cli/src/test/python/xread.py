@@ -1,0 +1,47 @@
+"""Reads a key's events as a Redis stream with redis-py. Usage: xread.py PORT"""
+import sys
+import threading
+import time
+
+import redis
+
+for protocol in (2, 3):
+    reader = redis.Redis(port=int(sys.argv[1]), protocol=protocol, decode_responses=True)
+    key = f"python{protocol}"
+
+    def post(text):
+        return reader.execute_command("ID", "NONE", "ROOM.POST", key, text)
+
+    def entries(reply):
+        return reply[0][1] if protocol == 2 else reply[key][0]
+
+    assert not reader.xread({key: 0})
+    began = time.monotonic()
+    assert not reader.xread({key: "$"}, block=200)
+    assert time.monotonic() - began >= 0.2
+
+    post("one")
+    post("two")
+    (first, fields), = entries(reader.xread({key: "0-0", "nobody": "0"}, count=1))
+    assert fields == {"number": "1", "text": "one", "words": '["one"]'}, fields
+    assert abs(int(first.split("-")[0]) / 1000 - time.time()) < 600, first
+    (second, fields), = entries(reader.xread({key: first}, block=0))
+    assert fields["text"] == "two", fields
+    assert not reader.xread({key: "$"})
+
+    threading.Timer(0.2, post, ["three"]).start()
+    idle = {f"idle{i}": "$" for i in range(2000)}
+    (third, fields), = entries(reader.xread({**idle, key: second}, block=0))
+    assert fields["text"] == "three", fields
+
+    batch = reader.pipeline(transaction=False)
+    batch.execute_command("ID", "NONE", "ROOM.POST", key, "four").xread({key: third})
+    batch.execute_command("ID", "NONE", "ROOM.POST", key, "five")
+    _, between, _ = batch.execute()
+    assert [fields["text"] for _, fields in entries(between)] == ["four"], between
+
+    try:
+        reader.xread({key: "5-5"}, block=0)
+        raise AssertionError("a cursor that was made up was taken")
+    except redis.ResponseError as error:
+        assert str(error).startswith("LOST"), error

@@ -1,0 +1,161 @@
+package dev.understudy.client;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.service.events.EventPage;
+import dev.understudy.service.events.EventQuery;
+import dev.understudy.service.events.StoredEvent;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows the events of all keys, each key's in order. It holds at most a page of each partition,
+ * and one that is down delays no other. Use it only on the client's loop.
+ */
+public final class FeedReader {
+  /** About the most that it holds, unless there are many partitions. */
+  private static final int HELD_EVENTS = 64_000;
+
+  private static final int LEAST_PAGE_EVENTS = 16;
+  private static final int ENOUGH_BYTES = 1 << 20;
+
+  private final Watches watches;
+  private final boolean waits;
+  private final int limit;
+  private final Cursor[] cursors;
+  private final Watches.Request[] requests;
+  private final ArrayDeque<Ready> ready = new ArrayDeque<>();
+  private @Nullable Reader waiting;
+  private @Nullable Consumer<Reader> ending;
+  private boolean isDeliveryDue;
+  private int followed;
+
+  /** Takes what {@link #next} brings, which is one of these. After the last two nothing follows. */
+  public interface Reader {
+    /** The cursor stands behind them. */
+    void onEvents(List<StoredEvent> events, FeedCursor cursor);
+
+    void onBadCursor(int partition, EventPage.Verdict verdict);
+
+    void onFailed(String reason);
+  }
+
+  private record Ready(int partition, EventPage page) {}
+
+  /** Throws {@link IllegalArgumentException} if a cursor is for another number of partitions. */
+  public static void requireFits(FeedCursor cursor, int partitions) {
+    int count = cursor.partitions().size();
+    if (count != 0 && count != partitions) {
+      throw new IllegalArgumentException(
+          "the cursor is for %d partitions, but the cluster has %d".formatted(count, partitions));
+    }
+  }
+
+  /** Unless it waits, it leaves each partition once it has caught up, and then brings no events. */
+  public FeedReader(Watches watches, FeedCursor after, boolean waits) {
+    int count = watches.partitions();
+    List<Cursor> given = after.partitions();
+    requireFits(after, count);
+    this.waits = waits;
+    followed = count;
+    this.watches = watches;
+    limit = Math.max(LEAST_PAGE_EVENTS, Math.min(EventQuery.MOST_EVENTS, HELD_EVENTS / count));
+    cursors =
+        (given.isEmpty() ? Collections.nCopies(count, Cursor.OLDEST) : given)
+            .toArray(Cursor[]::new);
+    requests = new Watches.Request[count];
+    for (int partition = 0; partition < count; partition++) {
+      follow(partition);
+    }
+  }
+
+  /** Waits for events. Only one reader may wait at a time. */
+  public void next(Reader reader) {
+    if (waiting != null) {
+      throw new IllegalStateException("the feed's next events have been asked for already");
+    }
+    waiting = reader;
+    deliverSoon();
+  }
+
+  public void close() {
+    end(reader -> reader.onFailed("the feed is closed"));
+  }
+
+  private void follow(int partition) {
+    Watches.Reader reader =
+        new Watches.Reader() {
+          @Override
+          public void onPage(EventPage page) {
+            ready.add(new Ready(partition, page));
+            deliverSoon();
+          }
+
+          @Override
+          public void onFailed(String reason) {
+            end(told -> told.onFailed(reason));
+          }
+        };
+    if (waits) {
+      Wait wait = watches.awaitFeed(partition, cursors[partition], limit, reader);
+      requests[partition] = wait;
+      // A cursor that is saved with "the oldest" in it would pass over what expires meanwhile.
+      wait.onceLooked(() -> cursors[partition] = wait.cursor());
+    } else {
+      requests[partition] = watches.readFeed(partition, cursors[partition], limit, reader);
+    }
+  }
+
+  private void end(Consumer<Reader> how) {
+    if (ending == null) {
+      ending = how;
+      Arrays.stream(requests).forEach(Watches.Request::cancel);
+      ready.clear();
+      deliverSoon();
+    }
+  }
+
+  private void deliverSoon() {
+    if (waiting != null && !isDeliveryDue) {
+      isDeliveryDue = true;
+      watches.env.atEndOfTurn(this::deliver);
+    }
+  }
+
+  private void deliver() {
+    isDeliveryDue = false;
+    Reader reader = waiting;
+    if (reader == null) {
+      return;
+    }
+    List<StoredEvent> events = new ArrayList<>();
+    int bytes = 0;
+    while (!ready.isEmpty() && bytes < ENOUGH_BYTES) {
+      Ready next = ready.remove();
+      EventPage.Verdict verdict = next.page.verdict();
+      if (verdict != EventPage.Verdict.HOLDS) {
+        end(told -> told.onBadCursor(next.partition, verdict));
+        break;
+      }
+      events.addAll(next.page.events());
+      bytes += next.page.events().stream().mapToInt(StoredEvent::weightBytes).sum();
+      cursors[next.partition] = next.page.end(cursors[next.partition]);
+      if (waits || next.page.latest().isAfter(cursors[next.partition])) {
+        follow(next.partition);
+      } else {
+        followed--;
+      }
+    }
+    if (!events.isEmpty() || followed == 0) {
+      waiting = null;
+      reader.onEvents(events, new FeedCursor(Arrays.asList(cursors)));
+    } else if (ending != null) {
+      waiting = null;
+      ending.accept(reader);
+    }
+  }
+}

@@ -1,0 +1,162 @@
+package dev.understudy.client;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.routes.Routes;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.events.EventPage;
+import dev.understudy.service.events.EventQuery;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads events, and waits for them. Each request brings one page, so a caller that is slow to ask
+ * again has nothing gathering for it.
+ *
+ * <p>Use it only on the client's loop.
+ */
+public final class Watches {
+  private static final long TICK_NANOS = 50_000_000;
+
+  /** A key stays watched for so long, since its caller will most likely wait again. */
+  private static final long LINGER_NANOS = 5_000_000_000L;
+
+  final Environment env;
+  final Switchboard switchboard;
+  final Routes routes;
+  final Reads reads;
+  final Map<Integer, WatchLink> links = new LinkedHashMap<>();
+
+  private final Map<Integer, WatchedPartition> partitions = new LinkedHashMap<>();
+  private final ArrayDeque<Idle> idle = new ArrayDeque<>();
+  private boolean ticking;
+  private boolean closed;
+
+  /** Takes the end of a request: once, and never from inside the call that made it. */
+  public interface Reader {
+    void onPage(EventPage page);
+
+    void onFailed(String reason);
+  }
+
+  /** A request that is open. */
+  @FunctionalInterface
+  public interface Request {
+    /** Its reader hears nothing more. */
+    void cancel();
+  }
+
+  /** Carries a read to a partition's primary, as any other. */
+  @FunctionalInterface
+  interface Reads {
+    void start(int partition, byte[] command, Callback callback);
+  }
+
+  private record Idle(Topic topic, long checkNanos) {}
+
+  Watches(Environment env, Switchboard switchboard, Routes routes, Reads reads) {
+    this.env = env;
+    this.switchboard = switchboard;
+    this.routes = routes;
+    this.reads = reads;
+  }
+
+  public int partitions() {
+    return routes.partitions();
+  }
+
+  /** Reads what a key has now. It fails as any read does. */
+  public Request read(String key, @Nullable Cursor after, int limit, Reader reader) {
+    return start(partitionOf(key), new EventQuery.Part(key, after, limit), false, reader);
+  }
+
+  /**
+   * Waits, through any outage, for a page that has events or says that the cursor does not hold.
+   *
+   * @param after null for the key's latest event
+   */
+  public Wait await(String key, @Nullable Cursor after, int limit, Reader reader) {
+    return start(partitionOf(key), new EventQuery.Part(key, after, limit), true, reader);
+  }
+
+  /** As {@link #read}, for the events of all of a partition's keys. */
+  public Request readFeed(int partition, @Nullable Cursor after, int limit, Reader reader) {
+    return start(partition, new EventQuery.Part(null, after, limit), false, reader);
+  }
+
+  Wait awaitFeed(int partition, Cursor after, int limit, Reader reader) {
+    return start(partition, new EventQuery.Part(null, after, limit), true, reader);
+  }
+
+  private int partitionOf(String key) {
+    return Partitioning.partitionOf(key, routes.partitions());
+  }
+
+  private Wait start(int partition, EventQuery.Part part, boolean waits, Reader reader) {
+    Wait wait = new Wait(part, reader);
+    if (closed) {
+      env.atEndOfTurn(() -> wait.fail("the client is closed"));
+      return wait;
+    }
+    WatchedPartition watched =
+        partitions.computeIfAbsent(partition, absent -> new WatchedPartition(this, partition));
+    if (waits) {
+      watched.await(wait);
+    } else {
+      watched.queries.add(wait);
+    }
+    if (!ticking) {
+      ticking = true;
+      env.schedule(TICK_NANOS, this::onTick);
+    }
+    return wait;
+  }
+
+  @Nullable WatchedPartition existing(int partition) {
+    return partitions.get(partition);
+  }
+
+  WatchLink linkTo(int node) {
+    return links.computeIfAbsent(node, absent -> new WatchLink(this, node));
+  }
+
+  void onIdle(Topic topic) {
+    topic.wasUsed = topic.isListedAsIdle;
+    if (!topic.isListedAsIdle) {
+      topic.isListedAsIdle = true;
+      idle.add(new Idle(topic, env.nanos() + LINGER_NANOS));
+    }
+  }
+
+  private void onTick() {
+    long now = env.nanos();
+    while (!idle.isEmpty() && idle.element().checkNanos <= now) {
+      Topic topic = idle.remove().topic;
+      topic.isListedAsIdle = false;
+      if (topic.waits.isEmpty() && topic.wasUsed) {
+        onIdle(topic);
+      } else if (topic.waits.isEmpty()) {
+        topic.partition.forget(topic);
+      }
+    }
+    partitions.values().removeIf(partition -> !partition.onTick());
+    List.copyOf(links.values()).forEach(link -> link.onTick(now));
+    ticking = !partitions.isEmpty();
+    if (ticking) {
+      env.schedule(TICK_NANOS, this::onTick);
+    }
+  }
+
+  void close() {
+    closed = true;
+    idle.clear();
+    List<WatchedPartition> open = List.copyOf(partitions.values());
+    partitions.clear();
+    List.copyOf(links.values()).forEach(WatchLink::close);
+    open.forEach(partition -> partition.close("the client was closed"));
+  }
+}

@@ -1,0 +1,77 @@
+package dev.understudy.remote;
+
+import dev.understudy.client.FeedCursor;
+import dev.understudy.client.FeedReader;
+import dev.understudy.client.Outcome;
+import dev.understudy.service.events.EventPage;
+import dev.understudy.service.events.StoredEvent;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of all keys, as for a search index. Each key's come in order, and none is left out.
+ * Save a batch's cursor once it has been dealt with, and a new feed goes on from there.
+ */
+public final class Feed<E> implements AutoCloseable {
+  private final RemoteEvents<E> events;
+  private final FeedReader reader;
+  private @Nullable CompletableFuture<Batch<E>> open;
+
+  /**
+   * At least one event, until a feed that does not wait has ended.
+   *
+   * @param cursor stands behind these and all earlier batches
+   */
+  public record Batch<E>(List<Event<E>> events, FeedCursor cursor) {}
+
+  Feed(RemoteEvents<E> events, FeedCursor after, boolean waits) {
+    this.events = events;
+    Connection cluster = events.cluster;
+    FeedReader.requireFits(after, cluster.partitions());
+    reader = cluster.onLoop(() -> new FeedReader(cluster.client().watches(), after, waits));
+  }
+
+  /**
+   * Waits for events, through any outage. While that lasts, it returns the same future. If one
+   * fails or is cancelled, so is every later one, since events would otherwise be left out.
+   */
+  public synchronized CompletableFuture<Batch<E>> next() {
+    if (open == null || (open.isDone() && !open.isCompletedExceptionally())) {
+      CompletableFuture<Batch<E>> future = new CompletableFuture<>();
+      open = future;
+      events.cluster.startFor(future, () -> reader.next(new Delivery(future)));
+    }
+    return open;
+  }
+
+  /** Fails the batch that is awaited, and all later ones. */
+  @Override
+  public void close() {
+    events.cluster.runOnLoop(reader::close);
+  }
+
+  private final class Delivery implements FeedReader.Reader {
+    private final CompletableFuture<Batch<E>> future;
+
+    Delivery(CompletableFuture<Batch<E>> future) {
+      this.future = future;
+    }
+
+    @Override
+    public void onEvents(List<StoredEvent> found, FeedCursor cursor) {
+      RemoteEvents.settle(future, () -> new Batch<>(events.decode(found), cursor));
+    }
+
+    @Override
+    public void onBadCursor(int partition, EventPage.Verdict verdict) {
+      future.completeExceptionally(
+          new CursorException("the feed's cursor for partition " + partition, verdict));
+    }
+
+    @Override
+    public void onFailed(String reason) {
+      future.completeExceptionally(new CallFailedException(Outcome.REFUSED, reason, false));
+    }
+  }
+}

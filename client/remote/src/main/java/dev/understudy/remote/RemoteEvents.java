@@ -1,0 +1,215 @@
+package dev.understudy.remote;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.client.FeedCursor;
+import dev.understudy.client.Outcome;
+import dev.understudy.client.Watches;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.events.EventPage;
+import dev.understudy.service.events.EventQuery;
+import dev.understudy.service.events.StoredEvent;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The events of a service's keys, for any number of threads. A key's events come in order and
+ * without gaps, and only once they are committed.
+ *
+ * <pre>{@code
+ * RemoteEvents<Delivered> events = cluster.events(Delivered.class);
+ * events.watch("alice", Cursor.OLDEST, executor, event -> show(event.value()));
+ * }</pre>
+ *
+ * <p>A future fails with {@link CursorException} if there would be a gap, and with {@link
+ * CallFailedException} if the client closes or cannot read an event.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Each stage passes its failure on itself.
+public final class RemoteEvents<E> {
+  final Connection cluster;
+
+  private final Function<byte[], E> decoder;
+
+  RemoteEvents(Connection cluster, Function<byte[], E> decoder) {
+    this.cluster = cluster;
+    this.decoder = decoder;
+  }
+
+  /** The cursor behind all that the key has emitted so far. It is a read, and can time out. */
+  public CompletableFuture<Cursor> now(String key) {
+    return ask(key, null, (watches, then) -> watches.read(key, null, 1, then), EventPage::latest);
+  }
+
+  /**
+   * The first events behind a cursor, which are none only if there are none yet. It is a read, and
+   * can time out.
+   *
+   * @param limit from 1 to 1,000. Large events come in fewer at a time.
+   */
+  public CompletableFuture<List<Event<E>>> read(String key, Cursor after, int limit) {
+    return ask(key, after, (watches, then) -> watches.read(key, after, limit, then), this::decode);
+  }
+
+  /** Waits for events behind a cursor, through any outage, until the future is cancelled. */
+  public CompletableFuture<List<Event<E>>> next(String key, Cursor after) {
+    return ask(
+        key,
+        after,
+        (watches, then) -> watches.await(key, after, EventQuery.MOST_EVENTS, then),
+        this::decode);
+  }
+
+  /**
+   * Gives a consumer each event behind a cursor, one at a time. Nothing gathers while it is busy.
+   *
+   * @param executor runs the consumer. If that never blocks, {@code Runnable::run} will do.
+   * @return a future that ends the watch when it is cancelled, and fails if the consumer throws
+   */
+  public CompletableFuture<Void> watch(
+      String key, Cursor after, Executor executor, Consumer<Event<E>> consumer) {
+    Watch watch = new Watch(key, executor, consumer);
+    watch.ended.whenComplete((nothing, failure) -> watch.cancelPage());
+    watch.goOn(after);
+    return watch.ended;
+  }
+
+  /** The cursor behind all that any key has emitted so far. It reads in every partition. */
+  public CompletableFuture<FeedCursor> feedNow() {
+    List<CompletableFuture<Cursor>> ends =
+        IntStream.range(0, cluster.partitions())
+            .mapToObj(
+                at ->
+                    ask(
+                        "",
+                        null,
+                        (watches, then) -> watches.readFeed(at, null, 1, then),
+                        EventPage::latest))
+            .toList();
+    return CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new))
+        .thenApply(all -> new FeedCursor(ends.stream().map(CompletableFuture::join).toList()));
+  }
+
+  /**
+   * Follows the events of all keys.
+   *
+   * @throws IllegalArgumentException if the cursor is for another number of partitions
+   */
+  public Feed<E> feed(FeedCursor after) {
+    return new Feed<>(this, after, true);
+  }
+
+  /**
+   * As {@link #feed}, but its reads can time out, and an empty batch says that it has caught up.
+   */
+  public Feed<E> feedSoFar(FeedCursor after) {
+    return new Feed<>(this, after, false);
+  }
+
+  private <R> CompletableFuture<R> ask(
+      String key,
+      @Nullable Cursor after,
+      BiFunction<Watches, Watches.Reader, Watches.Request> start,
+      Function<EventPage, R> result) {
+    CompletableFuture<R> future = new CompletableFuture<>();
+    Watches.Reader reader =
+        new Watches.Reader() {
+          @Override
+          public void onPage(EventPage page) {
+            if (page.verdict() == EventPage.Verdict.HOLDS) {
+              settle(future, () -> result.apply(page));
+            } else {
+              String cursor = "the cursor %s of '%.60s'".formatted(after, key);
+              future.completeExceptionally(new CursorException(cursor, page.verdict()));
+            }
+          }
+
+          @Override
+          public void onFailed(String reason) {
+            future.completeExceptionally(new CallFailedException(Outcome.REFUSED, reason, false));
+          }
+        };
+    cluster.startFor(
+        future,
+        () -> {
+          Watches.Request request = start.apply(cluster.client().watches(), reader);
+          future.whenComplete((value, failure) -> cluster.runOnLoop(request::cancel));
+        });
+    return future;
+  }
+
+  /** A record's constructor is the caller's code, and must fail only the caller. */
+  static <R> void settle(CompletableFuture<R> future, Supplier<R> result) {
+    try {
+      future.complete(result.get());
+    } catch (MalformedException unknown) {
+      String reason = "this client's version cannot read an event: " + unknown.getMessage();
+      future.completeExceptionally(new CallFailedException(Outcome.REFUSED, reason));
+    } catch (RuntimeException | Error thrown) {
+      future.completeExceptionally(thrown);
+    }
+  }
+
+  private List<Event<E>> decode(EventPage page) {
+    return decode(page.events());
+  }
+
+  List<Event<E>> decode(List<StoredEvent> events) {
+    return events.stream()
+        .map(each -> new Event<>(each.key(), each.cursor(), decoder.apply(each.value())))
+        .toList();
+  }
+
+  private final class Watch {
+    final CompletableFuture<Void> ended = new CompletableFuture<>();
+
+    private final String key;
+    private final Executor executor;
+    private final Consumer<Event<E>> consumer;
+    private volatile @Nullable CompletableFuture<?> page;
+
+    Watch(String key, Executor executor, Consumer<Event<E>> consumer) {
+      this.key = key;
+      this.executor = executor;
+      this.consumer = consumer;
+    }
+
+    void goOn(Cursor after) {
+      CompletableFuture<List<Event<E>>> next = next(key, after);
+      page = next;
+      if (ended.isDone()) {
+        cancelPage();
+      }
+      next.thenAcceptAsync(this::consume, executor).exceptionally(this::fail);
+    }
+
+    private void consume(List<Event<E>> events) {
+      for (Event<E> event : events) {
+        if (ended.isDone()) {
+          return;
+        }
+        consumer.accept(event);
+      }
+      goOn(events.get(events.size() - 1).cursor());
+    }
+
+    private @Nullable Void fail(Throwable failure) {
+      Throwable cause = failure instanceof CompletionException ? failure.getCause() : null;
+      ended.completeExceptionally(cause == null ? failure : cause);
+      return null;
+    }
+
+    void cancelPage() {
+      CompletableFuture<?> open = page;
+      if (open != null) {
+        open.cancel(false);
+      }
+    }
+  }
+}

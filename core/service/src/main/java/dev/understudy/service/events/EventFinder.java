@@ -1,0 +1,109 @@
+package dev.understudy.service.events;
+
+import static dev.understudy.service.events.EventRows.HEAD;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.api.Rows;
+import dev.understudy.service.events.EventPage.Verdict;
+import dev.understudy.service.events.EventRows.FeedHead;
+import dev.understudy.service.events.EventRows.Linked;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Answers one {@link EventQuery} from a partition's rows. */
+public final class EventFinder {
+  /** Callers wait behind an answer, so it ends with the event that brings it to this size. */
+  private static final int ENOUGH_BYTES = 128 << 10;
+
+  private final Function<byte[], Rows> groups;
+  private int bytes;
+
+  private EventFinder(Function<byte[], Rows> groups) {
+    this.groups = groups;
+  }
+
+  public static List<EventPage> answer(EventQuery query, Function<byte[], Rows> groups) {
+    EventFinder finder = new EventFinder(groups);
+    List<EventPage> pages = new ArrayList<>();
+    for (EventQuery.Part part : query.parts()) {
+      if (finder.bytes < ENOUGH_BYTES) {
+        pages.add(
+            part.key() == null
+                ? finder.ofFeed(part.after(), part.limit())
+                : finder.ofKey(part.key(), part.after(), part.limit()));
+      }
+    }
+    return pages;
+  }
+
+  private EventPage ofKey(String key, @Nullable Cursor after, int limit) {
+    Rows rows = groups.apply(EventRows.groupOf(key.getBytes(UTF_8)));
+    Cursor latest = EventRows.latestIn(rows.get(HEAD));
+    if (after == null) {
+      return new EventPage(Verdict.HOLDS, List.of(), latest);
+    }
+    List<Linked> found = new ArrayList<>();
+    if (latest.isAfter(after)) {
+      rows.ascend(
+          EventRows.nameAfter(after),
+          EventRows.END,
+          (name, row) -> {
+            Linked next = EventRows.eventIn(key, name, row);
+            found.add(next);
+            return hasRoomAfter(next.event()) && found.size() < limit;
+          });
+    }
+    Verdict verdict = verdictOn(after, found.isEmpty() ? latest : found.get(0).previous());
+    return new EventPage(
+        verdict,
+        verdict == Verdict.HOLDS ? found.stream().map(Linked::event).toList() : List.of(),
+        latest);
+  }
+
+  /** Takes the last event that there has been before those that are kept behind the cursor. */
+  private static Verdict verdictOn(Cursor after, Cursor previous) {
+    if (after.equals(previous) || after.equals(Cursor.OLDEST)) {
+      return Verdict.HOLDS;
+    } else if (previous.isAfter(after)) {
+      return Verdict.TOO_OLD;
+    }
+    return after.serial() == 0 ? Verdict.HOLDS : Verdict.LOST;
+  }
+
+  private EventPage ofFeed(@Nullable Cursor after, int limit) {
+    Rows feed = groups.apply(EventRows.feed());
+    FeedHead head = FeedHead.of(feed.get(HEAD));
+    Verdict verdict =
+        after == null || feed.get(EventRows.nameOf(after)) != null
+            ? Verdict.HOLDS
+            : verdictOn(after, head.expired());
+    if (after == null || verdict != Verdict.HOLDS || !head.latest().isAfter(after)) {
+      return new EventPage(verdict, List.of(), head.latest());
+    }
+    record Listed(byte[] name, byte[] key) {}
+    List<Listed> listed = new ArrayList<>();
+    feed.ascend(
+        EventRows.nameAfter(after.isAfter(head.expired()) ? after : head.expired()),
+        EventRows.END,
+        (name, key) -> listed.add(new Listed(name, key)) && listed.size() < limit);
+    List<StoredEvent> events = new ArrayList<>();
+    for (Listed each : listed) {
+      byte[] row = Objects.requireNonNull(groups.apply(EventRows.groupOf(each.key)).get(each.name));
+      StoredEvent event = EventRows.eventIn(new String(each.key, UTF_8), each.name, row).event();
+      events.add(event);
+      if (!hasRoomAfter(event)) {
+        break;
+      }
+    }
+    return new EventPage(verdict, events, head.latest());
+  }
+
+  private boolean hasRoomAfter(StoredEvent event) {
+    bytes += event.weightBytes();
+    return bytes < ENOUGH_BYTES;
+  }
+}

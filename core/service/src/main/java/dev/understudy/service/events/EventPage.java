@@ -1,0 +1,42 @@
+package dev.understudy.service.events;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Records;
+import java.util.List;
+
+/**
+ * The first events behind a cursor.
+ *
+ * @param events none if the cursor does not hold
+ * @param latest the cursor of the last event that there has been, kept or not
+ */
+public record EventPage(Verdict verdict, List<StoredEvent> events, Cursor latest) {
+  /** The answer to an {@link EventQuery}: a page for each of its first parts, and at least one. */
+  public static final Codec<List<EventPage>> ANSWER =
+      Records.listOf(Records.growing(EventPage.class));
+
+  /** Whether a reader can go on from its cursor without a gap. */
+  public enum Verdict {
+    HOLDS(""),
+    TOO_OLD("is too old: events behind it are no longer kept"),
+    LOST(
+        "is not in this history: its event was given up by a recovery or a restore, or is of"
+            + " another key");
+
+    /** Completes "the cursor". */
+    public final String complaint;
+
+    Verdict(String complaint) {
+      this.complaint = complaint;
+    }
+  }
+
+  /** Where a reader goes on that has asked for what follows that cursor, which holds. */
+  public Cursor end(Cursor asked) {
+    if (!events.isEmpty()) {
+      return events.get(events.size() - 1).cursor();
+    }
+    return asked.isAfter(latest) ? asked : latest;
+  }
+}

@@ -1,0 +1,99 @@
+package dev.understudy.service.events;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Records;
+import dev.understudy.service.DueIndex;
+import dev.understudy.service.SystemGroups;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How events are stored. An event has a row in its key's group and one in the partition's feed,
+ * both named by its cursor. Each group also has a head, which outlasts the events.
+ */
+public final class EventRows {
+  /** What a key's first event follows. Unlike {@link Cursor#OLDEST}, it can become too old. */
+  public static final Cursor START = new Cursor(0, 1);
+
+  /** Sorts before the events. A key's holds the name of its latest event. */
+  static final byte[] HEAD = {};
+
+  private static final int NAME_BYTES = 2 * Long.BYTES;
+
+  /** Sorts behind every event. */
+  static final byte[] END = {Byte.MAX_VALUE};
+
+  /**
+   * An event as its key's group has it. Since each names the one before, a reader sees any gap. Its
+   * row in the feed holds only the key.
+   */
+  public record Linked(Cursor previous, StoredEvent event) {}
+
+  /**
+   * The head of the feed.
+   *
+   * @param expired the last event that has been removed
+   * @param dueMillis that of its item in the due index, or never while it has no events
+   */
+  record FeedHead(Cursor latest, Cursor expired, long keepMillis, long dueMillis) {
+    static final Codec<FeedHead> CODEC = Records.growing(FeedHead.class);
+
+    static FeedHead of(byte @Nullable [] row) {
+      return row == null ? new FeedHead(START, START, 0, DueIndex.NEVER) : CODEC.fromBytes(row);
+    }
+  }
+
+  private EventRows() {}
+
+  public static byte[] feed() {
+    return SystemGroups.ofPartition(SystemGroups.Space.FEED);
+  }
+
+  static byte[] groupOf(byte[] key) {
+    return SystemGroups.ofKey(key, SystemGroups.Space.EVENTS);
+  }
+
+  static byte[] nameOf(Cursor cursor) {
+    return ByteBuffer.allocate(NAME_BYTES)
+        .putLong(cursor.millis())
+        .putLong(cursor.serial())
+        .array();
+  }
+
+  /** The least name that sorts behind a cursor's. */
+  static byte[] nameAfter(Cursor cursor) {
+    return Arrays.copyOf(nameOf(cursor), NAME_BYTES + 1);
+  }
+
+  /** The cursor whose name those bytes start with. */
+  public static Cursor cursorIn(byte[] bytes) {
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    return new Cursor(in.getLong(), in.getLong());
+  }
+
+  static Cursor latestIn(byte @Nullable [] headOfKey) {
+    return headOfKey == null ? START : cursorIn(headOfKey);
+  }
+
+  static byte[] rowOf(Cursor previous, byte[] value) {
+    return ByteBuffer.allocate(NAME_BYTES + value.length).put(nameOf(previous)).put(value).array();
+  }
+
+  /** For how long the partition with that head of its feed keeps events. */
+  public static long keepMillisIn(byte[] head) {
+    return FeedHead.of(head).keepMillis;
+  }
+
+  /** Whether a row of such a group is an event, and not the head. */
+  public static boolean isEvent(byte[] name) {
+    return name.length == NAME_BYTES;
+  }
+
+  /** The event in a row of a key's group. */
+  public static Linked eventIn(String key, byte[] name, byte[] row) {
+    byte[] value = Arrays.copyOfRange(row, NAME_BYTES, row.length);
+    return new Linked(cursorIn(row), new StoredEvent(key, cursorIn(name), value));
+  }
+}

@@ -1,0 +1,64 @@
+package dev.understudy.node.watch;
+
+import dev.understudy.env.Environment;
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.replica.Lead;
+import dev.understudy.node.replica.Replicas;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.service.events.WatchMessage;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The clients that watch one loop's partitions. Without any it does nothing. */
+public final class Watchers {
+  /** Each takes some 60 bytes. */
+  public static final int MOST_WATCHES = 2_000_000;
+
+  final Environment env;
+  final Set<Watcher> connected = new LinkedHashSet<>();
+  final Map<Integer, Audience> audiences = new LinkedHashMap<>();
+  int watches;
+
+  private boolean isPulsing;
+
+  private Watchers(Environment env) {
+    this.env = env;
+  }
+
+  /** It must come before any partition is assigned. */
+  public static void accept(NodeParts parts, Replicas replicas) {
+    Watchers all = new Watchers(parts.env());
+    replicas.addWork(all::onTermBegun);
+    parts.switchboard().accept(Hello.Purpose.WATCHES, WatchMessage.CODEC, () -> new Watcher(all));
+  }
+
+  private Audience onTermBegun(Lead lead) {
+    Audience audience = new Audience(this, lead);
+    audiences.put(lead.partition(), audience);
+    return audience;
+  }
+
+  void onConnected(Watcher watcher) {
+    connected.add(watcher);
+    if (!isPulsing) {
+      isPulsing = true;
+      env.schedule(WatchMessage.PULSE_NANOS, this::pulse);
+    }
+  }
+
+  /** A primary that is cut off from its peers would otherwise keep its watchers from the next. */
+  private void pulse() {
+    long now = env.nanos();
+    for (Audience audience : audiences.values()) {
+      audience.doubtUnlessSoleAt(now - WatchMessage.PULSE_NANOS, now);
+    }
+    List.copyOf(connected).forEach(Watcher::pulse);
+    isPulsing = !connected.isEmpty();
+    if (isPulsing) {
+      env.schedule(WatchMessage.PULSE_NANOS, this::pulse);
+    }
+  }
+}

@@ -1,0 +1,233 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.protocol.Entry;
+import dev.understudy.service.SystemGroups;
+import dev.understudy.service.events.EventPage;
+import dev.understudy.service.events.EventRows;
+import dev.understudy.service.events.StoredEvent;
+import dev.understudy.state.rows.Changes;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Readers get committed events, in order and without a gap, or are truly told why not. This takes
+ * the order from the log, and so relies neither on the links between events nor on the feed's rows.
+ */
+public final class EventsInOrder {
+  public static final String RULE = "events";
+
+  private final List<Followed> partitions;
+  private final BiFunction<Entry, List<StoredEvent>, @Nullable String> objectionToEmitted;
+  private final Verdicts verdicts;
+
+  /** An event, and what came before it in its key and in its partition. */
+  private static final class Committed {
+    final StoredEvent event;
+    final long index;
+    final Cursor previousOfKey;
+    final Cursor previous;
+    boolean isExpired;
+
+    Committed(StoredEvent event, long index, Cursor previousOfKey, Cursor previous) {
+      this.event = event;
+      this.index = index;
+      this.previousOfKey = previousOfKey;
+      this.previous = previous;
+    }
+  }
+
+  private static final class Followed {
+    /** Of every history that the partition has had. */
+    final Map<Cursor, Committed> byCursor = new HashMap<>(0);
+
+    /** The present history of each key, and under null of the partition. */
+    final Map<@Nullable String, List<Committed>> streams = new HashMap<>(0);
+
+    long keepMillis;
+    int kept;
+
+    /** If so, its old primary may still show what no checker has been given. */
+    boolean wasRecovered;
+
+    List<Committed> of(@Nullable String key) {
+      return streams.computeIfAbsent(key, absent -> new ArrayList<>());
+    }
+
+    Cursor latest(@Nullable String key) {
+      List<Committed> stream = of(key);
+      return stream.isEmpty() ? EventRows.START : stream.get(stream.size() - 1).event.cursor();
+    }
+  }
+
+  EventsInOrder(
+      int partitions,
+      BiFunction<Entry, List<StoredEvent>, @Nullable String> objectionToEmitted,
+      Verdicts verdicts) {
+    this.partitions = Stream.generate(Followed::new).limit(partitions).toList();
+    this.objectionToEmitted = objectionToEmitted;
+    this.verdicts = verdicts;
+  }
+
+  void onRecovered(int partition) {
+    partitions.get(partition).wasRecovered = true;
+  }
+
+  void onFirstApplied(int partition, Entry entry) {
+    Followed followed = partitions.get(partition);
+    if (followed.wasRecovered) {
+      giveUpFrom(entry.index(), followed);
+    }
+    if (entry.effect() == null) {
+      return;
+    }
+    List<StoredEvent> emitted = new ArrayList<>();
+    List<Cursor> removed = new ArrayList<>();
+    Changes.forEachRow(
+        entry,
+        (group, name, row) -> {
+          SystemGroups.Space space = SystemGroups.spaceOf(group);
+          if (space == SystemGroups.Space.FEED && !EventRows.isEvent(name) && row != null) {
+            followed.keepMillis = EventRows.keepMillisIn(row.toBytes());
+          } else if (space == SystemGroups.Space.EVENTS && EventRows.isEvent(name)) {
+            String key = Objects.requireNonNull(SystemGroups.parse(group)).key();
+            if (row == null) {
+              removed.add(EventRows.cursorIn(name));
+            } else {
+              emitted.add(EventRows.eventIn(key, name, row.toBytes()).event());
+            }
+          }
+        });
+    emitted.forEach(event -> add(partition, entry, event));
+    removed.forEach(cursor -> expire(partition, entry, cursor));
+    String objection = objectionToEmitted.apply(entry, emitted);
+    if (objection != null) {
+      verdicts.broken(RULE, partition, "entry " + entry.index() + " " + objection);
+    }
+  }
+
+  private static void giveUpFrom(long index, Followed followed) {
+    for (List<Committed> stream : followed.streams.values()) {
+      while (!stream.isEmpty() && stream.get(stream.size() - 1).index >= index) {
+        stream.remove(stream.size() - 1);
+      }
+    }
+  }
+
+  private void add(int partition, Entry entry, StoredEvent event) {
+    Followed followed = partitions.get(partition);
+    Committed added =
+        new Committed(event, entry.index(), followed.latest(event.key()), followed.latest(null));
+    Committed twin = followed.byCursor.put(event.cursor(), added);
+    if (!event.cursor().isAfter(added.previous) || (twin != null && twin.index != added.index)) {
+      verdicts.broken(RULE, partition, "the cursor " + event.cursor() + " does not rise");
+    }
+    followed.of(event.key()).add(added);
+    followed.of(null).add(added);
+    followed.kept++;
+  }
+
+  private void expire(int partition, Entry entry, Cursor cursor) {
+    Followed followed = partitions.get(partition);
+    Committed old = followed.byCursor.get(cursor);
+    if (old != null) {
+      old.isExpired = true;
+      followed.kept--;
+    }
+    if (entry.wallMillis() < cursor.millis() + followed.keepMillis) {
+      verdicts.broken(RULE, partition, "the event " + cursor + " was removed before its time");
+    }
+  }
+
+  /** The cursor behind what a key, or with null the partition, has committed so far. */
+  public Cursor latest(int partition, @Nullable String key) {
+    return partitions.get(partition).latest(key);
+  }
+
+  /**
+   * Judges the answer to a request for what follows a cursor.
+   *
+   * @param after null if the request named none
+   * @param owed the latest event that was committed before the request
+   */
+  public void onPage(
+      int partition, @Nullable String key, @Nullable Cursor after, Cursor owed, EventPage page) {
+    Followed followed = partitions.get(partition);
+    String objection =
+        page.verdict() == EventPage.Verdict.HOLDS
+            ? objectionToEvents(followed, key, after, owed, page)
+            : objectionToVerdict(followed, key, after, page.verdict());
+    if (objection != null) {
+      String reader = key == null ? "the feed" : "a reader of " + key;
+      verdicts.broken(RULE, partition, reader + ", behind " + after + ", " + objection);
+    }
+  }
+
+  private static @Nullable String objectionToEvents(
+      Followed followed,
+      @Nullable String key,
+      @Nullable Cursor after,
+      Cursor owed,
+      EventPage page) {
+    Cursor at = after;
+    for (StoredEvent event : page.events()) {
+      Committed known = followed.byCursor.get(event.cursor());
+      if (known == null) {
+        return followed.wasRecovered ? null : "got " + event.cursor() + ", which is not committed";
+      } else if (!known.event.key().equals(event.key())
+          || (key != null && !key.equals(event.key()))
+          || !Arrays.equals(known.event.value(), event.value())) {
+        return "got something else than was emitted at " + event.cursor();
+      }
+      Cursor previous = key == null ? known.previous : known.previousOfKey;
+      if (!mayFollow(followed, at, previous, owed)) {
+        return "got %s after %s, but it follows %s".formatted(event.cursor(), at, previous);
+      }
+      at = event.cursor();
+    }
+    boolean missesOne =
+        page.events().isEmpty()
+            && !followed.wasRecovered
+            && !Cursor.OLDEST.equals(after)
+            && owed.isAfter(after == null ? page.latest() : after);
+    return missesOne ? "was not shown the committed " + owed : null;
+  }
+
+  private static boolean mayFollow(
+      Followed followed, @Nullable Cursor at, Cursor previous, Cursor owed) {
+    if (at == null) {
+      return followed.wasRecovered || !owed.isAfter(previous);
+    } else if (at.equals(Cursor.OLDEST)) {
+      return previous.equals(EventRows.START)
+          || followed.wasRecovered
+          || Objects.requireNonNull(followed.byCursor.get(previous)).isExpired;
+    }
+    return at.equals(previous);
+  }
+
+  private static @Nullable String objectionToVerdict(
+      Followed followed, @Nullable String key, @Nullable Cursor after, EventPage.Verdict verdict) {
+    boolean isTrue =
+        verdict == EventPage.Verdict.TOO_OLD
+            && !Cursor.OLDEST.equals(after)
+            && followed.of(key).stream()
+                .anyMatch(
+                    each ->
+                        each.isExpired && (after == null || each.event.cursor().isAfter(after)));
+    // A recovered history can be read before it has applied an entry, and only that shows its end.
+    return isTrue || followed.wasRecovered ? null : "was wrongly told " + verdict;
+  }
+
+  /** Whether a partition is known to have an event that has not been removed. */
+  public boolean keepsAny(int partition) {
+    Followed followed = partitions.get(partition);
+    return !followed.wasRecovered && followed.kept > 0;
+  }
+}

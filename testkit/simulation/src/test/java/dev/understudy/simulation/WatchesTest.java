@@ -1,0 +1,220 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.client.FeedCursor;
+import dev.understudy.client.FeedReader;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.service.events.EventPage.Verdict;
+import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.events.WatchMessage;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How events reach a client that makes no other call. */
+class WatchesTest {
+  private static final Seen READ = Seen.received(CallMessage.ReadRequest.class);
+
+  private static Story story(Object... more) {
+    return new Story(
+        1, Stream.concat(Stream.of("settings.inbox_events", true), Stream.of(more)).toArray());
+  }
+
+  private static Follower follow(Story story, StoryClient reader) {
+    Follower follower = new Follower(reader.client, Story.USER, Cursor.OLDEST);
+    story.run(ofMillis(100));
+    return follower;
+  }
+
+  private static List<?> bodies(Follower follower) {
+    return follower.values.stream()
+        .map(value -> ((Map<?, ?>) Objects.requireNonNull(value)).get("body"))
+        .toList();
+  }
+
+  private static void assertArrives(Story story, Follower follower, String body, Duration within) {
+    story.client.append(body);
+    story.run(within);
+    assertTrue(bodies(follower).contains(body), body + " is not among " + bodies(follower));
+  }
+
+  @Test
+  void aWatchMakesNoReadsAndIsForgottenOnceItEnds() {
+    try (Story story = story()) {
+      StoryClient reader = new StoryClient(story);
+      Follower follower = follow(story, reader);
+      long reads = story.count(READ);
+      story.run(ofSeconds(30));
+      assertArrives(story, follower, "first", ofMillis(1));
+      assertArrives(story, follower, "second", ofMillis(1));
+      assertEquals(reads, story.count(READ));
+
+      follower.stop();
+      story.run(ofSeconds(11));
+      long messages = story.count(Seen.sent(WatchMessage.class));
+      story.client.append("unwatched");
+      story.run(ofSeconds(5));
+      assertEquals(messages, story.count(Seen.sent(WatchMessage.class)));
+    }
+  }
+
+  @Test
+  void nothingIsShownBeforeItIsCommitted() {
+    try (Story story = story()) {
+      Follower follower = follow(story, new StoryClient(story));
+      int primary = story.primary();
+      List<Machine> backups = story.backups().stream().map(story::node).toList();
+      story.world.cut(List.of(story.node(primary)), backups);
+      new StoryClient(story, ofMillis(50).toNanos()).sendAppend("never committed");
+      story.run(ofMillis(100));
+      Follower reading = follow(story, new StoryClient(story));
+      story.stop(primary, Machine::powerLoss);
+      assertArrives(story, follower, "saved", ofSeconds(1));
+      assertEquals(List.of("saved"), bodies(follower));
+      assertEquals(List.of("saved"), bodies(reading));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill", "power", "pause", "cut from peers", "drain"})
+  void aWatchFollowsItsPartitionAndThenNeedsNoReads(String fault) {
+    try (Story story = story("fleet.nodes", 4)) {
+      StoryClient reader = new StoryClient(story);
+      Follower follower = follow(story, reader);
+      assertArrives(story, follower, "before", ofMillis(1));
+      int old = story.primary();
+      Machine primary = story.node(old);
+      switch (fault) {
+        case "kill" -> story.stop(old, Machine::kill);
+        case "power" -> story.stop(old, Machine::powerLoss);
+        case "pause" -> primary.pause();
+        case "drain" -> new StoryOperator(story).finish(new OperatorMessage.Drain(old));
+        default ->
+            story.world.cut(
+                List.of(primary),
+                story.world.machines().stream()
+                    .filter(each -> each != primary && each != reader.machine)
+                    .toList());
+      }
+      assertArrives(story, follower, "during", ofMillis(fault.equals("kill") ? 100 : 1000));
+      story.run(ofSeconds(5));
+      long reads = story.count(READ);
+      assertArrives(story, follower, "after", ofMillis(1));
+      assertEquals(reads, story.count(READ));
+      assertEquals(List.of("before", "during", "after"), bodies(follower));
+    }
+  }
+
+  @Test
+  void aWatcherThatCannotReachThePrimaryReadsThroughABackup() {
+    try (Story story = story()) {
+      StoryClient reader = new StoryClient(story);
+      Follower follower = follow(story, reader);
+      story.world.cut(List.of(reader.machine), List.of(story.node(story.primary())));
+      story.run(ofSeconds(10));
+      story.client.append("relayed");
+      story.await(() -> !follower.values.isEmpty() || follower.verdict != Verdict.HOLDS);
+      story.world.heal();
+      story.run(ofSeconds(6));
+      assertEquals(List.of("relayed"), bodies(follower));
+      assertArrives(story, follower, "pushed", ofMillis(1));
+    }
+  }
+
+  @Test
+  void aCursorThatARecoveryGaveUpSaysSo() {
+    try (Story story = story()) {
+      StoryClient reader = new StoryClient(story);
+      Follower follower = follow(story, reader);
+      Indexer indexer = new Indexer(reader, FeedCursor.OLDEST);
+      List<Integer> lost = List.of(story.primary(), story.backups().get(1));
+      int source = story.backups().get(0);
+      story.client.append("kept");
+      story.stop(source, Machine::powerLoss);
+      story.client.append("given up");
+      story.run(ofMillis(100));
+      lost.forEach(story::wipe);
+      lost.forEach(story::start);
+      story.start(source);
+      new StoryOperator(story).recover();
+      story.client.append("anew");
+      story.run(ofSeconds(2));
+
+      assertEquals(List.of("kept", "given up"), bodies(follower));
+      assertEquals(Verdict.LOST, follower.verdict);
+      assertEquals(Verdict.LOST, indexer.verdict);
+      Follower earlier = new Follower(reader.client, Story.USER, follower.cursors.get(0));
+      story.run(ofMillis(100));
+      assertEquals(List.of("anew"), bodies(earlier));
+    }
+  }
+
+  @Test
+  void aFeedGoesOnFromItsCursorAndSaysIfThatIsTooOld() {
+    try (Story story = story("fleet.partitions", 4)) {
+      StoryClient reader = new StoryClient(story);
+      Indexer first = new Indexer(reader, FeedCursor.OLDEST);
+      story.run(ofMillis(100));
+      story.client.append("first");
+      story.await(() -> first.keys.size() == 1);
+      first.feed.close();
+      List<String> keys = IntStream.range(0, 20).mapToObj(i -> "u" + i).sorted().toList();
+      keys.forEach(key -> story.client.send("append", key, "hi").await());
+      story.stop(story.primary(), Machine::kill);
+
+      Indexer second = new Indexer(reader, FeedCursor.parse(first.cursor.toString()));
+      story.run(ofSeconds(10));
+      assertEquals(keys, second.keys.stream().sorted().toList());
+      Indexer late = new Indexer(reader, first.cursor);
+      Indexer current = new Indexer(reader, second.cursor);
+      story.client.append("last");
+      story.run(ofMillis(100));
+      assertEquals(Verdict.TOO_OLD, late.verdict);
+      assertEquals(List.of(Story.USER), current.keys);
+    }
+  }
+
+  private static final class Indexer implements FeedReader.Reader {
+    final FeedReader feed;
+    final List<String> keys = new ArrayList<>();
+    FeedCursor cursor;
+    Verdict verdict = Verdict.HOLDS;
+
+    Indexer(StoryClient reader, FeedCursor after) {
+      cursor = after;
+      feed = new FeedReader(reader.client.watches(), after, true);
+      feed.next(this);
+    }
+
+    @Override
+    public void onEvents(List<StoredEvent> events, FeedCursor behind) {
+      events.forEach(event -> keys.add(event.key()));
+      cursor = behind;
+      feed.next(this);
+    }
+
+    @Override
+    public void onBadCursor(int partition, Verdict told) {
+      verdict = told;
+    }
+
+    @Override
+    public void onFailed(String reason) {
+      assertEquals("the feed is closed", reason);
+    }
+  }
+}
