@@ -43,6 +43,10 @@ final class PartitionRules implements Model<Partition> {
     GRACE,
     /** A new primary adds no member before that. */
     GRACE_BEFORE_ADDING,
+    /** An obituary ends the grace only if the dead primary had committed. */
+    DEAD_HAD_COMMITTED,
+    /** And only if the member has followed no later term. */
+    DEAD_WAS_LAST_FOLLOWED,
     /** A former keeps its copy until three members are sure and complete, and none vouches. */
     RETAIN,
     /** A node that starts a log at a base keeps its old copy. */
@@ -262,6 +266,23 @@ final class PartitionRules implements Model<Partition> {
         next.terms[term].fenced = 0;
         next.terms[term].isPastGrace = true;
         steps.take(next, "term T has waited out the grace of N", term, node);
+        hearOfDeath(state, term, node, steps);
+      }
+    }
+  }
+
+  /** A death, like a resignation, ends that primary's leases. Ending only this one is enough. */
+  private void hearOfDeath(Partition state, int term, int node, Steps<Partition> steps) {
+    for (int dead = term - 1; dead >= 0; dead--) {
+      if (state.terms[dead].committed > 0 || !rules.contains(Rule.DEAD_HAD_COMMITTED)) {
+        Partition next = state.copy();
+        next.terms[dead].leases = Sets.without(next.terms[dead].leases, node);
+        next.terms[term].fenced = 0;
+        next.terms[term].isPastGrace = true;
+        steps.take(next, "term T hears that the primary of term T has died", term, dead);
+      }
+      if (Sets.has(state.terms[dead].leases, node) && rules.contains(Rule.DEAD_WAS_LAST_FOLLOWED)) {
+        return;
       }
     }
   }

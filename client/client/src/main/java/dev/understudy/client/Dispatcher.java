@@ -227,6 +227,8 @@ final class Dispatcher implements NodeConnection.Listener {
       onResponse(link, response);
     } else if (message instanceof CallMessage.Located answer) {
       onLocated(answer, false);
+    } else if (message instanceof CallMessage.Suspected hint) {
+      onSuspected(links.existing(hint.node()));
     } else if (message instanceof CallMessage.Pong pong) {
       clock.onNodeTime(pong.clusterWallMillis(), env.nanos());
       survey.onTimeFrom(link.node);
@@ -371,8 +373,7 @@ final class Dispatcher implements NodeConnection.Listener {
     if (link.isIdle()) {
       return;
     }
-    List<Lane> affected =
-        lanes.values().stream().filter(lane -> lane.target == link && !lane.isEmpty()).toList();
+    List<Lane> affected = lanesAt(link);
     for (Lane lane : affected) {
       lane.recall(undelivered);
       lane.trouble = reason;
@@ -384,6 +385,21 @@ final class Dispatcher implements NodeConnection.Listener {
             affected.stream()
                 .filter(lane -> !lane.isEmpty())
                 .forEach(lane -> navigator.seek(lane, env.nanos())));
+  }
+
+  private List<Lane> lanesAt(NodeConnection link) {
+    return lanes.values().stream().filter(lane -> lane.target == link && !lane.isEmpty()).toList();
+  }
+
+  /** Its calls stay where they are, since the complaint may be wrong. */
+  private void onSuspected(@Nullable NodeConnection link) {
+    if (link != null && !link.isSuspected()) {
+      link.onSuspected();
+      for (Lane lane : lanesAt(link)) {
+        lane.doubtsRoute = true;
+        navigator.seek(lane, env.nanos());
+      }
+    }
   }
 
   private void giveUp(Call call, String reason) {

@@ -58,7 +58,7 @@ final class Navigator {
     NodeConnection primary = links.claim(node);
     long unreachable = primary == null ? 0 : primary.unreachableNanos(now);
     NodeConnection chosen = primary;
-    if (primary == null || !primary.connect(now) || unreachable > 0) {
+    if (primary == null || !primary.connect(now) || unreachable > 0 || primary.isSuspected()) {
       lane.doubtsRoute = true;
     }
     boolean cutOff = primary != null && primary.isCutOff();

@@ -85,6 +85,9 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
 
   private long checkedNanos;
 
+  /** Whether another node has complained of it since it was last heard. */
+  private boolean suspected;
+
   private boolean firstDial;
 
   /** The most slack that the first dial has been given, as the last of a crowd waits longest. */
@@ -128,7 +131,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
 
   /** Whether it is connected, and owes no sign of life. */
   boolean isWell() {
-    return channel != null && askedNanos == 0 && failedNanos == 0 && !isLeaving();
+    return channel != null && !suspected && askedNanos == 0 && failedNanos == 0 && !isLeaving();
   }
 
   /** Whether calls wait for room in the window, and the node keeps making some. */
@@ -168,6 +171,14 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     return askedNanos == 0
         ? 0
         : Math.max(0, now - askedNanos - links.pace.beyondUsual(QUIET_NANOS));
+  }
+
+  void onSuspected() {
+    suspected = true;
+  }
+
+  boolean isSuspected() {
+    return suspected;
   }
 
   boolean isCutOff() {
@@ -308,6 +319,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     askedNanos = 0;
     failedNanos = 0;
     cutOff = false;
+    suspected = false;
   }
 
   @Override

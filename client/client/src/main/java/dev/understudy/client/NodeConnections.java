@@ -151,6 +151,7 @@ final class NodeConnections {
     Channel<CallMessage> channel =
         switchboard.connect(address, Hello.Purpose.CALLS, CallMessage.CODEC, handler);
     channel.receivePieces();
+    channel.send(new CallMessage.AskForSuspects());
     return channel;
   }
 

@@ -27,4 +27,8 @@ public interface Network {
    * the caller needs its own time-out.
    */
   Connection connect(Address address, Receiver receiver);
+
+  default Obituaries obituaries() {
+    return Obituaries.NONE;
+  }
 }

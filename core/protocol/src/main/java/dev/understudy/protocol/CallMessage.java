@@ -123,6 +123,12 @@ public sealed interface CallMessage {
   record Located(int partition, @Nullable Route route, List<NodeAddress> addresses)
       implements CallMessage, AboutPartition {}
 
+  /** Asks for a {@link Suspected} whenever there is one, for as long as the connection lasts. */
+  record AskForSuspects() implements CallMessage {}
+
+  /** The sender complains of that node, so routes to it may soon change. It is only a hint. */
+  record Suspected(int node) implements CallMessage {}
+
   /** Asks for a {@link Pong}, which tells a slow node from a silent one. */
   record Ping() implements CallMessage {}
 
@@ -154,5 +160,7 @@ public sealed interface CallMessage {
               Pong.class,
               (m, out) -> out.putLong(m.clusterWallMillis),
               in -> new Pong(in.getLong()))
-          .with(7, Age.class);
+          .with(7, Age.class)
+          .with(80, Suspected.class)
+          .with(81, AskForSuspects.class);
 }

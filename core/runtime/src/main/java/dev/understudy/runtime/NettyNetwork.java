@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Network;
+import dev.understudy.env.Obituaries;
 import dev.understudy.env.Receiver;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
@@ -32,6 +33,7 @@ final class NettyNetwork implements Network {
 
   final Loop loop;
   final ReadBudget budget;
+  final UdpObituaries obituaries;
   final SendBudget unsent = new SendBudget();
   final SmallTransfers small = new SmallTransfers();
 
@@ -46,6 +48,7 @@ final class NettyNetwork implements Network {
     this.loop = loop;
     this.options = options;
     budget = new ReadBudget(loop);
+    obituaries = new UdpObituaries(loop, options);
   }
 
   @Override
@@ -95,6 +98,11 @@ final class NettyNetwork implements Network {
               .thenAccept(found -> loop.execute(() -> onLookedUp(address, found, connection)));
     }
     return connection;
+  }
+
+  @Override
+  public Obituaries obituaries() {
+    return obituaries;
   }
 
   private void onLookedUp(Address address, Optional<InetAddress> host, NettyConnection connection) {

@@ -120,6 +120,11 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     }
   }
 
+  /** Has the companion send this loop's obituaries. It must come before their first use. */
+  public void setCompanion(Companion companion) {
+    network.obituaries.companion = companion;
+  }
+
   /** Runs a task on the loop. Safe from any thread; a stopped loop drops it. */
   @Override
   public void execute(Runnable task) {

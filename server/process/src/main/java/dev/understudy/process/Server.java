@@ -3,6 +3,7 @@ package dev.understudy.process;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
+import dev.understudy.env.Rights;
 import dev.understudy.process.recording.Program;
 import dev.understudy.process.recording.Recorder;
 import dev.understudy.process.support.Hosts;
@@ -10,6 +11,7 @@ import dev.understudy.process.support.Ranges;
 import dev.understudy.process.support.Termination;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.process.web.WebServer;
+import dev.understudy.runtime.Companion;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.LogPipe;
 import dev.understudy.runtime.OwnThreads;
@@ -40,12 +42,17 @@ public final class Server implements Endpoints.Roles {
   private static final long HANDOVER_SECONDS = 15;
   private static final long DOOM_CHECK_NANOS = 200_000_000;
 
+  /** A companion takes some 15 MB of its own, which is too much beside a smaller heap. */
+  private static final long ACCOMPANIED_HEAP_BYTES = 512L << 20;
+
   private final String name;
+  private final boolean isNode;
   private final ServerOptions options;
   private final Security security;
   private final long turnGapNanos;
   private final List<Hosted> hosted = new ArrayList<>();
   private final @Nullable FaultFile faults;
+  private @Nullable Companion companion;
   private volatile boolean leaving;
   private BiConsumer<Environment, Role> onReady = (loop, role) -> {};
 
@@ -64,6 +71,7 @@ public final class Server implements Endpoints.Roles {
     OwnThreads.add(Thread.currentThread());
     Thread.setDefaultUncaughtExceptionHandler(OwnThreads::onUncaught);
     name = identity.toString();
+    isNode = identity.rights() == Rights.NODE;
     this.options = options;
     security = options.security.security(identity);
     this.turnGapNanos = turnGapNanos;
@@ -106,6 +114,9 @@ public final class Server implements Endpoints.Roles {
     }
     Nameplate.claim(options.directory, identity);
     LogPipe.install();
+    if (isNode && Runtime.getRuntime().maxMemory() > ACCOMPANIED_HEAP_BYTES) {
+      companion = new Companion();
+    }
     for (int loop = 0; loop < subdirectories.size(); loop++) {
       Path directory = options.directory.resolve(subdirectories.get(loop));
       String loopName = subdirectories.size() == 1 ? name : name + "." + loop;
@@ -154,6 +165,9 @@ public final class Server implements Endpoints.Roles {
     FaultyEnvironment faulty = faults == null ? null : faults.start(runtime);
     RealEnvironment real = faulty == null ? RealEnvironment.start(runtime) : faulty.real();
     real.setTurnGap(turnGapNanos);
+    if (companion != null) {
+      real.setCompanion(companion);
+    }
     Path directory = real.holdDirectory();
     Environment env = faulty == null ? real : faulty;
     Supplier<Role> start =

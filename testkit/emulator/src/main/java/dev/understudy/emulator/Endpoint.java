@@ -39,6 +39,12 @@ final class Endpoint extends Transmitter implements Connection, Runnable {
     enqueue(packet(Packet.Kind.DIAL, 0));
   }
 
+  void sendObituary(long seal) {
+    Packet datagram = packet(Packet.Kind.OBITUARY, 0);
+    datagram.seal = seal;
+    transmit(datagram);
+  }
+
   void answer(Endpoint caller, Packet.Kind answer) {
     peer = caller;
     enqueue(packet(answer, 0));

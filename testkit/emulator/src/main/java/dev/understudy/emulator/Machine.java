@@ -38,6 +38,7 @@ public final class Machine {
   boolean powered = true;
   boolean isolated;
   boolean portClosed;
+  boolean hasCompanion = true;
   int powerLosses;
   int bootMemoryLosses;
   double packetLoss;
@@ -120,6 +121,11 @@ public final class Machine {
     if (process != null) {
       process.end();
     }
+  }
+
+  /** Sets whether the end of a process here is announced by an obituary. */
+  public void setCompanion(boolean present) {
+    hasCompanion = present;
   }
 
   /** Silences the machine until the next start. Unsynced writes are lost or torn. */

@@ -17,6 +17,9 @@ final class Packet extends Event {
   /** How many bytes of the opposite stream the sender has consumed since it last said so. */
   long credit;
 
+  /** Only in an obituary. */
+  long seal;
+
   /** Null in a dial. */
   @Nullable Endpoint receiver;
 
@@ -32,7 +35,8 @@ final class Packet extends Event {
     REFUSE,
     DATA,
     CREDIT,
-    END
+    END,
+    OBITUARY
   }
 
   Packet(Kind kind, Endpoint sender, byte @Nullable [] frame, long bytes) {
@@ -52,6 +56,8 @@ final class Packet extends Event {
     if (waitNanos > 0) {
       time += waitNanos;
       destination.shard.add(this);
+    } else if (kind == Kind.OBITUARY) {
+      EmulatedObituaries.deliver(destination, seal);
     } else if (receiver == null) {
       Sockets.answer(destination, sender);
     } else {

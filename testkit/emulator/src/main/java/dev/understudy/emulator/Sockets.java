@@ -3,6 +3,7 @@ package dev.understudy.emulator;
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Network;
+import dev.understudy.env.Obituaries;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Work;
 import java.util.ArrayList;
@@ -16,12 +17,14 @@ final class Sockets implements Network {
 
   @Nullable Function<Connection, Receiver> acceptor;
 
+  final EmulatedObituaries obituaries;
   private final EmulatedProcess process;
   private final List<Endpoint> endpoints = new ArrayList<>();
   private int sweepAt = FIRST_SWEEP;
 
   Sockets(EmulatedProcess process) {
     this.process = process;
+    obituaries = new EmulatedObituaries(process);
   }
 
   @Override
@@ -66,7 +69,13 @@ final class Sockets implements Network {
         });
   }
 
+  @Override
+  public Obituaries obituaries() {
+    return obituaries;
+  }
+
   void resetAll() {
+    obituaries.onEnded();
     endpoints.forEach(Endpoint::reset);
     endpoints.clear();
     acceptor = null;

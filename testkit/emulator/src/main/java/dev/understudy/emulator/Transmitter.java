@@ -219,7 +219,7 @@ abstract class Transmitter {
     return piece;
   }
 
-  private void transmit(Packet packet) {
+  final void transmit(Packet packet) {
     long now = machine.shard.now;
     long wireBytes = packet.bytes + Packet.HEADER_BYTES;
     long linkNanos = machine.out.carry(now, wireBytes);

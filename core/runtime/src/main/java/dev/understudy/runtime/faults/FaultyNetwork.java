@@ -5,6 +5,7 @@ import dev.understudy.env.Connection;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Network;
+import dev.understudy.env.Obituaries;
 import dev.understudy.env.Receiver;
 import dev.understudy.runtime.Severable;
 import java.util.Arrays;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,7 @@ final class FaultyNetwork implements Network {
   private final Shaper downlink;
   private final Set<Pipe> holding = new LinkedHashSet<>();
   private final Set<Link> open = new LinkedHashSet<>();
+  private final FaultyObituaries obituaries = new FaultyObituaries();
   private Conditions conditions;
 
   FaultyNetwork(Environment env, Conditions first) {
@@ -37,6 +40,7 @@ final class FaultyNetwork implements Network {
 
   void apply(Conditions next) {
     conditions = next;
+    obituaries.updateReaders();
     open.forEach(link -> link.setSevered(next.severs(link.listener)));
     List.copyOf(holding).forEach(Pipe::advance);
   }
@@ -44,6 +48,7 @@ final class FaultyNetwork implements Network {
   /** The kernel would go on acknowledging for a frozen process, as a dead machine's does not. */
   void losePower() {
     open.forEach(link -> link.setSevered(true));
+    obituaries.sendTo(List.of());
   }
 
   @Override
@@ -64,6 +69,51 @@ final class FaultyNetwork implements Network {
     link.receiver = receiver;
     link.wrap(env.network().connect(address, link));
     return link;
+  }
+
+  @Override
+  public Obituaries obituaries() {
+    return obituaries;
+  }
+
+  /** The companion is on the same machine, so it is cut off with its process. */
+  private final class FaultyObituaries implements Obituaries {
+    private List<Address> wanted = List.of();
+
+    @Override
+    public long seal() {
+      return env.network().obituaries().seal();
+    }
+
+    @Override
+    public void sendTo(List<Address> readers) {
+      wanted = readers;
+      updateReaders();
+    }
+
+    void updateReaders() {
+      env.network()
+          .obituaries()
+          .sendTo(
+              wanted.stream()
+                  .filter(
+                      reader ->
+                          conditions.loss() < 1
+                              && !conditions.cannotSendTo().contains(reader.toString()))
+                  .toList());
+    }
+
+    @Override
+    public void listen(LongConsumer onEnded) {
+      env.network()
+          .obituaries()
+          .listen(
+              seal -> {
+                if (env.random().nextDouble() >= conditions.loss()) {
+                  env.schedule(conditions.delayNanos(), () -> onEnded.accept(seal));
+                }
+              });
+    }
   }
 
   private final class Link implements Connection, Receiver {

@@ -195,6 +195,8 @@ public final class Suspicions {
       if (fleet.isLenient() || now - Math.max(since, suspect.askedNanos) < patience) {
         return false;
       }
+      // After an obituary, those that were heard a moment ago may have died with it.
+      fleet.doubtUnlessHeardSince(dead ? since - 1 : 0);
       Event.Kind kind = dead ? Event.Kind.NODE_DEAD : Event.Kind.NODE_SILENT;
       fleet.judge(suspect, Health.DOWN, kind, (dead ? "is dead" : "is silent") + count);
       if (!dead) {

@@ -26,6 +26,7 @@ public final class Calls {
   final NodeParts parts;
   final Replicas replicas;
   final Locator locator;
+  final Warnings warnings = new Warnings();
   final HotKeys hotKeys;
   final FloodGate floodGate;
   final ResultSizes readSizes = new ResultSizes();
@@ -57,6 +58,7 @@ public final class Calls {
             parts.env().nanos());
     floodGate = new FloodGate(parts.env(), parts.clock());
     locator = new Locator(parts.clock(), replicas);
+    replicas.whenSuspecting(warnings::onSuspected);
     relay = new Relay(parts, replicas::onNotGreetedBy);
     parts
         .switchboard()
@@ -77,6 +79,7 @@ public final class Calls {
 
   public void onTick() {
     locator.onTick();
+    warnings.onTick();
     relay.onTick();
     hotKeys.onTick(parts.env().nanos());
     if (!behind.isEmpty()) {

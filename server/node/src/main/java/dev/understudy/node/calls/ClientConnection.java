@@ -105,8 +105,10 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       calls.locator.locate(locate, this::send);
     } else if (message instanceof CallMessage.Ping) {
       send(new CallMessage.Pong(parts.clock().wallMillis()));
+    } else if (message instanceof CallMessage.AskForSuspects) {
+      calls.warnings.add(from);
     } else {
-      from.close();
+      close();
     }
   }
 
@@ -124,7 +126,13 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
 
   @Override
   public void onClosed(Channel<CallMessage> closed, Channel.Ending ending, String reason) {
+    close();
+  }
+
+  private void close() {
+    channel().close();
     largeReads.clear();
+    calls.warnings.remove(channel());
   }
 
   private void send(CallMessage message) {
@@ -136,8 +144,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       long backlogBytes = to.backlogBytes();
       if (backlogBytes > 8 * MAX_BACKLOG_BYTES) {
         // Requests already taken can have large answers. The client will ask again.
-        to.close();
-        largeReads.clear();
+        close();
       } else if (backlogBytes > MAX_BACKLOG_BYTES && !isMuted) {
         isMuted = true;
         to.setReading(false);

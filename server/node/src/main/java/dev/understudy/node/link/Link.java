@@ -14,6 +14,7 @@ import java.util.List;
 /** Carries heartbeats, and the messages of all partitions that this node shares with one peer. */
 public final class Link implements Channel.Handler<PeerMessage> {
   final GoBetween.Peer asPeer = new GoBetween.Peer();
+  final Deaths.Peer fate = new Deaths.Peer();
   final PeerWatch watch;
   final Dialler dialler;
   private final Links links;
@@ -231,6 +232,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     disk = DiskNews.NONE;
 
     sendHeartbeat(true);
+    links.deaths.onUp(this);
     links.goBetween.onUp(this);
     links.listener.onUp(this);
   }
@@ -256,6 +258,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
     watch.onSpoke();
     if (message instanceof Heartbeat beat) {
       onHeartbeat(beat);
+    } else if (message instanceof PeerMessage.Seal seal) {
+      fate.onSeal(remote, seal.value());
     } else if (message instanceof PeerMessage.OfManagers errand) {
       links.goBetween.onMessage(this, errand);
     } else {

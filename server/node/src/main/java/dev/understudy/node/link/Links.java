@@ -14,6 +14,7 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,7 @@ public final class Links {
   final Listener listener;
   final DiskWatch disk;
   final GoBetween goBetween;
+  final Deaths deaths;
   PeerMessage.Health health = PeerMessage.Health.WELL;
 
   /** When this node's own link last looked full, on the awake clock. */
@@ -71,6 +73,12 @@ public final class Links {
     /** The connection is gone, with all attachments and leases that it carried. */
     void onDown(Link link);
 
+    /** That life of a peer can never run again. */
+    void onEnded(Member life);
+
+    /** This node has begun to complain of the peer. */
+    void onSuspected(int peer);
+
     /** A hint that messages about these partitions come next. */
     default void expect(int[] partitions, int count) {}
 
@@ -90,6 +98,7 @@ public final class Links {
     this.goBetween = new GoBetween(env, managers);
     this.observer = parts.observer();
     this.listener = listener;
+    this.deaths = new Deaths(this);
     this.patienceNanos = timing.suspicionNanos();
     this.lastAloneAt = clock.awakeNanos();
 
@@ -170,6 +179,21 @@ public final class Links {
     return reported.stream().anyMatch(each -> each.suspect() == peer);
   }
 
+  /** Whether that life of a peer is proved never to run again. */
+  public boolean hasEnded(Member life) {
+    Link link = byPeer.get(life.node());
+    return link != null && link.fate.hasEnded(life);
+  }
+
+  void onEnded(Member life) {
+    complain(clock.awakeNanos());
+    listener.onEnded(life);
+  }
+
+  Collection<Link> all() {
+    return byPeer.values();
+  }
+
   public int size() {
     return byPeer.size();
   }
@@ -212,6 +236,7 @@ public final class Links {
     }
     complain(awake);
     goBetween.onTick(byPeer.values());
+    deaths.onTick();
     if (gauge.onTick(health == PeerMessage.Health.SATURATED, byPeer.values())) {
       managers.reportSoon();
     }
@@ -279,6 +304,7 @@ public final class Links {
       long silentMillis = (awake - to(suspect).watch.heardAt()) / 1_000_000;
       managers.noteStep(Span.Step.LAST_HEARD, wallMillis - silentMillis);
       managers.noteStep(Span.Step.DETECTED, wallMillis);
+      listener.onSuspected(suspect);
     }
   }
 

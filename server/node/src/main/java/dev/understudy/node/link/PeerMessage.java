@@ -72,6 +72,9 @@ public sealed interface PeerMessage {
     private static final Health[] ALL = values();
   }
 
+  /** How the sender's process will be named in its obituary. It is sent once on each connection. */
+  record Seal(long value) implements PeerMessage {}
+
   /** Between a node that reaches no leader and a peer that does. See {@link GoBetween}. */
   sealed interface OfManagers extends PeerMessage {}
 
@@ -211,7 +214,8 @@ public sealed interface PeerMessage {
           .with(12, InEra.class)
           .with(13, Testimony.class)
           .with(14, Cleared.class)
-          .with(15, Replaced.class);
+          .with(15, Replaced.class)
+          .with(80, Seal.class);
 
   private static void encodeHeartbeat(Heartbeat beat, Encoder out) {
     out.putLong(beat.sentNanos).putLong(beat.sentWallMillis);

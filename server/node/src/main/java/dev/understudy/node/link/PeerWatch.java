@@ -119,8 +119,7 @@ final class PeerWatch {
     if (!link.isNeeded() || spokeNanos != 0) {
       return Long.MAX_VALUE;
     }
-    // Waiting on a refusal costs little, as a successor owes the grace anyway, and it keeps the
-    // survivors of a moment from shrinking their partitions while a whole cluster is being killed.
+    // A firewall refuses too. Waiting costs little, as a successor then owes the grace anyway.
     return heardAt + (link.dialler.wasRefused() ? links.timing.refusedNanos() : patienceNanos());
   }
 
@@ -150,6 +149,8 @@ final class PeerWatch {
   Suspicion.@Nullable Reason complaint(long awake) {
     if (!link.isNeeded()) {
       return null;
+    } else if (link.fate.hasEnded(link.remote())) {
+      return Suspicion.Reason.DEAD;
     } else if (awake >= complaintDueAt()) {
       return link.dialler.wasRefused() ? Suspicion.Reason.DEAD : Suspicion.Reason.SILENT;
     } else if (link.isUp() && link.health() == Health.DISK_STOPPED) {

@@ -2,6 +2,8 @@ package dev.understudy.node.replica;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
+import dev.understudy.node.link.Links;
+import dev.understudy.protocol.Member;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ final class Grace {
   private long endNanos = Long.MAX_VALUE;
   private @Nullable Timer timer;
   private boolean over;
+  private Member predecessor = Member.NOBODY;
 
   Grace(Environment env, Runnable onOver) {
     this.env = env;
@@ -22,6 +25,30 @@ final class Grace {
 
   boolean isOver() {
     return over;
+  }
+
+  /**
+   * Lets the proof of a life's end stand for its resignation.
+   *
+   * @param life led the last term that can have served, and had outwaited all those before it
+   */
+  void endWith(Member life, Links links) {
+    predecessor = life;
+    if (!over && links.hasEnded(life)) {
+      waive();
+    }
+  }
+
+  void onEnded(Member life) {
+    if (!over && life.equals(predecessor)) {
+      waive();
+      onOver.run();
+    }
+  }
+
+  private void waive() {
+    env.reached("an obituary ends the grace early");
+    endBy(0);
   }
 
   /** Notes a time from which no earlier primary holds a lease from some member. */

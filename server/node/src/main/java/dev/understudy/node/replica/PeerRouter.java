@@ -5,6 +5,7 @@ import dev.understudy.node.link.Links;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
 
 /** Takes what happens on the links to the replicas that it concerns. */
 final class PeerRouter implements Links.Listener {
@@ -58,6 +59,21 @@ final class PeerRouter implements Links.Listener {
       link.send(node.newsOf(last));
     }
     link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
+  }
+
+  @Override
+  public void onEnded(Member life) {
+    for (Replica replica : node.assignments.replicas()) {
+      Primary primary = replica.primary();
+      if (primary != null) {
+        primary.grace.onEnded(life);
+      }
+    }
+  }
+
+  @Override
+  public void onSuspected(int peer) {
+    node.onSuspected.accept(peer);
   }
 
   @Override

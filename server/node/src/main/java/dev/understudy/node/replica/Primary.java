@@ -112,6 +112,7 @@ final class Primary implements Role {
       grace.endBy(0);
     } else if (replica.isMember()) {
       grace.endBy(replica.graceEndNanos());
+      grace.endWith(replica.settledPrimaryOf(previousTerm), replica.node.links);
     }
     replica.announce(Activity.FENCING);
     noteApplied();

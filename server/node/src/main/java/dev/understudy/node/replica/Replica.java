@@ -41,6 +41,7 @@ final class Replica {
   private Role role = Role.Idle.IDLE;
   private long commitIndex;
   private long followedTerm;
+  private Member followedPrimary = Member.NOBODY;
   private long resignedTerm;
   private long graceEndNanos;
   private boolean owesGraceOfEarlierBoot = true;
@@ -246,6 +247,7 @@ final class Replica {
       return;
     }
     followedTerm = config.term();
+    followedPrimary = config.primary();
     writeWaitsSinceNanos = 0;
     Backup backup = new Backup(this, link, open);
     become(backup);
@@ -300,6 +302,19 @@ final class Replica {
     return owesGraceOfEarlierBoot
         ? Math.max(graceEndNanos, node.bootNanos + Timing.MAX_GRACE_NANOS)
         : graceEndNanos;
+  }
+
+  /**
+   * The primary of the term last followed, if it is known to have committed, and so had no grace
+   * left.
+   */
+  Member settledPrimaryOf(long term) {
+    boolean settled =
+        term != 0
+            && commitIndex >= log.baseIndex()
+            && commitIndex <= log.lastIndex()
+            && log.termAt(commitIndex) == term;
+    return settled ? followedPrimary : Member.NOBODY;
   }
 
   /** Raises the commit point to an index at which this log is known to match the primary's. */

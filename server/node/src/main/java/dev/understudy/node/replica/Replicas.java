@@ -59,6 +59,7 @@ public final class Replicas {
 
   private final List<Function<Primary, SystemWork>> works = new ArrayList<>(0);
 
+  IntConsumer onSuspected = peer -> {};
   boolean saturated;
   long writes;
   long reads;
@@ -102,6 +103,11 @@ public final class Replicas {
   /** See {@link Link#onNotGreeted}. */
   public void onNotGreetedBy(int peer) {
     links.to(peer).onNotGreeted();
+  }
+
+  /** The listener hears of each peer of which this node begins to complain. */
+  public void whenSuspecting(IntConsumer listener) {
+    onSuspected = listener;
   }
 
   /** The latest configuration known here. */

@@ -4,12 +4,15 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Network;
+import dev.understudy.env.Obituaries;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
 import dev.understudy.protocol.wire.Decoder;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,30 @@ final class TapedNetwork implements Network {
     end.receiver = receiver;
     tape.act(() -> end.real = world.get().connect(address, end));
     return end;
+  }
+
+  @Override
+  public Obituaries obituaries() {
+    return new TapedObituaries();
+  }
+
+  private final class TapedObituaries implements Obituaries {
+    @Override
+    public long seal() {
+      return tape.number(Item.ASK_CONNECTION, () -> world.get().obituaries().seal());
+    }
+
+    @Override
+    public void sendTo(List<Address> readers) {
+      tape.act(() -> world.get().obituaries().sendTo(readers));
+    }
+
+    @Override
+    public void listen(LongConsumer onEnded) {
+      tape.output(Item.LISTEN, 1);
+      Tape.Callback heard = tape.expect(true, in -> onEnded.accept(in.getLong()));
+      tape.act(() -> world.get().obituaries().listen(seal -> heard.fire(out -> out.putLong(seal))));
+    }
   }
 
   /** A connection to the process, and a receiver to the world. */

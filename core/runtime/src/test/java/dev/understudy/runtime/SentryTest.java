@@ -1,0 +1,62 @@
+package dev.understudy.runtime;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import dev.understudy.env.Address;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
+import java.net.InetAddress;
+import java.net.SocketTimeoutException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class SentryTest {
+  /** A process with a companion, which prints its seal. */
+  static final class Accompanied {
+    public static void main(String[] arguments) throws IOException {
+      Companion companion = new Companion();
+      companion.setReaders(
+          "loop", List.of(new Address("127.0.0.1", Integer.parseInt(arguments[0]))));
+      System.out.println(companion.seal);
+      var unused = System.in.read();
+    }
+  }
+
+  @Test
+  void aPausedProcessGetsNoObituaryAndAKilledOneDoes() throws Exception {
+    try (DatagramSocket reader = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      Process process =
+          new ProcessBuilder(
+                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                  "-Xmx32m",
+                  "-cp",
+                  System.getProperty("java.class.path"),
+                  Accompanied.class.getName(),
+                  Integer.toString(reader.getLocalPort()))
+              .start();
+      try {
+        long seal = Long.parseLong(process.inputReader(US_ASCII).readLine());
+        DatagramPacket obituary =
+            new DatagramPacket(new byte[Companion.SECRET_BYTES], Companion.SECRET_BYTES);
+        reader.setSoTimeout(3000);
+        assertThrows(SocketTimeoutException.class, () -> reader.receive(obituary));
+        assertEquals(
+            0, new ProcessBuilder("sh", "-c", "kill -STOP " + process.pid()).start().waitFor());
+        assertThrows(SocketTimeoutException.class, () -> reader.receive(obituary));
+        assertFalse(Sentry.hasEnded(Path.of("/proc/" + process.pid())));
+
+        process.destroyForcibly();
+        reader.setSoTimeout(30_000);
+        reader.receive(obituary);
+        assertEquals(seal, Companion.sealOf(obituary.getData()));
+      } finally {
+        process.destroyForcibly();
+      }
+    }
+  }
+}
