@@ -208,7 +208,8 @@ public final class Node {
           .managers()
           .leave(
               () -> {
-                announceLastCopies();
+                Objects.requireNonNull(replicas).onLeft();
+announceLastCopies();
                 then.run();
               });
     }

@@ -10,7 +10,7 @@ final class Deaths {
   private final Links links;
   private final Obituaries obituaries;
   private final long ownSeal;
-  private boolean readersAreStale;
+  private boolean readersAreStale; private boolean hasLeft;
 
   /** What one link knows. */
   static final class Peer {
@@ -43,8 +43,11 @@ final class Deaths {
     }
   }
 
-  void onTick() {
-    if (readersAreStale) {
+  /** What could be handed over has been. Haste would only shrink a cluster that is being stopped. */
+void onLeft() { hasLeft = true; obituaries.sendTo(List.of()); }
+
+void onTick() {
+    if (readersAreStale && !hasLeft) {
       readersAreStale = false;
       obituaries.sendTo(
           links.all().stream()

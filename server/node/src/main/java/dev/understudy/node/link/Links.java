@@ -190,7 +190,10 @@ public final class Links {
     listener.onEnded(life);
   }
 
-  Collection<Link> all() {
+  /** This node is about to stop as planned. */
+public void onLeft() { deaths.onLeft(); }
+
+Collection<Link> all() {
     return byPeer.values();
   }
 

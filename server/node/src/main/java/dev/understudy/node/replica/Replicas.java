@@ -148,7 +148,9 @@ public final class Replicas {
     stops.resume(partition);
   }
 
-  public void passOn(ReportMessage.ForPeer message) {
+  public void onLeft() { links.onLeft(); }
+
+public void passOn(ReportMessage.ForPeer message) {
     links.passOn(message);
   }
 
