@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas {
   private static final SystemWork[] NO_WORKS = {};
   private static final int BUSIEST_REPORTED = 8;
-  private static final long PROBE_INTERVAL_NANOS = 1_000_000_000L;
+  private static final long PROBE_INTERVAL_NANOS = 500_000_000L;
 
   /** An idle node would otherwise learn of a hung disk only by holding up its next write. */
   private static final long IDLE_PROBE_INTERVAL_NANOS = 4_000_000_000L;
@@ -322,7 +322,7 @@ public void passOn(ReportMessage.ForPeer message) {
   }
 
   /**
-   * Makes the log sync, at most once a second. Only a sync shows that a disk has hung (L5), and a
+   * Makes the log sync, at most twice a second. Only a sync shows that a disk has hung (L5), and a
    * primary that waits for a read may take no write that would cause one.
    */
   void probeDisk(long nowNanos) {
