@@ -209,7 +209,7 @@ public final class Node {
           .leave(
               () -> {
                 Objects.requireNonNull(replicas).onLeft();
-announceLastCopies();
+                announceLastCopies();
                 then.run();
               });
     }

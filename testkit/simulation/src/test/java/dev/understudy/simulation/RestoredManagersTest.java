@@ -352,6 +352,7 @@ class RestoredManagersTest {
       story.client.append("before");
       List<Host> followers = new ArrayList<>(story.cluster.managers);
       followers.remove(story.cluster.managerLeader());
+      story.node(story.backups().get(0)).setCompanion(false);
       followers.forEach(manager -> manager.hold(Machine::powerLoss));
       story.stop(story.backups().get(0), Machine::kill);
       followers.forEach(Host::release);

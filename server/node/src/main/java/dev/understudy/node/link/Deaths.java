@@ -10,7 +10,8 @@ final class Deaths {
   private final Links links;
   private final Obituaries obituaries;
   private final long ownSeal;
-  private boolean readersAreStale; private boolean hasLeft;
+  private boolean readersAreStale;
+  private boolean hasLeft;
 
   /** What one link knows. */
   static final class Peer {
@@ -43,10 +44,15 @@ final class Deaths {
     }
   }
 
-  /** What could be handed over has been. Haste would only shrink a cluster that is being stopped. */
-void onLeft() { hasLeft = true; obituaries.sendTo(List.of()); }
+  /**
+   * What could be handed over has been. Haste would only shrink a cluster that is being stopped.
+   */
+  void onLeft() {
+    hasLeft = true;
+    obituaries.sendTo(List.of());
+  }
 
-void onTick() {
+  void onTick() {
     if (readersAreStale && !hasLeft) {
       readersAreStale = false;
       obituaries.sendTo(

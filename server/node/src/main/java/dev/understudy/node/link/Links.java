@@ -191,9 +191,11 @@ public final class Links {
   }
 
   /** This node is about to stop as planned. */
-public void onLeft() { deaths.onLeft(); }
+  public void onLeft() {
+    deaths.onLeft();
+  }
 
-Collection<Link> all() {
+  Collection<Link> all() {
     return byPeer.values();
   }
 

@@ -148,9 +148,11 @@ public final class Replicas {
     stops.resume(partition);
   }
 
-  public void onLeft() { links.onLeft(); }
+  public void onLeft() {
+    links.onLeft();
+  }
 
-public void passOn(ReportMessage.ForPeer message) {
+  public void passOn(ReportMessage.ForPeer message) {
     links.passOn(message);
   }
 
