@@ -29,15 +29,9 @@ import picocli.CommandLine.Option;
 final class BackupCommands {
   private BackupCommands() {}
 
-  abstract static class Transfer implements Callable<Integer> {
+  /** A command that talks to the partitions themselves. */
+  abstract static class OnPartitions implements Callable<Integer> {
     @Mixin private ClusterOptions options = new ClusterOptions();
-
-    @Option(
-        names = "--parallel",
-        paramLabel = "N",
-        description =
-            "How many partitions to move at once. Default: one for every three nodes, at most 3; 16 for a restore.")
-    private @Nullable Integer parallel;
 
     @Option(
         names = "--timeout",
@@ -49,6 +43,15 @@ final class BackupCommands {
       return new Partitions(
           options, Duration.ofSeconds(Ranges.require("--timeout", timeoutSeconds, 1, 86_400)));
     }
+  }
+
+  abstract static class Transfer extends OnPartitions {
+    @Option(
+        names = "--parallel",
+        paramLabel = "N",
+        description =
+            "How many partitions to move at once. Default: one for every three nodes, at most 3; 16 for a restore.")
+    private @Nullable Integer parallel;
 
     int atOnce(int byDefault) {
       return Ranges.require("--parallel", Objects.requireNonNullElse(parallel, byDefault), 1, 256);
@@ -174,7 +177,11 @@ final class BackupCommands {
     private int restore(Path from) throws IOException {
       try (Partitions partitions = connect();
           var source = new dev.understudy.cli.backup.Backup(from)) {
-        Restorer.Report restored = new Restorer(partitions, source, time, atOnce(16)).restore();
+        Restorer restorer = new Restorer(partitions, source, time, atOnce(16));
+        Restorer.Report restored = restorer.restore();
+        if (restorer.pausesTimers()) {
+          System.err.println("No timer fires until you run `resume-timers`.");
+        }
         System.out.println(
             json
                 ? Json.line(restored)

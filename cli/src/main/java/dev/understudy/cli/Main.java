@@ -74,6 +74,8 @@ public final class Main {
     commands.put("backup", BackupCommands.Backup.class);
     commands.put("restore", BackupCommands.Restore.class);
     commands.put("export", BackupCommands.Export.class);
+    commands.put("failed", LaterCallCommands.Failed.class);
+    commands.put("resume-timers", LaterCallCommands.ResumeTimers.class);
     commands.put("incident", IncidentCommand.class);
     commands.put("replay", ReplayCommand.class);
     commands.put("sim", SimCommand.class);
@@ -179,7 +181,9 @@ public final class Main {
     if (cause instanceof IOException) {
       System.err.println("understudy: " + describe(cause));
       // These run long after their paths were accepted, so a disk that fails is no bad input.
-      return command.getCommand() instanceof BackupCommands.Transfer && !isBadPath(cause) ? 1 : 2;
+      return command.getCommand() instanceof BackupCommands.OnPartitions && !isBadPath(cause)
+          ? 1
+          : 2;
     }
     if (cause instanceof Failure) {
       System.err.println("understudy: " + cause.getMessage());

@@ -110,6 +110,10 @@ final class StatusCommand implements Callable<Integer> {
     fields.put("unavailable", status.unavailable());
     fields.put("awaited", status.awaitedMachines().stream().map(id -> "node:" + id).toList());
     fields.put("restoring", status.restoring());
+    fields.put("messages_waiting", status.laterCalls().waitingMessages());
+    fields.put("calls_put_off", status.laterCalls().putOff());
+    fields.put("calls_failed", status.laterCalls().failed());
+    fields.put("timers_paused", status.laterCalls().pausedPartitions());
     fields.put("alone", status.alone());
     fields.put("nodes", status.nodes());
     fields.put("nodes_up", status.nodesUp());

@@ -1,6 +1,7 @@
 package dev.understudy.cli;
 
 import dev.understudy.env.Address;
+import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
@@ -66,7 +67,8 @@ public final class Fleets {
         List.of(new PartitionLoad(42, 12_345)),
         List.of(),
         some(Math.min(1, down), first -> "rack " + lostRack + " is down"),
-        1);
+        1,
+        LaterCalls.NONE);
   }
 
   private static NodeStatus node(int id, int racks, String state) {

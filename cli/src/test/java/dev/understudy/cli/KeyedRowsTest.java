@@ -142,7 +142,7 @@ class KeyedRowsTest {
       awaitSum(address, "0", "1");
       String rows = run("export", "--cluster", address).replace('"', '\'');
       assertTrue(rows.contains("'key':'ann','timer':'add 100','at':"), rows);
-      assertTrue(rows.contains("'op':'add','args':['ann',100],'dropped':false}"), rows);
+      assertTrue(rows.contains("'op':'add','args':['ann',100]}"), rows);
       assertEquals(2, rows.lines().count(), rows);
     } finally {
       run("cluster", "down", "--dir", directory);

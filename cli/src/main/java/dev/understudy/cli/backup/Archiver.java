@@ -129,6 +129,12 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
 
   /** Returns once it has every write of so much more time, and with the time that it reaches. */
   Instant follow(Duration lasting) {
+    await(lasting);
+    return stop();
+  }
+
+  /** The same, but it goes on. */
+  void await(Duration lasting) {
     long untilMillis = System.currentTimeMillis() + lasting.toMillis();
     ProgressLine line = new ProgressLine();
     long movedNanos = System.nanoTime();
@@ -158,7 +164,6 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
               end.bytes() / 1_000_000,
               (System.currentTimeMillis() - seenMillis) / 1000.0));
     }
-    return stop();
   }
 
   private boolean keepSyncing() {

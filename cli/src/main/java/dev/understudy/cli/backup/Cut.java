@@ -47,6 +47,18 @@ final class Cut {
     index = at == null ? backup.lastIndex(partition) : index;
   }
 
+  /** Leaves out an entry, and all later ones, since it needs one of another partition's that is. */
+  void stopBefore(long entryIndex, long wallMillis) {
+    if (entryIndex <= savedIndex) {
+      throw new IllegalArgumentException(
+          ("partition %d was saved with the effect of messages that other partitions would lack."
+                  + " Choose a later time with --at, or leave it out")
+              .formatted(partition));
+    }
+    index = entryIndex - 1;
+    throughMillis = Math.min(throughMillis, wallMillis);
+  }
+
   /** Whether any archived write is restored. */
   boolean keepsWrites() {
     return keepsWrites;

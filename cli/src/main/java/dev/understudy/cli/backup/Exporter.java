@@ -6,12 +6,12 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.EventType;
 import dev.understudy.service.Names;
 import dev.understudy.service.Shape;
-import dev.understudy.service.Signature;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.TimerRow;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.saved.HeapRows;
 import dev.understudy.state.saved.KeyMachine;
 import java.io.IOException;
@@ -19,7 +19,6 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -36,15 +35,6 @@ public final class Exporter {
   private record Line(int partition, String group, byte[] key, byte[] value) {}
 
   private record TableLine(int partition, String key, String table, byte[] row, byte[] value) {}
-
-  private record TimerLine(
-      int partition,
-      String key,
-      String timer,
-      String at,
-      @Nullable String op,
-      @Nullable List<@Nullable Object> args,
-      boolean dropped) {}
 
   private record EventLine(int partition, String key, String cursor, @Nullable Object event) {}
 
@@ -121,15 +111,17 @@ public final class Exporter {
         yield List.of(new TableLine(partition, owner.key(), owner.table(), key, value));
       }
       case TIMERS ->
-          List.of(
-              timerLine(
-                  partition, ownerOf(group).key(), Names.decode(key), TimerRow.decode(value)));
+          List.of(CallLine.of(partitions.schema, partition, group, key, TimerRow.decode(value)));
+      case OUTBOX ->
+          OutboxTable.parcelOf(key, value).messages().stream()
+              .map(message -> CallLine.of(partitions.schema, partition, message))
+              .toList();
       case SAVED_STATE -> {
         Shape shape = Objects.requireNonNull(partitions.schema.keyState());
         Object state = decode(shape, KeyMachine.stateIn(value));
         yield List.of(new KeyLine(partition, ownerOf(group).key(), state));
       }
-      case DUE, OUTBOX, BACKLOGS, RECEIVED, SETBACKS -> List.of();
+      case DUE, BACKLOGS, RECEIVED, SETBACKS -> List.of();
       case FEED -> List.of();
       case EVENTS -> {
         if (!EventRows.isEvent(key)) {
@@ -144,21 +136,6 @@ public final class Exporter {
 
   private static SystemGroups.OfKey ownerOf(byte[] group) {
     return Objects.requireNonNull(SystemGroups.parse(group));
-  }
-
-  private TimerLine timerLine(int partition, String key, String name, TimerRow timer) {
-    Signature method =
-        partitions.schema.unknownIn(timer.call()) == null
-            ? partitions.schema.methodOf(timer.call())
-            : null;
-    return new TimerLine(
-        partition,
-        key,
-        name,
-        Instant.ofEpochMilli(timer.atMillis()).toString(),
-        method == null ? null : method.name(),
-        method == null ? null : method.plainArguments(timer.call()),
-        timer.dropped());
   }
 
   private static @Nullable Object decode(Shape shape, byte[] state) {

@@ -31,6 +31,7 @@ import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
+import dev.understudy.state.machine.SystemCommand;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -131,8 +132,12 @@ public final class Partitions implements AutoCloseable {
 
   /** A read by the primary, so its position is at or after every write acknowledged so far. */
   Standing standing(int partition) {
-    byte[] command = RestoreStep.bare(0, 0, false).encode();
-    return call(partition, tag -> new CallMessage.ReadRequest(tag, partition, false, command));
+    return Standing.CODEC.fromBytes(read(partition, RestoreStep.bare(0, 0, false)));
+  }
+
+  byte[] read(int partition, SystemCommand command) {
+    byte[] bytes = command.encode();
+    return call(partition, tag -> new CallMessage.ReadRequest(tag, partition, false, bytes));
   }
 
   /** The position that a saved state must reach. */
@@ -175,7 +180,12 @@ public final class Partitions implements AutoCloseable {
 
   /** The step's number, and no request id, keeps it from taking effect twice. */
   Standing write(int partition, RestoreStep step) {
-    Write write = new Write(0, step.number(), 0, 0, step.encode());
+    return Standing.CODEC.fromBytes(write(partition, step.number(), step));
+  }
+
+  /** The command may run more than once. */
+  byte[] write(int partition, long sequence, SystemCommand command) {
+    Write write = new Write(0, sequence, 0, 0, command.encode());
     return call(partition, tag -> new CallMessage.WriteRequest(tag, partition, false, write));
   }
 
@@ -202,14 +212,14 @@ public final class Partitions implements AutoCloseable {
     }
   }
 
-  private Standing call(int partition, LongFunction<CallMessage> request) {
+  private byte[] call(int partition, LongFunction<CallMessage> request) {
     long deadline = System.nanoTime() + patience.toNanos();
     for (int failures = 0; ; failures++) {
       Address primary = route(partition, failures > 0).primary();
       Response response = primary == null ? NO_ANSWER : attempt(primary, request, failures);
       String text = new String(response.body(), StandardCharsets.UTF_8);
       if (response.status() == Status.OK) {
-        return Standing.CODEC.fromBytes(response.body());
+        return response.body();
       } else if (response.status() == Status.INVALID) {
         throw new Failure("partition " + partition + " refused: " + text);
       } else if (System.nanoTime() > deadline) {

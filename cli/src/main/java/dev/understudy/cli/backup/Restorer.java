@@ -2,10 +2,12 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.service.Admissions;
+import dev.understudy.service.Setbacks;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
@@ -41,6 +43,11 @@ public final class Restorer {
     sweep = new Sweep(backup.parts().size());
   }
 
+  /** Those that have fallen due since might at once delete what the operator wants back. */
+  public boolean pausesTimers() {
+    return time != null && partitions.schema.hasTimers();
+  }
+
   public Report restore() {
     return restore(check());
   }
@@ -55,7 +62,15 @@ public final class Restorer {
     List<Standing> found =
         sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::standing);
     requireEmpty(found);
-    return sweep.run("checking the backup", atOnce, this::check);
+    List<Cut> cuts = sweep.run("checking the backup", atOnce, this::check);
+    if (partitions.schema.hasOutbox()) {
+      try {
+        CommonCut.lower(source, cuts);
+      } catch (IOException unread) {
+        throw new UncheckedIOException(unread);
+      }
+    }
+    return cuts;
   }
 
   Report restore(List<Cut> cuts) {
@@ -175,7 +190,11 @@ public final class Restorer {
               }
               sweep.moved(bytes);
             });
-    return steps.end(source.readThrough(partition, cut, steps));
+    byte[] ids = source.readThrough(partition, cut, steps);
+    if (pausesTimers()) {
+      steps.accept(Setbacks.group(), Setbacks.pauseKey(), new byte[0]);
+    }
+    return steps.end(ids);
   }
 
   /** Returns once the step is committed, whether by this call or an earlier one. */

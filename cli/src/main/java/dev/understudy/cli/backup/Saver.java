@@ -2,6 +2,7 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.runtime.DurableFiles;
+import dev.understudy.service.Schema;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
@@ -52,6 +53,16 @@ public final class Saver {
    * @param archiving for how long to go on archiving the log afterwards, if at all
    */
   public Report save(boolean resume, @Nullable Duration archiving) throws IOException {
+    if (!partitions.schema.hasOutbox()) {
+      return saveAs(resume, archiving);
+    } else if (resume) {
+      throw new IllegalArgumentException(
+          "a service with an outbox is saved with an archive, which cannot be resumed: leave out --resume");
+    }
+    return saveAs(false, archiving == null ? Duration.ZERO : archiving);
+  }
+
+  private Report saveAs(boolean resume, @Nullable Duration archiving) throws IOException {
     DurableFiles.createDirectories(directory.incoming());
     try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
       Predecessor predecessor = new Predecessor(partitions, directory);
@@ -65,6 +76,9 @@ public final class Saver {
       try (Archiver archiver =
           archiving == null ? null : new Archiver(partitions, directory, plan)) {
         Manifest backup = saveAll(fetcher, plan, usable, archiver);
+        if (Schema.decode(backup.schema()).hasOutbox()) {
+          awaitCommonMoment(backup.archived() ? archiver : null);
+        }
         predecessor.replaceWith(backup);
         if (archiver == null || archiving == null) {
           return report(backup, backup.began());
@@ -84,6 +98,20 @@ public final class Saver {
         ending = null;
       }
     }
+  }
+
+  /**
+   * Each partition is saved at its own moment, so a message may be in both its sender and its
+   * target or in neither. Only the log can take them all to one later moment.
+   */
+  private void awaitCommonMoment(@Nullable Archiver archiver) {
+    if (archiver == null) {
+      throw new Failure(
+          ("the service has an outbox, and no archive has reached the saved partitions. Any earlier"
+                  + " backup in %s stays as it was. Run the command again.")
+              .formatted(directory.path()));
+    }
+    archiver.await(Duration.ZERO);
   }
 
   /** Ends an archive that goes on, and says what is saved. Otherwise null. It is for any thread. */

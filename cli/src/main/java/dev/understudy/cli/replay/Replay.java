@@ -16,6 +16,7 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.mail.OutboxTable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,6 +40,12 @@ public final class Replay {
   private final LiveState state;
   private final long firstIndex;
   private final long lastIndex;
+
+  /** A log names it only where a write has sent a message, which is all that needs it. */
+  private volatile int partitionCount = 1;
+
+  /** A read is given the time of the last entry. */
+  private volatile long loggedMillis;
 
   public Replay(Stretch stretch, Service service) throws IOException {
     this.stretch = stretch;
@@ -71,6 +78,8 @@ public final class Replay {
       for (Entry entry : stretch.readFrom(next)) {
         next++;
         boolean last = chosen.test(entry);
+        loggedMillis = entry.wallMillis();
+        partitionCount = OutboxTable.partitionsIn(entry, partitionCount);
         if (entry.carried().isEmpty()) {
           runSingle(entry, entry.index() >= fromIndex, last, watcher);
         } else {
@@ -272,6 +281,16 @@ public final class Replay {
   }
 
   private final class Watch implements Host.Events {
+    @Override
+    public long wallMillis() {
+      return loggedMillis;
+    }
+
+    @Override
+    public int partitions() {
+      return partitionCount;
+    }
+
     @Override
     public void onReady(int partition) {
       Stop stop = state == null ? null : state.stop();

@@ -179,9 +179,9 @@ public final class BoundService implements Service {
     private boolean isLoadedInPart;
 
     Machine(Store store, Runnable onContextUsed) {
-      WriteContext offered = new WriteContext(onContextUsed);
-      ServiceTimers timers = new ServiceTimers(BoundService.this, store, offered);
-      instances = () -> factory.create(store, timers, offered, guard, () -> rules);
+      WriteContext offered =
+          new WriteContext(onContextUsed, () -> ((KeyedStore) store).readMillis());
+      instances = () -> factory.create(BoundService.this, store, offered, guard, () -> rules);
       instance = instances.get();
       context = factory.usesContext() ? offered : null;
     }
@@ -214,7 +214,14 @@ public final class BoundService implements Service {
 
     @Override
     public byte[] read(byte[] command) {
-      return run(new Decoder(command));
+      if (context != null) {
+        context.beginRead();
+      }
+      byte[] result = run(new Decoder(command));
+      if (context != null) {
+        context.end();
+      }
+      return result;
     }
 
     private byte[] run(Decoder command) {

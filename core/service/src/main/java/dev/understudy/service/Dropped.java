@@ -12,6 +12,9 @@ public final class Dropped {
           new IllegalStateException(
               "the result is too long: the limit is " + Write.MAX_COMMAND_BYTES + " bytes"));
 
+  /** Starts the cause if a timer's or a message's call has thrown what a client would be told. */
+  public static final String BY_EXCEPTION = "threw the exception ";
+
   private static final byte[] ANY = result("");
 
   private Dropped() {}

@@ -4,17 +4,18 @@ import dev.understudy.api.Rows;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 
 /**
  * Lists, by time, those of a partition's rows that call for work. Whatever changes such a row
  * changes its item in the same write.
  */
 public final class DueIndex {
-  /** Later than any item. */
+  /** Later than any item that is to be worked on. */
   public static final long NEVER = Long.MAX_VALUE;
 
   private static final byte[] NOTHING = {};
+  private static final byte[] BEYOND_NEVER = {(byte) 0x80};
 
   private final Rows rows;
 
@@ -53,17 +54,14 @@ public final class DueIndex {
     rows.delete(item.key());
   }
 
-  /** The item that follows another, or with null the earliest. It is null at the end. */
-  public @Nullable Item after(@Nullable Item previous) {
-    byte[] passed = previous == null ? NOTHING : previous.key();
-    @Nullable Item[] next = new Item[1];
-    rows.ascend(
-        Arrays.copyOf(passed, passed.length + 1),
-        Rows.key(NEVER),
-        (key, value) -> {
-          next[0] = Item.of(key);
-          return false;
-        });
-    return next[0];
+  /** Shows the items from that time on, in order, until the visitor says no. */
+  public void visitFrom(long millis, Predicate<Item> visitor) {
+    rows.ascend(Rows.key(millis), Rows.key(NEVER), (key, value) -> visitor.test(Item.of(key)));
+  }
+
+  /** The same for those that are never due, since they have failed, after the one with that key. */
+  public void visitFailedAfter(byte[] passed, Predicate<Item> visitor) {
+    byte[] from = passed.length == 0 ? Rows.key(NEVER) : Arrays.copyOf(passed, passed.length + 1);
+    rows.ascend(from, BEYOND_NEVER, (key, value) -> visitor.test(Item.of(key)));
   }
 }

@@ -3,6 +3,7 @@ package dev.understudy.service;
 import dev.understudy.api.Codec;
 import dev.understudy.api.Events;
 import dev.understudy.api.KeepFor;
+import dev.understudy.api.Outbox;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
 import dev.understudy.api.Timers;
@@ -14,7 +15,6 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Parameter;
 import java.lang.reflect.ParameterizedType;
-import java.lang.reflect.Type;
 import java.time.Clock;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -38,7 +38,9 @@ final class Factory {
   private final List<StoredType> codecs = new ArrayList<>();
   private boolean usesStore;
   private boolean usesContext;
-  private final List<Type> timed = new ArrayList<>(0);
+
+  /** Its parameters that make later calls. */
+  private final List<ParameterizedType> callers = new ArrayList<>(0);
 
   /** Whose codecs a call gets: this build's, those of 31de97cf, or those from before that. */
   enum Rules {
@@ -48,7 +50,19 @@ final class Factory {
   }
 
   private record Offers(
-      Store store, Timers<?> timers, WriteContext context, RowGuard guard, Supplier<Rules> rules) {}
+      BoundService service,
+      Store store,
+      WriteContext context,
+      RowGuard guard,
+      Supplier<Rules> rules) {
+    Timers<?> timers() {
+      return new ServiceTimers(service, new LaterCall(service.contract()), store, context);
+    }
+
+    Outbox<?> outbox() {
+      return new ServiceOutbox(service, new LaterCall(service.contract()), store, context);
+    }
+  }
 
   Factory(Class<?> type, Map<String, String> settings) {
     this.type = type;
@@ -112,17 +126,24 @@ final class Factory {
     } else if (wanted == Timers.class
         && parameter.getParameterizedType() instanceof ParameterizedType generic) {
       usesContext = true;
-      timed.add(generic.getActualTypeArguments()[0]);
+      callers.add(generic);
       codecs.add(StoredType.TIMERS);
       return Offers::timers;
     } else if (wanted == Events.class
         && parameter.getAnnotatedType() instanceof AnnotatedParameterizedType generic) {
       return eventsOf(generic.getAnnotatedActualTypeArguments()[0], parameter);
+    } else if (wanted == Outbox.class
+        && parameter.getParameterizedType() instanceof ParameterizedType generic) {
+      usesContext = true;
+      callers.add(generic);
+      codecs.add(StoredType.OUTBOX);
+      return Offers::outbox;
     }
     throw mistake(
         "asks for a "
             + wanted.getName()
-            + ". Its constructor may take a Store, a Codec<T>, Events<E>, Timers<S>, a Clock, a"
+            + ". Its constructor may take a Store, a Codec<T>, Events<E>, Timers<S>, an Outbox<S>,"
+            + " a Clock, a"
             + " RandomGenerator and values marked @Setting; a nested class must be static");
   }
 
@@ -166,13 +187,16 @@ final class Factory {
     return usesStore;
   }
 
-  void requireTimersOf(Class<?> contract) {
-    if (!timed.stream().allMatch(contract::equals)) {
-      throw mistake("may ask only for Timers<" + contract.getSimpleName() + ">");
+  void requireLaterCallsOf(Class<?> contract) {
+    for (ParameterizedType caller : callers) {
+      if (!caller.getActualTypeArguments()[0].equals(contract)) {
+        String kind = ((Class<?>) caller.getRawType()).getSimpleName();
+        throw mistake("may ask only for " + kind + "<" + contract.getSimpleName() + ">");
+      }
     }
   }
 
-  /** Whether the service asks for a clock, random numbers or timers. */
+  /** Whether the service asks for a clock, random numbers, timers or an outbox. */
   boolean usesContext() {
     return usesContext;
   }
@@ -186,8 +210,12 @@ final class Factory {
   }
 
   Object create(
-      Store store, Timers<?> timers, WriteContext context, RowGuard guard, Supplier<Rules> rules) {
-    Offers offers = new Offers(store, timers, context, guard, rules);
+      BoundService service,
+      Store store,
+      WriteContext context,
+      RowGuard guard,
+      Supplier<Rules> rules) {
+    Offers offers = new Offers(service, store, context, guard, rules);
     Object[] arguments = sources.stream().map(source -> source.apply(offers)).toArray();
     try (ContextLoader unused = new ContextLoader(type.getClassLoader())) {
       return Objects.requireNonNull(constructor.invokeUnchecked(null, arguments));

@@ -1,7 +1,6 @@
 package dev.understudy.service;
 
 import java.lang.reflect.Array;
-import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -11,27 +10,47 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a function that calls a service into the command of that call, which runs later. */
 final class LaterCall {
+  private static final int MOST_BYTES = 256 << 10;
   private static final String RULE =
       "the function must call exactly one @Write method of the service that it is given";
 
-  private LaterCall() {}
+  private final Contract contract;
+  private final List<byte[]> commands = new ArrayList<>(0);
+  private @Nullable Object standIn;
 
-  static byte[] commandOf(Consumer<Object> call, Contract contract) {
-    List<byte[]> commands = new ArrayList<>(1);
-    InvocationHandler recorder =
-        (proxy, method, arguments) -> {
-          commands.add(writeOf(method, contract).encode(arguments));
-          return zeroOf(method.getReturnType());
-        };
-    Class<?> type = contract.type();
-    call.accept(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, recorder));
-    if (commands.size() != 1) {
-      throw new Misuse(RULE);
-    }
-    return commands.get(0);
+  LaterCall(Contract contract) {
+    this.contract = contract;
   }
 
-  private static TypedMethod writeOf(Method method, Contract contract) {
+  byte[] commandOf(Consumer<Object> call) {
+    if (standIn == null) {
+      Class<?> type = contract.type();
+      standIn = Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, this::note);
+    }
+    // The function may itself set a timer or send a message.
+    int first = commands.size();
+    try {
+      call.accept(standIn);
+      if (commands.size() != first + 1) {
+        throw new Misuse(RULE);
+      }
+      return commands.get(first);
+    } finally {
+      commands.subList(first, commands.size()).clear();
+    }
+  }
+
+  private @Nullable Object note(Object proxy, Method method, @Nullable Object[] arguments) {
+    byte[] command = writeOf(method).encode(arguments);
+    if (command.length > MOST_BYTES) {
+      throw new IllegalArgumentException(
+          "a later call may take " + MOST_BYTES + " bytes, but this one takes " + command.length);
+    }
+    commands.add(command);
+    return zeroOf(method.getReturnType());
+  }
+
+  private TypedMethod writeOf(Method method) {
     for (TypedMethod each : contract.methods()) {
       if (each.javaMethod().equals(method) && each.signature().write()) {
         return each;

@@ -94,11 +94,19 @@ public record Schema(
 
   /** Whether a partition may have anything in its {@link DueIndex}. */
   public boolean hasDueWork() {
-    return hasEvents() || (codecs != null && codecs.contains(StoredType.TIMERS));
+    return hasTimers() || hasOutbox() || hasEvents();
+  }
+
+  public boolean hasTimers() {
+    return codecs != null && codecs.contains(StoredType.TIMERS);
   }
 
   public boolean hasEvents() {
     return codecs != null && codecs.stream().anyMatch(StoredType::isEvents);
+  }
+
+  public boolean hasOutbox() {
+    return codecs != null && codecs.contains(StoredType.OUTBOX);
   }
 
   /** What each key saves, or null unless the service is a {@code KeyState}. */

@@ -121,6 +121,8 @@ public final class Schemas {
   static String lacksCodec(Schema node, StoredType stored) {
     if (stored.equals(StoredType.TIMERS)) {
       return "the cluster may hold timers, but this node's service has none. Keep Timers in its constructor.";
+    } else if (stored.equals(StoredType.OUTBOX)) {
+      return "the cluster may hold messages, but this node's service has no outbox. Keep Outbox in its constructor.";
     }
     if (stored.isEvents()) {
       return ("the cluster may hold events of %s. A new version must keep Events in its constructor,"

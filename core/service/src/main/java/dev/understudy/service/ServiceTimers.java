@@ -7,26 +7,20 @@ import java.util.Arrays;
 import java.util.function.Consumer;
 
 /** The {@link Timers} that an instance of a service is given. */
-record ServiceTimers(BoundService service, Store store, WriteContext context)
+record ServiceTimers(BoundService service, LaterCall later, Store store, WriteContext context)
     implements Timers<Object> {
-  private static final int MOST_CALL_BYTES = 256 << 10;
+
   private static final Instant LATEST = Instant.ofEpochMilli(DueIndex.NEVER - 1);
 
   @Override
   public void set(String name, Instant at, Consumer<Object> call) {
     KeyedStore rows = rowsOfWrite();
-    byte[] command = LaterCall.commandOf(call, service.contract());
+    byte[] command = later.commandOf(call);
     if (!Arrays.equals(service.keyOf(command, 0, command.length), rows.key())) {
       throw new Misuse("a timer's call must have the key of the write that sets it");
-    } else if (command.length > MOST_CALL_BYTES) {
-      throw new IllegalArgumentException(
-          "a timer's call may take "
-              + MOST_CALL_BYTES
-              + " bytes, but this one takes "
-              + command.length);
     }
     long atMillis = millisNotBefore(at);
-    new TimerTable(rows).set(Names.encode(name), new TimerRow(atMillis, command, atMillis));
+    new TimerTable(rows).set(Names.encode(name), new TimerRow(atMillis, command));
   }
 
   @Override

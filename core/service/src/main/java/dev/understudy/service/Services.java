@@ -41,7 +41,7 @@ public final class Services {
     Factory factory = new Factory(implementation, settings);
     Contract contract =
         Contract.of(interfaceOf(implementation), each -> ParameterNames.of(each, implementation));
-    factory.requireTimersOf(contract.type());
+    factory.requireLaterCallsOf(contract.type());
     List<Class<?>> savings =
         Stream.<Class<?>>of(KeyState.class, HeapState.class)
             .filter(saving -> saving.isAssignableFrom(implementation))

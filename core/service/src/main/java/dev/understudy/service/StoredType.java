@@ -17,6 +17,9 @@ public record StoredType(String name, Shape shape) {
   /** Listed for a service that asks for timers, so that no later version leaves them unfired. */
   static final StoredType TIMERS = new StoredType("(Timers)", Shape.of(Shape.Kind.INSTANT));
 
+  /** The same for messages. */
+  static final StoredType OUTBOX = new StoredType("(Outbox)", Shape.of(Shape.Kind.INSTANT));
+
   /** The name under which the type of a service's events is listed. */
   static final String EVENTS = "(Events)";
 
@@ -37,6 +40,7 @@ public record StoredType(String name, Shape shape) {
         .filter(other -> other.isEvents() == isEvents())
         .filter(other -> other.isKeyState() == isKeyState())
         .filter(other -> other.equals(TIMERS) == equals(TIMERS))
+        .filter(other -> other.equals(OUTBOX) == equals(OUTBOX))
         .filter(other -> other.name.equals(name) || !isNamedIn(others) || !other.isNamedIn(peers))
         .toList();
   }

@@ -3,22 +3,38 @@ package dev.understudy.service;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
-import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A timer as it is stored.
+ * A timer as it is stored. A message that has arrived and could not run is kept as one too.
  *
  * @param call the command of a write
  * @param dueMillis where the due index lists it. That is later than its time if it has been put
- *     off.
+ *     off, and never if it has failed.
+ * @param failure what its call did, or empty
  */
-public record TimerRow(long atMillis, byte[] call, long dueMillis) {
-  private static final int FORMAT = 1;
+public record TimerRow(long atMillis, byte[] call, long dueMillis, String failure) {
+  private static final int FORMAT = 2;
 
-  /** Whether its call was dropped. It is then not listed, and kept only for an operator to see. */
-  public boolean dropped() {
+  /** One that has yet to be tried. */
+  public TimerRow(long atMillis, byte[] call) {
+    this(atMillis, call, atMillis, "");
+  }
+
+  /** Then it waits for an operator. */
+  public boolean hasFailed() {
     return dueMillis == DueIndex.NEVER;
+  }
+
+  boolean isPutOff() {
+    return dueMillis != atMillis && !hasFailed();
+  }
+
+  TimerRow dueAt(long millis) {
+    return new TimerRow(atMillis, call, millis, "");
+  }
+
+  TimerRow failedWith(String what) {
+    return new TimerRow(atMillis, call, DueIndex.NEVER, what);
   }
 
   public byte[] encode() {
@@ -27,18 +43,8 @@ public record TimerRow(long atMillis, byte[] call, long dueMillis) {
         .putLong(atMillis)
         .putBytes(call)
         .putLong(dueMillis)
+        .putString(failure)
         .toBytes();
-  }
-
-  /** The timer in a row, if it is waiting to make that call at that time. */
-  public static @Nullable TimerRow ifSet(byte @Nullable [] value, long atMillis, byte[] call) {
-    TimerRow timer = value == null ? null : decode(value);
-    return timer != null
-            && !timer.dropped()
-            && timer.atMillis == atMillis
-            && Arrays.equals(timer.call, call)
-        ? timer
-        : null;
   }
 
   public static TimerRow decode(byte[] value) {
@@ -47,6 +53,6 @@ public record TimerRow(long atMillis, byte[] call, long dueMillis) {
     if (format != FORMAT) {
       throw new MalformedException("timer format " + format + " is not known");
     }
-    return new TimerRow(in.getLong(), in.getBytes(), in.getLong());
+    return new TimerRow(in.getLong(), in.getBytes(), in.getLong(), in.getString());
   }
 }

@@ -5,7 +5,7 @@ public final class VersionGap extends Error {
   private static final long serialVersionUID = 1;
 
   /** Takes what the call did, as in "had a result that...". */
-  VersionGap(String what) {
+  public VersionGap(String what) {
     super(what, null, false, false);
   }
 }

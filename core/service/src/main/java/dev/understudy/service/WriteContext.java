@@ -5,20 +5,27 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.SplittableRandom;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The time and randomness of the write that is being applied, as the primary logged them. */
+/**
+ * The time and randomness of the write that is being applied, as the primary logged them. A read
+ * has only a time.
+ */
 final class WriteContext implements RandomGenerator {
-  private static final String OFFERED = "the clock or random numbers";
+  private static final String OFFERED = "random numbers";
 
   private final Runnable onUse;
+  private final LongSupplier readMillis;
   private boolean writing;
+  private boolean reading;
   private long wallMillis;
   private long seed;
   private @Nullable SplittableRandom random;
 
-  WriteContext(Runnable onUse) {
+  WriteContext(Runnable onUse, LongSupplier readMillis) {
+    this.readMillis = readMillis;
     this.onUse = onUse;
   }
 
@@ -28,7 +35,12 @@ final class WriteContext implements RandomGenerator {
     seed = loggedSeed;
   }
 
+  void beginRead() {
+    reading = true;
+  }
+
   void end() {
+    reading = false;
     writing = false;
     random = null;
   }
@@ -76,7 +88,12 @@ final class WriteContext implements RandomGenerator {
 
     @Override
     public Instant instant() {
-      use(OFFERED);
+      if (reading) {
+        return Instant.ofEpochMilli(readMillis.getAsLong());
+      } else if (!writing) {
+        throw new Misuse("only a @Write or @Read method may use the clock");
+      }
+      onUse.run();
       return Instant.ofEpochMilli(wallMillis);
     }
 

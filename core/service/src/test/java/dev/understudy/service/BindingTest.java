@@ -65,7 +65,7 @@ class BindingTest {
     String stamp(@Key String key);
 
     @Read
-    long peekAtClock(@Key String key);
+    long peekAtRandom(@Key String key);
 
     @Write
     void fail(@Key String key, int how) throws IOException;
@@ -102,8 +102,8 @@ class BindingTest {
     }
 
     @Override
-    public long peekAtClock(String key) {
-      return clock.millis();
+    public long peekAtRandom(String key) {
+      return random.nextLong();
     }
 
     @Override
@@ -226,7 +226,7 @@ class BindingTest {
   void timeAndRandomnessComeFromTheLog() {
     assertEquals(call(machine, "stamp", "k"), call(service.open(NO_STORE), "stamp", "k"));
     assertTrue(String.valueOf(call(machine, "stamp", "k")).startsWith("42/"));
-    assertTrue(thrownBy("peekAtClock", "k").detail().contains("only a @Write"));
+    assertTrue(thrownBy("peekAtRandom", "k").detail().contains("only a @Write"));
   }
 
   @Test

@@ -10,6 +10,8 @@ import dev.understudy.node.calls.RestoreCalls;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Health;
+import dev.understudy.node.mail.PostOffice;
+import dev.understudy.node.replica.DueQueue;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
@@ -18,6 +20,7 @@ import dev.understudy.node.session.StoredLevel;
 import dev.understudy.node.watch.Watchers;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.KeyLoad;
+import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.report.ReportMessage;
@@ -158,6 +161,16 @@ public final class Node {
     return running == null || running.calls == null ? List.of() : running.calls.hotKeys();
   }
 
+  /** Those of the partitions that it leads. */
+  public LaterCalls laterCalls() {
+    return running == null ? LaterCalls.NONE : running.laterCalls();
+  }
+
+  /** Null unless it is registered and the service has an outbox. */
+  public @Nullable PostOffice postOffice() {
+    return running == null ? null : running.mail;
+  }
+
   public NodeStats stats() {
     return running == null || running.replicas == null ? NodeStats.NONE : running.replicas.stats();
   }
@@ -173,6 +186,12 @@ public final class Node {
     private int restoring;
     private @Nullable Replicas replicas;
     private @Nullable Calls calls;
+
+    /** Null unless the service can have due work. */
+    private @Nullable DueQueue due;
+
+    /** Null unless the service has an outbox. */
+    private @Nullable PostOffice mail;
 
     Running(Switchboard switchboard, NodeLog log, NodeState state) {
       this.log = log;
@@ -302,11 +321,16 @@ public final class Node {
     public void onRegistered(
         long version, int partitionCount, List<Long> provenBoots, List<Config> configs) {
       partitions = partitionCount;
+      state.onRegistered(partitions, parts.clock()::wallMillis);
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
       Schema own = service.description();
       if (own.hasDueWork()) {
-        replicas.expectDueWork();
+        due = replicas.expectDueWork();
+      }
+      if (own.hasOutbox()) {
+
+        mail = new PostOffice(parts, replicas, options.address(), partitions);
       }
       calls =
           new Calls(
@@ -333,6 +357,9 @@ public final class Node {
 
     private void onRouteChanged(int partition) {
       Objects.requireNonNull(calls).onRouteChanged(partition);
+      if (mail != null) {
+        mail.onRouteChanged(partition);
+      }
     }
 
     @Override
@@ -359,11 +386,21 @@ public final class Node {
           : replicas.vitals().naming(hotKeys());
     }
 
+    @Override
+    public LaterCalls laterCalls() {
+      return due == null
+          ? LaterCalls.NONE
+          : due.laterCalls(mail == null ? 0 : mail.waitingMessages());
+    }
+
     private void onTick() {
       env.schedule(options.timing().tickNanos(), tick);
       parts.clock().onTick(options.timing().tickNanos());
       Objects.requireNonNull(replicas).onTick(health());
       Objects.requireNonNull(calls).onTick();
+      if (mail != null) {
+        mail.onTick();
+      }
       if (state.restoring().size() != restoring) {
         restoring = state.restoring().size();
         parts.managers().reportSoon();

@@ -4,9 +4,11 @@ import dev.understudy.env.Environment;
 import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.node.NodeStats;
+import dev.understudy.node.mail.PostOffice;
 import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.KeyLoad;
+import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.service.Schema;
@@ -79,6 +81,33 @@ public final class NodeRole implements Role, Observer {
     node.leave(mayStop);
   }
 
+  private void measureLaterCalls(Metrics metrics) {
+    LaterCalls later = node.laterCalls();
+    PostOffice mail = node.postOffice();
+    metrics
+        .labelled("loop", loop)
+        .gauge(
+            "node_messages_waiting", "Messages sent and not yet settled.", later.waitingMessages())
+        .counter(
+            "node_messages",
+            "Messages taken as primary, repeats included.",
+            mail == null ? 0 : mail.deliveredMessages())
+        .gauge(
+            "node_mail_connections",
+            "Connections that carry messages.",
+            mail == null ? 0 : mail.connections())
+        .gauge(
+            "node_calls_put_off",
+            "Timers and messages that wait for another version.",
+            later.putOff())
+        .gauge(
+            "node_calls_failed", "Timers and messages that wait for an operator.", later.failed())
+        .gauge(
+            "node_timers_paused",
+            "Partitions whose timers a restore has paused.",
+            later.pausedPartitions());
+  }
+
   @Override
   public void measure(Metrics metrics) {
     meters.measure(metrics, loop);
@@ -102,6 +131,7 @@ public final class NodeRole implements Role, Observer {
         .gauge("node_copies_running", "Full copies being received.", stats.copies())
         .counter("node_copies", "Full copies received.", copies)
         .counter("node_copied_bytes", "Size of the full copies received.", copiedBytes);
+    measureLaterCalls(metrics);
     for (KeyLoad hot : node.hotKeys()) {
       metrics
           .labelled("loop", loop, "partition", String.valueOf(hot.partition()), "key", hot.key())

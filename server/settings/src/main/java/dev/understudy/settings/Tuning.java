@@ -48,7 +48,8 @@ public final class Tuning {
             new CallLimits(
                 settings.number("call_time", usual.calls().timeNanos()),
                 usual.calls().readBytes(),
-                settings.number("call_memory", usual.calls().memoryBytes())))
+                settings.number("call_memory", usual.calls().memoryBytes()),
+                settings.number("outbox_backlog", usual.calls().backlogBytes())))
         .withCopy(
             new CopySettings(
                 settings.flag("pacing", copy.paced()),

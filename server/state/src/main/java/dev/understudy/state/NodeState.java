@@ -3,6 +3,7 @@ package dev.understudy.state;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.state.work.Ailment;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,9 @@ public interface NodeState {
 
   /** Hears what the managers have enabled, before any entry is applied and at each change. */
   void onSchema(byte[] enabledSchema);
+
+  /** Hears how many partitions the cluster has, and how to tell its time, before any call runs. */
+  void onRegistered(int partitions, LongSupplier wallMillis);
 
   /** For how long request ids are to be remembered in the terms that this node leads. */
   int idWindowMillis();

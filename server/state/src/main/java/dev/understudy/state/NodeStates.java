@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a node's applied state, and ties its engine to the log and to full copies. */
@@ -57,6 +58,8 @@ public final class NodeStates implements NodeState {
   final boolean mayRunLoggedCalls;
 
   private long enabledVersion = Versions.UNNAMED;
+  private volatile int partitionCount;
+  private LongSupplier clusterTime = () -> 0;
 
   /**
    * Finds the durable states and makes them agree with the log, without loading any.
@@ -202,6 +205,12 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public void onRegistered(int partitions, LongSupplier wallMillis) {
+    partitionCount = partitions;
+    clusterTime = wallMillis;
+  }
+
+  @Override
   public int idWindowMillis() {
     return idWindowMillis;
   }
@@ -299,6 +308,16 @@ public final class NodeStates implements NodeState {
                 + " move this one away, so that the node copies its partitions from the others.");
       }
       return found.equals(owner());
+    }
+
+    @Override
+    public long wallMillis() {
+      return clusterTime.getAsLong();
+    }
+
+    @Override
+    public int partitions() {
+      return partitionCount;
     }
 
     @Override

@@ -46,8 +46,14 @@ final class Alarms {
   private final Cluster cluster;
   private final Configurations configurations;
   private final boolean hasClockJumps;
+  private final Deployment deployment;
 
-  Alarms(Cluster cluster, Configurations configurations, boolean hasClockJumps) {
+  Alarms(
+      Cluster cluster,
+      Configurations configurations,
+      boolean hasClockJumps,
+      Deployment deployment) {
+    this.deployment = deployment;
     this.hasClockJumps = hasClockJumps;
     this.cluster = cluster;
     this.configurations = configurations;
@@ -59,9 +65,10 @@ final class Alarms {
       return false;
     } else if (alarm.startsWith(DueQueue.JUMP_ALARM)) {
       return hasClockJumps;
-    } else if (alarm.contains(DueQueue.DROP_ALARM) || alarm.contains(DueQueue.PUT_OFF_ALARM)) {
-      // Other checks object to a dropped call, and to a timer that never fires.
-      return true;
+    } else if (alarm.contains(DueQueue.DROP_ALARM)) {
+      return deployment.mayFailCalls();
+    } else if (alarm.contains(DueQueue.PUT_OFF_ALARM)) {
+      return deployment.mayPutOffCalls();
     } else if (OF_OWN_DAMAGE.stream().anyMatch(alarm::contains)) {
       return host != null && host.mayHalt && host.harms.contains(Harm.DAMAGED);
     } else if (alarm.equals(SharedLog.OLD_IMAGE_ALARM)) {

@@ -4,12 +4,15 @@ import dev.understudy.api.Store;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Admissions;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.ForwardingMachine;
+import dev.understudy.service.Glance;
 import dev.understudy.service.KeyedStore;
+import dev.understudy.service.Misuse;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
@@ -24,11 +27,15 @@ import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.ScenarioException;
 import dev.understudy.workload.scenario.Target;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +46,7 @@ final class Deployment implements Reruns {
   /** Whether the model needs to know what each write ran with. */
   private final boolean records;
 
+  private final boolean isUsersOwn;
   private final boolean misbehaves;
   private final CallWatch calls;
 
@@ -48,17 +56,26 @@ final class Deployment implements Reruns {
   private final Map<Long, Inputs> bySeed = new ConcurrentHashMap<>();
 
   /** Without the id's date, which a client renews if it has expired unused. */
-  private final Map<RequestId, Applied> byId = new ConcurrentHashMap<>();
+  private final Map<RequestId, Set<Applied>> byId = new ConcurrentHashMap<>();
 
   private final SystemCalls systemCalls = new SystemCalls();
 
-  private record Applied(long term, Inputs inputs) {}
+  private final BiPredicate<Integer, EntryId> survives;
 
-  Deployment(BoundService service, boolean records, boolean misbehaves, CallWatch calls) {
+  private record Applied(int partition, EntryId entry, Inputs inputs) {}
+
+  Deployment(
+      BoundService service,
+      boolean isUsersOwn,
+      boolean misbehaves,
+      CallWatch calls,
+      BiPredicate<Integer, EntryId> survives) {
+    this.survives = survives;
     this.misbehaves = misbehaves;
     this.calls = calls;
     versions.add(service);
-    this.records = records || service.description().hasDueWork();
+    this.isUsersOwn = isUsersOwn;
+    records = isUsersOwn || service.description().hasDueWork();
   }
 
   /**
@@ -109,24 +126,43 @@ final class Deployment implements Reruns {
     Write named = SystemWrites.named(partition, entry);
     if (SystemCommand.isIn(write) && SystemCommand.callOf(entry) != null) {
       byte[] result = Objects.requireNonNull(entry.effect()).result();
-      if (!(misbehaves && Dropped.is(result))) {
+      if (!isExcusedDrop(result)) {
         systemCalls.onApplied(
             named, result, versions.get(versions.size() - 1).description(), nanos);
       }
     }
     Inputs inputs = bySeed.get(dev.understudy.state.machine.PartitionMachine.seedOf(entry, write));
     if (inputs != null) {
-      // An id takes effect twice only if an operator gave up the first time.
-      byId.merge(
-          new RequestId(named.client(), named.sequence(), 0),
-          new Applied(entry.term(), inputs),
-          (one, other) -> one.term >= other.term ? one : other);
+      byId.computeIfAbsent(
+              new RequestId(named.client(), named.sequence(), 0),
+              id -> ConcurrentHashMap.newKeySet(1))
+          .add(new Applied(partition, new EntryId(entry.term(), entry.index()), inputs));
     }
+  }
+
+  /** An exception is the service's own answer, here as in a client's call. */
+  private boolean isExcusedDrop(byte[] result) {
+    String cause =
+        Dropped.is(result) ? Objects.requireNonNull(Glance.thrownIn(result)).detail() : null;
+    return cause != null
+        && (misbehaves || (cause.contains(Dropped.BY_EXCEPTION) && !Misuse.isIn(cause)));
+  }
+
+  /**
+   * Whether a timer's or a message's call may fail. The history's check judges a user's service.
+   */
+  boolean mayFailCalls() {
+    return misbehaves || isUsersOwn;
+  }
+
+  /** Whether a primary may be unable to run what another version has left. */
+  boolean mayPutOffCalls() {
+    return versions.size() > 1;
   }
 
   /** How many of the applied writes the new version ran. */
   long upgradedWrites() {
-    return byId.values().stream().filter(applied -> applied.inputs.version() > 0).count();
+    return byId.values().stream().filter(runs -> inputsOf(runs).version() > 0).count();
   }
 
   @Override
@@ -137,8 +173,18 @@ final class Deployment implements Reruns {
   @Override
   public @Nullable Inputs inputsOf(Request write) {
     RequestId id = RequestId.parse(write.id());
-    Applied applied = byId.get(new RequestId(id.client(), id.sequence(), 0));
-    return applied == null ? null : applied.inputs;
+    Set<Applied> runs = byId.get(new RequestId(id.client(), id.sequence(), 0));
+    return runs == null ? null : inputsOf(runs);
+  }
+
+  /** An id takes effect twice only around a recovery, which may keep either run. */
+  private Inputs inputsOf(Set<Applied> runs) {
+    return Collections.max(
+            runs,
+            Comparator.comparing((Applied run) -> survives.test(run.partition, run.entry))
+                .thenComparingLong(run -> run.entry.term())
+                .thenComparingLong(run -> run.entry.index()))
+        .inputs;
   }
 
   @Override

@@ -36,7 +36,8 @@ final class Mishaps implements Monitor {
     this.cluster = cluster;
     this.watch = watch;
     this.tracing = tracing;
-    alarms = new Alarms(cluster, watch.checkers.configurations(), watch.hasClockJumps);
+    alarms =
+        new Alarms(cluster, watch.checkers.configurations(), watch.hasClockJumps, watch.deployment);
   }
 
   @Override

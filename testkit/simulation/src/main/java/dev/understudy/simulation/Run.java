@@ -6,9 +6,12 @@ import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
+import dev.understudy.settings.Tuning;
 import dev.understudy.simulation.check.EventsInOrder;
+import dev.understudy.simulation.check.MessagesOnce;
 import dev.understudy.simulation.check.TimersOnce;
 import dev.understudy.simulation.check.Violation;
+import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
 import dev.understudy.workload.history.Request;
@@ -63,6 +66,7 @@ final class Run implements Injector.Listener {
   private final Circumstances circumstances;
   private final @Nullable TimersOnce timers;
   private final @Nullable EventReaders readers;
+  private final @Nullable MessagesOnce messages;
   private final Map<Fault, ArrayDeque<List<LongConsumer>>> drawnFaults = new HashMap<>();
   private final List<Fault> unfired;
   private long reportedAt = startedAt;
@@ -87,6 +91,12 @@ final class Run implements Injector.Listener {
     BoundService latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
     timers = latest.description().hasDueWork() ? watch.checkers.expectTimers() : null;
     readers = latest.description().hasEvents() ? new EventReaders(watch, service, options) : null;
+    messages =
+        latest.description().hasOutbox()
+            ? watch.checkers.expectMessages(
+                Tuning.state(scenario.settings()).calls().backlogBytes(),
+                call -> Narrator.describe(latest.description(), call))
+            : null;
     if (recovers()) {
       watch.checkers.expectRecoveries();
       load.revise(
@@ -257,6 +267,9 @@ final class Run implements Injector.Listener {
     if (mustStop() || !clients.areDone()) {
       return false;
     }
+    if (messages != null) {
+      awaitMessages(messages);
+    }
     clients.begin(LoadDriver::readBack);
     world.runUntil(() -> mustStop() || clients.areDone(), OVERTIME);
     if (timers != null && !watch.hasClockJumps) {
@@ -294,6 +307,32 @@ final class Run implements Injector.Listener {
     }
   }
 
+  /** Those that were sent during the workload must arrive wherever both ends could commit. */
+  private void awaitMessages(MessagesOnce sent) {
+    world.deliverKeyed();
+    sent.closeAccounts();
+    long endNanos = world.nanos() + TIMERS_LIMIT.toNanos();
+    while (!mustStop() && world.nanos() < endNanos && sent.missing(any -> true) != null) {
+      world.runUntil(this::mustStop, STORM_PERIOD);
+      world.deliverKeyed();
+    }
+    String missing = mustStop() ? null : sent.missing(circumstances::canCommit);
+    if (!mustStop()) {
+      sent.compare();
+    }
+    if (missing != null && (disturbedAt == 0 || circumstances.hasOwedAll())) {
+      watch.verdicts.broken(MessagesOnce.RULE, -1, missing);
+    }
+  }
+
+  /** A full backlog refuses writes for as long as its target is away. */
+  private boolean mayHaveMetFullBacklog(Request request) {
+    return messages != null
+        && disturbedAt != 0
+        && messages.hasBeenFull(partitionOf(request.key()))
+        && service.description().method(request.op()).write();
+  }
+
   private void watchForStorm() {
     long mostEvents = scenario.settings().number("max_events", Long.MAX_VALUE);
     if (world.events() > mostEvents) {
@@ -305,7 +344,9 @@ final class Run implements Injector.Listener {
   }
 
   private void judgeWaits(List<Request> overdue) {
-    overdue.forEach(request -> circumstances.judge(partitionOf(request.key()), request));
+    overdue.stream()
+        .filter(request -> !mayHaveMetFullBacklog(request))
+        .forEach(request -> circumstances.judge(partitionOf(request.key()), request));
     if (!clients.areAllReady() && circumstances.hasOwedAll()) {
       watch.verdicts.broken("P4", -1, "a client that started late never got ready");
     }

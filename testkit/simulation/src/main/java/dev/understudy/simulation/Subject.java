@@ -72,6 +72,13 @@ public final class Subject {
   }
 
   private static Class<?> inboxOf(Scenario scenario) {
+    if (scenario.settings().flag("inbox_messages", false)) {
+      return switch (scenario.settings().text("inbox_state", "store")) {
+        case "key" -> SendingInbox.ByKey.class;
+        case "heap" -> SendingInbox.OnHeap.class;
+        default -> SendingInbox.InTables.class;
+      };
+    }
     boolean timed = scenario.settings().flag("inbox_timers", false);
     String state = scenario.settings().text("inbox_state", "store");
     if (scenario.settings().flag("inbox_events", false)) {

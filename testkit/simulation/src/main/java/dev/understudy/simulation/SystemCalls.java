@@ -7,6 +7,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
+import dev.understudy.simulation.check.MessagesOnce;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
@@ -71,6 +72,7 @@ final class SystemCalls {
 
   boolean claim(Request write, KeyedStore model) {
     SystemCommand command = commandsById.get(write.id());
-    return command == null || command.claim(model);
+    // A message's claim needs the rows of other keys. MessagesOnce checks it.
+    return command == null || MessagesOnce.messageOf(command) != null || command.claim(model);
   }
 }

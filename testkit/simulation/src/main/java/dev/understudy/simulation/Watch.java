@@ -97,7 +97,8 @@ final class Watch {
             service,
             recordsInputs,
             scenario.settings().flag("misbehaving", false),
-            new CallWatch(service, Tuning.state(scenario.settings()).calls().timeNanos()));
+            new CallWatch(service, Tuning.state(scenario.settings()).calls().timeNanos()),
+            checkers::survives);
   }
 
   Service service(Machine machine) {

@@ -34,6 +34,9 @@ interface Bell {
   @Read
   List<Ring> rings(@Key String key);
 
+  @Read
+  long now(@Key String key);
+
   record Ring(String name, long millis) {}
 
   abstract class Base implements Bell {
@@ -72,6 +75,11 @@ interface Bell {
       for (int i = 0; i < count; i++) {
         timers.set("timer " + i, at, later -> later.cancel(key, "none"));
       }
+      return clock.millis();
+    }
+
+    @Override
+    public long now(String key) {
       return clock.millis();
     }
 

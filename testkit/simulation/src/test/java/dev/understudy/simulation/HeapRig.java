@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import dev.understudy.api.ServiceException;
@@ -18,15 +19,22 @@ import dev.understudy.manager.ManagerOptions;
 import dev.understudy.manager.Operator;
 import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.Write;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.settings.Tuning;
 import dev.understudy.state.StateSettings;
+import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Settings;
 import java.nio.charset.StandardCharsets;
@@ -71,7 +79,8 @@ final class HeapRig implements AutoCloseable {
     return new HeapRig(service, service, partitions, 2);
   }
 
-  private HeapRig(BoundService contract, Service first, int partitions, int replicas) {
+  /** With so many partitions, each on so many of the nodes. */
+  HeapRig(BoundService contract, Service first, int partitions, int replicas) {
     this.contract = contract;
     world.monitor(
         new Monitor() {
@@ -231,7 +240,46 @@ final class HeapRig implements AutoCloseable {
   }
 
   int primary() {
-    return ask(new OperatorMessage.AskPartition(0), OperatorMessage.PartitionStatus.class)
+    return primaryOf(0);
+  }
+
+  /**
+   * Gives a system command to a partition's primary as an operator does, and returns the result.
+   */
+  byte[] operate(int partition, SystemCommand command, boolean isWrite) {
+    CallMessage request =
+        isWrite
+            ? new CallMessage.WriteRequest(
+                0, partition, false, new Write(0, 0, 0, 0, command.encode()))
+            : new CallMessage.ReadRequest(0, partition, false, command.encode());
+    CallMessage.Response response = sendRaw(partition, Hello.Purpose.BACKUPS, request);
+    assertEquals(CallMessage.Status.OK, response.status());
+    return response.body();
+  }
+
+  CallMessage.Response sendRaw(int partition, Hello.Purpose purpose, CallMessage request) {
+    CompletableFuture<CallMessage.Response> answer = new CompletableFuture<>();
+    Channel.Handler<CallMessage> handler =
+        new Channel.Handler<>() {
+          @Override
+          public void onMessage(Channel<CallMessage> from, CallMessage message) {
+            if (message instanceof CallMessage.Response response) {
+              answer.complete(response);
+            }
+          }
+
+          @Override
+          public void onClosed(Channel<CallMessage> closed, Channel.Ending ending, String reason) {}
+        };
+    Address primary = nodes.get(primaryOf(partition)).address();
+    new Switchboard(world.add("caller" + world.machines().size()).start(), 0, Member.NOBODY)
+        .connect(primary, purpose, CallMessage.CODEC, handler)
+        .send(request);
+    return await(answer);
+  }
+
+  int primaryOf(int partition) {
+    return ask(new OperatorMessage.AskPartition(partition), OperatorMessage.PartitionStatus.class)
         .primary();
   }
 

@@ -162,6 +162,20 @@ public class OwnServiceTest {
     }
   }
 
+  public static class TossesInReads extends StoredStamps {
+    private final RandomGenerator random;
+
+    public TossesInReads(Store store, Clock clock, RandomGenerator random) {
+      super(store, clock);
+      this.random = random;
+    }
+
+    @Override
+    public long get(String name) {
+      return random.nextLong();
+    }
+  }
+
   /** Its fields are a cache of its rows, or, if it does not write them, all that it has. */
   public static class Caching implements Counters {
     private final Store store;
@@ -309,8 +323,13 @@ public class OwnServiceTest {
   }
 
   @Test
+  void aReadThatAsksTheTimeIsNotBlamed() {
+    assertEquals("", run(Subject.of(AsksTheTimeInReads.class, Map.of(), null)).firstViolation());
+  }
+
+  @Test
   void aCallThatBreaksTheFrameworksRulesFailsTheRun() {
-    Result result = run(Subject.of(AsksTheTimeInReads.class, Map.of(), null));
+    Result result = run(Subject.of(TossesInReads.class, Map.of(), null));
 
     assertTrue(result.firstViolation().contains("only a @Write method"), result.firstViolation());
   }

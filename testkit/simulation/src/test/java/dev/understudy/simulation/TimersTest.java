@@ -7,12 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.KeyState;
 import dev.understudy.api.Timers;
-import dev.understudy.protocol.CallMessage;
-import dev.understudy.protocol.Member;
-import dev.understudy.protocol.Write;
-import dev.understudy.protocol.wire.Channel;
-import dev.understudy.protocol.wire.Hello;
-import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.node.replica.DueQueue;
+import dev.understudy.protocol.LaterCalls;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.DueIndex;
 import dev.understudy.service.ForwardingMachine;
@@ -20,12 +16,14 @@ import dev.understudy.service.Names;
 import dev.understudy.service.Schemas;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
+import dev.understudy.service.Setbacks;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.TimerRow;
 import dev.understudy.service.WrappedService;
 import dev.understudy.simulation.Bell.Ring;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.time.Clock;
@@ -34,7 +32,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -124,7 +121,18 @@ class TimersTest {
 
       assertEquals(List.of("before", "thereafter"), rung(rig));
       assertEquals(1, rig.alarms.size(), rig.alarms.toString());
-      assertSays("dropped the call of a timer", rig.alarms);
+      assertSays(DueQueue.DROP_ALARM, rig.alarms);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void aReadHasTheClustersTime(Class<?> kind) {
+    try (HeapRig rig = rigOf(kind)) {
+      long written = (Long) rig.call("cancel", "ann", "none");
+      rig.nodes.get(rig.primary()).clock().jump(Duration.ofHours(1));
+      rig.run(5);
+      assertEquals(written + 5010.0, (double) (Long) rig.call("now", "ann"), 20);
     }
   }
 
@@ -216,7 +224,7 @@ class TimersTest {
     List<RestoreStep.Run> rows =
         List.of(
             runOf(DueIndex.group(), new DueIndex.Item(1, group, name).key(), new byte[0]),
-            runOf(group, name, new TimerRow(1, call, 1).encode()));
+            runOf(group, name, new TimerRow(1, call).encode()));
     try (HeapRig rig = rigOf(Bell.InAStore.class)) {
       restore(rig, new RestoreStep(1, 0, false, new RequestIds(1000).encode(), rows.subList(0, 1)));
       rig.run(1);
@@ -232,35 +240,30 @@ class TimersTest {
     }
   }
 
+  @Test
+  void aRestoreThatPausesTimersHoldsThemUntilAnOperatorResumes() {
+    List<RestoreStep.Run> pause =
+        List.of(runOf(Setbacks.group(), Setbacks.pauseKey(), new byte[0]));
+    try (HeapRig rig = rigOf(Bell.InAStore.class)) {
+      restore(rig, new RestoreStep(1, 0, false, new RequestIds(1000).encode(), pause));
+      restore(rig, RestoreStep.bare(1, 1, true));
+      rig.call("set", "ann", "held", 0L);
+      rig.restartAll(STORED);
+      assertEquals(List.of(), rung(rig));
+      assertSays("resume-timers", rig.status().warnings());
+      rig.operate(0, new ResumeTimers(), true);
+      rig.run(3);
+      assertEquals(List.of("held"), rung(rig));
+      assertEquals(LaterCalls.NONE, rig.status().laterCalls());
+    }
+  }
+
   private static RestoreStep.Run runOf(byte[] group, byte[] key, byte[] value) {
     return new RestoreStep.Run(group, List.of(new RestoreStep.Row(key, value, false)));
   }
 
   private static void restore(HeapRig rig, RestoreStep step) {
-    CompletableFuture<CallMessage> answer = new CompletableFuture<>();
-    Channel.Handler<CallMessage> handler =
-        new Channel.Handler<>() {
-          @Override
-          public void onOpen(Channel<CallMessage> opened, Hello hello) {
-            opened.send(
-                new CallMessage.WriteRequest(0, 0, false, new Write(0, 0, 0, 0, step.encode())));
-          }
-
-          @Override
-          public void onMessage(Channel<CallMessage> from, CallMessage message) {
-            answer.complete(message);
-          }
-
-          @Override
-          public void onClosed(Channel<CallMessage> closed, Channel.Ending ending, String reason) {}
-        };
-    new Switchboard(rig.world.add("restorer" + step.number()).start(), 0, Member.NOBODY)
-        .connect(
-            rig.nodes.get(rig.primary()).address(),
-            Hello.Purpose.BACKUPS,
-            CallMessage.CODEC,
-            handler);
-    assertEquals(CallMessage.Status.OK, ((CallMessage.Response) rig.await(answer)).status());
+    rig.operate(0, step, true);
   }
 
   /** The next version of a service, whose timers call a method that the first lacks. */
@@ -311,7 +314,7 @@ class TimersTest {
   }
 
   /** Stands for a version that cannot read what another has stored. */
-  private static Service unableToRead(BoundService service) {
+  static Service unableToRead(BoundService service, String table) {
     return new WrappedService(
         service,
         store ->
@@ -323,7 +326,7 @@ class TimersTest {
 
               @Override
               public byte[] write(byte[] command, long wallMillis, long seed) {
-                store.own("rings").put(new byte[0], new byte[] {99});
+                store.own(table).put(new byte[0], new byte[] {99});
                 return super.write(command, wallMillis, seed);
               }
             });
@@ -335,7 +338,7 @@ class TimersTest {
     try (HeapRig rig = rigOf(kind)) {
       rig.call("set", "ann", "first", 2000L);
       rig.call("set", "ann", "second", 2000L);
-      rig.restartAll(unableToRead(Services.bind(kind)));
+      rig.restartAll(unableToRead(Services.bind(kind), "rings"));
       rig.restartAll(Services.bind(kind));
 
       assertEquals(List.of("first", "second"), rung(rig).stream().sorted().toList());

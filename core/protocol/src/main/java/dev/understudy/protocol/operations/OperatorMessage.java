@@ -1,6 +1,7 @@
 package dev.understudy.protocol.operations;
 
 import dev.understudy.env.Address;
+import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.wire.Codec;
@@ -174,7 +175,8 @@ public sealed interface OperatorMessage {
       List<PartitionLoad> hotPartitions,
       List<Integer> awaitedMachines,
       List<String> warnings,
-      int featureLevel)
+      int featureLevel,
+      LaterCalls laterCalls)
       implements Reply {}
 
   record ManagerStatus(int id, Address address, boolean voter, boolean reachable, int zone) {}

@@ -6,6 +6,7 @@ import dev.understudy.env.Rights;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Era;
+import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
@@ -194,7 +195,8 @@ public sealed interface ReportMessage {
       List<CopyProgress> copies,
       long copiesReceived,
       long bytesReceived,
-      List<Integer> damaged)
+      List<Integer> damaged,
+      LaterCalls laterCalls)
       implements ReportMessage {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */

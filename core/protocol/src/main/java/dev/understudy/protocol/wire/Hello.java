@@ -128,7 +128,9 @@ public record Hello(
     /** From an operator to a node, for committed entries. */
     LOGS,
     /** From a client to a node, to hear of events. */
-    WATCHES;
+    WATCHES,
+    /** Between nodes, for messages between keys. */
+    MAIL;
 
     boolean isOpenTo(Rights rights) {
       return rights == Rights.ALL
@@ -136,7 +138,7 @@ public record Hello(
             case CALLS, WATCHES, ROUTES -> true;
             case OPERATIONS, BACKUPS, LOGS -> rights == Rights.OPERATOR;
             case COPY -> isServedBy(rights) || rights == Rights.OPERATOR;
-            case REPLICATION, RAFT -> isServedBy(rights);
+            case REPLICATION, RAFT, MAIL -> isServedBy(rights);
             case REPORTS -> rights.isServer();
           };
     }
@@ -145,7 +147,7 @@ public record Hello(
       return rights == Rights.ALL
           || rights == Rights.SERVER
           || switch (this) {
-            case CALLS, WATCHES, REPLICATION, COPY, BACKUPS, LOGS -> rights == Rights.NODE;
+            case CALLS, WATCHES, REPLICATION, COPY, BACKUPS, LOGS, MAIL -> rights == Rights.NODE;
             case ROUTES, OPERATIONS, REPORTS, RAFT -> rights == Rights.MANAGER;
           };
     }

@@ -5,6 +5,7 @@ import dev.understudy.manager.state.RebuiltState;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.service.Schema;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,6 +36,10 @@ final class Stakes {
     if (RebuiltState.isUnledSinceRebuild(config) || state.doubts().awaitsAnyone()) {
       sentences.add(
           "The managers may have forgotten where it went last, so any node that is down may hold more.");
+    }
+    if (Schema.decode(state.enabledSchema()).hasOutbox()) {
+      sentences.add(
+          "Of the lost writes' messages, those that have arrived would keep their effect and the others would be lost; a write that is made again sends them again. Messages that it had received in the lost entries would be lost too, unless their senders still hold them.");
     }
     return String.join(" ", sentences);
   }

@@ -11,6 +11,7 @@ import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
+import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
@@ -118,7 +119,17 @@ public final class StatusView {
         hotPartitions(),
         machinesOf(waits.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
         warnings(waits, (int) unsettled.stream().filter(this::lacksSecondMachine).count(), alone),
-        state.level());
+        state.level(),
+        laterCalls());
+  }
+
+  private LaterCalls laterCalls() {
+    return state.entries().stream()
+        .filter(entry -> entry.record().health().isAlive())
+        .map(entry -> reportOf(entry.record().node()))
+        .filter(Objects::nonNull)
+        .map(ReportMessage.Report::laterCalls)
+        .reduce(LaterCalls.NONE, LaterCalls::plus);
   }
 
   List<Config> unavailable() {
@@ -391,6 +402,7 @@ public final class StatusView {
               + " `restore --give-up`");
     }
     warnings.addAll(Rollout.warnings(state));
+    warnings.addAll(laterCalls().warnings());
     warnings.addAll(spreadWarnings());
     if (fleet != null) {
       fleet.zoneOutages().warnings().limit(SAMPLE / 5).forEach(warnings::add);

@@ -48,10 +48,7 @@ final class Locator {
   }
 
   Located located(int partition) {
-    Config config = replicas.configOf(partition);
-    return config == null
-        ? new Located(partition, null, List.of())
-        : new Located(partition, config.route(), replicas.addressesOf(config.nodes()));
+    return replicas.located(partition);
   }
 
   void onRouteChanged(int partition) {

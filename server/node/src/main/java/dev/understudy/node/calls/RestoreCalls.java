@@ -9,13 +9,16 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.machine.ListFailed;
+import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.state.machine.SystemCommand;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An operator's connection, whose requests are each a {@link RestoreStep}. */
+/** An operator's connection, whose requests are each one of a few system commands. */
 public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller {
   private final Replicas replicas;
   private @Nullable Channel<CallMessage> channel;
@@ -40,7 +43,8 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
       from.close();
       return;
     }
-    String objection = objectionTo(Calls.commandOf(request));
+    String objection =
+        objectionTo(Calls.commandOf(request), request instanceof CallMessage.WriteRequest);
     if (objection != null) {
       answer(request.tag(), Status.INVALID, objection.getBytes(StandardCharsets.UTF_8));
     } else if (!replicas.offer(this, request)) {
@@ -48,10 +52,15 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
     }
   }
 
-  private static @Nullable String objectionTo(byte[] command) {
+  private static @Nullable String objectionTo(byte[] command, boolean isWrite) {
     try {
-      if (!(SystemCommand.in(command, 0, command.length) instanceof RestoreStep)) {
-        return "this is not a step of a restore";
+      SystemCommand asked = SystemCommand.in(command, 0, command.length);
+      boolean isAllowed =
+          isWrite
+              ? asked instanceof ResolveFailed || asked instanceof ResumeTimers
+              : asked instanceof ListFailed;
+      if (!isAllowed && !(asked instanceof RestoreStep)) {
+        return "this is not a step of a restore, nor another command for operators";
       }
       return command.length > Write.MAX_COMMAND_BYTES ? "the step is too long" : null;
     } catch (MalformedException bad) {

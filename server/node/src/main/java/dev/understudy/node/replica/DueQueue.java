@@ -4,19 +4,23 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
+import dev.understudy.protocol.LaterCalls;
+import dev.understudy.service.Setbacks;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The partitions led by one loop that have work waiting for its time. They share one timer. */
 public final class DueQueue {
   public static final String JUMP_ALARM = "Most clocks have jumped ahead";
-  public static final String DROP_ALARM = "dropped the call of a timer";
-  public static final String PUT_OFF_ALARM = "put off a timer";
+  public static final String DROP_ALARM = "kept a timer or a message whose call has failed";
+  public static final String PUT_OFF_ALARM = "put off a timer or a message";
 
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final int STARTS_IN_A_TURN = 4;
@@ -35,6 +39,8 @@ public final class DueQueue {
       new TreeSet<>(
           Comparator.comparingLong(DueWork::dueMillis).thenComparingInt(DueWork::partition));
   private final Map<String, Long> alarmedNanos = new HashMap<>(0);
+  private final Map<Integer, Setbacks> setbacks = new HashMap<>(0);
+  private final Set<Integer> paused = new HashSet<>(0);
   private @Nullable Timer timer;
   private long wakeNanos;
   private long restsUntilNanos;
@@ -94,12 +100,27 @@ public final class DueQueue {
     setTimer();
   }
 
+  void onListed(int partition, Setbacks found, boolean isPaused) {
+    setbacks.compute(partition, (unused, old) -> found.equals(Setbacks.NONE) ? null : found);
+    if (isPaused) {
+      paused.add(partition);
+    } else {
+      paused.remove(partition);
+    }
+  }
+
+  /** Those of all partitions that are led here, which have so many messages to send. */
+  public LaterCalls laterCalls(long waitingMessages) {
+    Setbacks all = setbacks.values().stream().reduce(Setbacks.NONE, Setbacks::plus);
+    return new LaterCalls(waitingMessages, all.putOff(), all.failed(), paused.size());
+  }
+
   void onDropped(int partition) {
-    env.reached("a timer's call is dropped");
+    env.reached("a later call fails");
     if (mayRaise(DROP_ALARM)) {
       env.log(
           Environment.Level.ALARM,
-          "partition %d has %s, which will not fire again. `export` lists all such timers."
+          "partition %d has %s. `failed` lists such calls, and retries them."
               .formatted(partition, DROP_ALARM));
     }
   }

@@ -6,6 +6,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.DueIndex;
+import dev.understudy.service.Setbacks;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.PutOff;
@@ -20,6 +21,7 @@ import java.util.Objects;
  */
 final class DueWork implements SystemWork {
   private static final byte[] INDEX = DueIndex.group();
+  private static final byte[] SETBACKS = Setbacks.group();
   private static final long PAUSE_MILLIS = 100;
 
   private final Primary primary;
@@ -32,6 +34,12 @@ final class DueWork implements SystemWork {
    * No item of the index needs a look before then. A new primary knows of none, and looks at once.
    */
   private long dueMillis;
+
+  /** The index has nothing earlier, unless a listing that is under way says so. */
+  private long floorMillis;
+
+  /** The round's commands come after this entry. */
+  private long roundStart;
 
   /** A round ends once this index is applied. The term's opening counts as one. */
   private long roundIndex;
@@ -61,10 +69,15 @@ final class DueWork implements SystemWork {
 
   void start(long nowMillis) {
     isInRound = true;
+    roundStart = Long.MAX_VALUE;
     roundIndex = Long.MAX_VALUE;
     dueMillis = DueIndex.NEVER;
     if (canRun()) {
-      replica.state.read(new ListDue(nowMillis).encode(), this::onListed);
+      long fromMillis = floorMillis;
+      floorMillis = DueIndex.NEVER;
+      lead.read(
+          new ListDue(fromMillis, nowMillis),
+          (status, result) -> onListed(fromMillis, status, result));
     } else {
       onRefused();
     }
@@ -75,20 +88,24 @@ final class DueWork implements SystemWork {
         && (clock.steady.hasHeardAPeer() || replica.config().members().size() == 1);
   }
 
-  private void onListed(Status status, byte[] result) {
+  private void onListed(long fromMillis, Status status, byte[] result) {
     if (status != Status.OK || !canRun()) {
+      floorMillis = Math.min(floorMillis, fromMillis);
       onRefused();
       return;
     }
     ListDue.Found found = ListDue.Found.CODEC.fromBytes(result);
+    floorMillis = Math.min(floorMillis, found.firstMillis());
+    queue.onListed(replica.partition, found.setbacks(), found.isPaused());
     lower(found.nextMillis());
     if (found.commands().isEmpty()) {
       endRound();
     }
     for (byte[] command : found.commands()) {
       replica.node.parts.env().reached("due work is logged");
-      roundIndex = primary.writes.runSystem(command);
+      roundIndex = lead.log(command);
     }
+    roundStart = roundIndex - found.commands().size();
   }
 
   private void onRefused() {
@@ -103,17 +120,25 @@ final class DueWork implements SystemWork {
           entry,
           (group, key, value) -> {
             if (value != null && Arrays.equals(group, INDEX)) {
-              lower(DueIndex.Item.of(key).atMillis());
+              onItem(DueIndex.Item.of(key).atMillis());
+            } else if (Arrays.equals(group, SETBACKS)) {
+              // A listing brings the new counts, and any work that a pause has held.
+              lower(0);
             }
           });
     }
+  }
+
+  private void onItem(long atMillis) {
+    floorMillis = Math.min(floorMillis, atMillis);
+    lower(atMillis);
   }
 
   @Override
   public void onSystemOutcome(Entry entry, long index) {
     Effect effect = Objects.requireNonNull(entry.effect());
     if (effect.kind() == Effect.Kind.REFUSED) {
-      wasRefused = true;
+      wasRefused |= isInRound && entry.index() > roundStart && entry.index() <= roundIndex;
     } else if (Dropped.is(effect.result())) {
       queue.onDropped(replica.partition);
     } else if (effect.result().length == 0 && effect.length() > 0) {
@@ -155,6 +180,7 @@ final class DueWork implements SystemWork {
 
   @Override
   public void abandon() {
+    queue.onListed(replica.partition, Setbacks.NONE, false);
     queue.remove(this);
     isInRound = true;
   }

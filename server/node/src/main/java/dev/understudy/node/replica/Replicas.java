@@ -115,10 +115,19 @@ public final class Replicas {
     return deliveries.latest(partition);
   }
 
+  /** What this node can tell others of where a partition is. */
+  public CallMessage.Located located(int partition) {
+    Config config = configOf(partition);
+    return config == null
+        ? new CallMessage.Located(partition, null, List.of())
+        : new CallMessage.Located(partition, config.route(), addressesOf(config.nodes()));
+  }
+
   /** Has each primary look for due work. It must come before any partition is assigned. */
-  public void expectDueWork() {
+  public DueQueue expectDueWork() {
     DueQueue queue = new DueQueue(parts);
     works.add(primary -> new DueWork(primary, queue));
+    return queue;
   }
 
   /** Has each primary do other work too, which must not use its lead while it is being made. */

@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Era;
 import dev.understudy.protocol.KeyLoad;
+import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
@@ -162,6 +163,11 @@ public interface Managers {
     default void onWordFor(ReportMessage.ForPeer message) {}
 
     Vitals vitals();
+
+    /** Those of the partitions that it leads. */
+    default LaterCalls laterCalls() {
+      return LaterCalls.NONE;
+    }
   }
 
   /**

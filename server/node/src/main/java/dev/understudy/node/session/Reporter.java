@@ -160,7 +160,8 @@ final class Reporter {
             state.copies(),
             state.copiesReceived(),
             state.bytesReceived(),
-            List.copyOf(damaged.keySet()));
+            List.copyOf(damaged.keySet()),
+            node.laterCalls());
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

@@ -153,6 +153,8 @@ final class Keys {
               Map.entry("pacing", FLAG),
               Map.entry("mixed_settings", FLAG),
               Map.entry("misbehaving", FLAG),
+              Map.entry("inbox_messages", FLAG),
+              Map.entry("outbox_backlog", size(1, 1L << 40)),
               Map.entry("inbox_timers", FLAG),
               Map.entry("inbox_events", FLAG),
               Map.entry(

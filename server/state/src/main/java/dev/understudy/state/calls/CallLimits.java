@@ -9,8 +9,10 @@ package dev.understudy.state.calls;
  *     off by default, since garbage counts and honest calls would be dropped. Set it for a service
  *     whose calls may hoard objects: 64 MiB cuts the collector's pause for one from 480 ms to 70
  *     (journal/call-limits.md).
+ * @param backlogBytes it is refused if it sends to a partition for which so much waits in its own
  */
-public record CallLimits(long timeNanos, long readBytes, long memoryBytes) {
+public record CallLimits(long timeNanos, long readBytes, long memoryBytes, long backlogBytes) {
+  private static final long BACKLOG_BYTES = 4 << 20;
   private static final long BEYOND_REACH_BYTES = 1L << 50;
 
   public static final CallLimits DEFAULTS =
@@ -18,14 +20,21 @@ public record CallLimits(long timeNanos, long readBytes, long memoryBytes) {
 
   private static final long LEAST_READ_BYTES = 16 << 20;
 
-  /** For a debugger. */
+  /** For a debugger, which runs only writes that were not refused. */
   public static final CallLimits NO_TIME_LIMIT =
-      new CallLimits(Long.MAX_VALUE, DEFAULTS.readBytes, DEFAULTS.memoryBytes);
+      new CallLimits(Long.MAX_VALUE, DEFAULTS.readBytes, DEFAULTS.memoryBytes, Long.MAX_VALUE);
+
+  public CallLimits(long timeNanos, long readBytes, long memoryBytes) {
+    this(timeNanos, readBytes, memoryBytes, BACKLOG_BYTES);
+  }
 
   /** These limits, lowered if a loop with that much heap could not meet them. */
   public CallLimits within(long heapBytes) {
     return new CallLimits(
-        timeNanos, Math.min(readBytes, Math.max(LEAST_READ_BYTES, heapBytes / 8)), memoryBytes);
+        timeNanos,
+        Math.min(readBytes, Math.max(LEAST_READ_BYTES, heapBytes / 8)),
+        memoryBytes,
+        backlogBytes);
   }
 
   /**

@@ -1,12 +1,12 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.DueIndex;
+import dev.understudy.service.Glance;
 import dev.understudy.service.KeyedStore;
-import dev.understudy.service.TimerRow;
+import dev.understudy.service.TimerTable;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.PartitionMachine;
-import dev.understudy.state.rows.Changes;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a timer. */
@@ -27,23 +27,24 @@ record FireHandler(Fire fire) implements SystemHandler {
   /** A call that is to blame would most likely fail again. Any other timer is put off. */
   @Override
   public Effect afterDrop(Runner by, PartitionMachine machine, Request request, Effect dropped) {
-    byte[] group = fire.group();
-    Changes changes = new Changes();
-    TimerRow old =
-        TimerRow.ifSet(
-            by.latestRows(machine, group).get(fire.name()), fire.atMillis(), fire.call());
-    if (old == null) {
-      return changes.toEffect(new byte[0]);
-    }
-    long dueMillis =
-        dropped.result().length == 0 ? request.entry().wallMillis() + RETRY_MILLIS : DueIndex.NEVER;
-    changes.put(group, fire.name(), new TimerRow(fire.atMillis(), fire.call(), dueMillis).encode());
-    changes.delete(DueIndex.group(), new DueIndex.Item(old.dueMillis(), group, fire.name()).key());
-    if (dueMillis != DueIndex.NEVER) {
-      changes.put(
-          DueIndex.group(), new DueIndex.Item(dueMillis, group, fire.name()).key(), new byte[0]);
-    }
-    by.onChangedOutsideCall(group, DueIndex.group());
-    return changes.toEffect(dropped.result());
+    return Amendment.of(
+        by,
+        machine,
+        rows -> {
+          new TimerTable(rows, fire.group())
+              .setBack(
+                  fire.name(), fire.atMillis(), fire.call(), failureIn(dropped), retryOf(request));
+          return dropped.result();
+        });
+  }
+
+  /** Empty if the call is not to blame. */
+  static String failureIn(Effect dropped) {
+    byte[] result = dropped.result();
+    return result.length == 0 ? "" : Objects.requireNonNull(Glance.thrownIn(result)).detail();
+  }
+
+  static long retryOf(Request putOff) {
+    return putOff.entry().wallMillis() + RETRY_MILLIS;
   }
 }

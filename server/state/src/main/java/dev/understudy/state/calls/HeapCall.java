@@ -22,6 +22,9 @@ final class HeapCall extends RowCall {
   /** With the longest result and the most changes, their entry still fits in a frame. */
   private static final int ENOUGH_RESULT_BYTES = 256 << 10;
 
+  /** Of timers and messages. A write must not be blamed for what those before it have changed. */
+  private static final int ENOUGH_ROW_BYTES = 1 << 20;
+
   private static final int LOADING = -1;
   private static final int SAVING = -2;
 
@@ -65,7 +68,10 @@ final class HeapCall extends RowCall {
       }
       results.add(result);
       resultBytes += result.length;
-      if (hasSlowCall || resultBytes > ENOUGH_RESULT_BYTES || endsBefore.test(results.size())) {
+      if (hasSlowCall
+          || resultBytes > ENOUGH_RESULT_BYTES
+          || changedBytes > ENOUGH_ROW_BYTES
+          || endsBefore.test(results.size())) {
         break;
       }
     }

@@ -3,9 +3,12 @@ package dev.understudy.state.calls;
 import dev.understudy.api.Rows;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
+import dev.understudy.service.Dropped;
 import dev.understudy.service.Glance;
+import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.VersionGap;
 import dev.understudy.service.Versions;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Groups;
@@ -13,6 +16,8 @@ import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapMachine;
 import dev.understudy.state.saved.KeyMachine;
 import dev.understudy.state.saved.UnreadableState;
+import dev.understudy.state.work.Invocation;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,14 +26,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class Instance {
   final Uncommitted rows;
+  final Outgoing outgoing = new Outgoing();
+  private final CallHost shared;
   private final Service service;
-  private final GuardedStore store = new GuardedStore(CallRows::new, () -> call().key());
+  private final GuardedStore store = new GuardedStore(CallRows::new, new Running());
   private @Nullable StateMachine machine;
+  private @Nullable Schema schema;
   private Seat seat = new Seat();
 
-  Instance(Service service, Groups applied, Pending pending, long tableSeed) {
-    this.service = service;
-    rows = new Uncommitted(applied, pending, tableSeed, () -> call().changes());
+  Instance(CallHost shared, Groups applied, Pending pending) {
+    this.shared = shared;
+    service = shared.host.service();
+    rows = new Uncommitted(applied, pending, shared.tableSeed, () -> call().changes());
   }
 
   byte[] run(Request request) {
@@ -42,6 +51,9 @@ final class Instance {
     StateMachine target = machine();
     store.setWritable(true);
     SystemHandler handler = request.handler();
+    if (handler != null && schema().unknownIn(request.bytes()) != null) {
+      throw new VersionGap("is not known to this version of the service");
+    }
     byte[] result =
         handler != null && !handler.claim(store)
             ? new byte[0]
@@ -51,14 +63,25 @@ final class Instance {
                 request.length(),
                 entry.wallMillis(),
                 PartitionMachine.seedOf(entry, request.write()));
-    store.setWritable(false);
-    // A client would get this exception, and could try again.
-    ServiceException thrown =
-        handler == null || result.length == 0 ? null : Glance.thrownIn(result);
-    if (thrown != null && Glance.isOfUnreadableRow(thrown)) {
-      throw new UnreadableState(thrown);
+    if (handler != null && result.length > 0 && !Dropped.isOverlong(result)) {
+      requireReturned(result);
     }
+    outgoing.putInto(store, request, shared);
+    store.setWritable(false);
     return result;
+  }
+
+  /** No caller hears of a system command's exception, so its call is dropped and can be retried. */
+  private static void requireReturned(byte[] result) {
+    ServiceException thrown = Glance.thrownIn(result);
+    if (thrown == null) {
+      return;
+    } else if (Glance.isOfUnreadableRow(thrown)) {
+      throw new UnreadableState(thrown);
+    } else if (Dropped.is(result)) {
+      throw new VersionGap(thrown.detail());
+    }
+    throw new Invocation.Breach(Dropped.BY_EXCEPTION + thrown.getMessage());
   }
 
   /** Says where its next call will be found. */
@@ -81,6 +104,14 @@ final class Instance {
     return call;
   }
 
+  /** A service may decode it each time that it is asked. */
+  Schema schema() {
+    if (schema == null) {
+      schema = service.description();
+    }
+    return schema;
+  }
+
   HeapMachine heap() {
     return (HeapMachine) machine();
   }
@@ -99,6 +130,25 @@ final class Instance {
     return service.hasKeyState()
         ? new KeyMachine(service, store, CallRows::new)
         : service.open(store);
+  }
+
+  private final class Running implements GuardedStore.RunningCall {
+    @Override
+    public byte[] key() {
+      return call().key();
+    }
+
+    /** A read that is in a chain has been logged. */
+    @Override
+    public long readMillis() {
+      Request request = Objects.requireNonNull(call().request());
+      return request.isWrite() ? request.entry().wallMillis() : call().runner.readMillis;
+    }
+
+    @Override
+    public void send(byte[] to, byte[] sent) {
+      call().send(to, sent);
+    }
   }
 
   /**

@@ -4,7 +4,9 @@ import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.DueIndex;
 import dev.understudy.service.Schema;
+import dev.understudy.service.Setbacks;
 import dev.understudy.service.SystemGroups;
+import dev.understudy.service.SystemRows;
 import dev.understudy.service.TimerRow;
 import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
@@ -16,7 +18,7 @@ import java.util.List;
 import java.util.Objects;
 
 /** Turns the first items of the due index into commands. */
-record ListDueHandler(long throughMillis) implements SystemHandler {
+record ListDueHandler(ListDue asked) implements SystemHandler {
   /** Callers' writes wait behind so many. */
   private static final int MOST_COMMANDS = 32;
 
@@ -27,27 +29,37 @@ record ListDueHandler(long throughMillis) implements SystemHandler {
     if (by.isClosedByRestore(machine)) {
       return Runner.NO_ROOM;
     }
-    DueIndex index = new DueIndex(by.latestRows(machine, DueIndex.group()));
-    Schema own = by.shared.host.service().description();
+    SystemRows rows = group -> by.latestRows(machine, group);
+    boolean isPaused = Setbacks.isPaused(rows);
+    List<DueIndex.Item> items = new ArrayList<>();
+    new DueIndex(rows.system(DueIndex.group()))
+        .visitFrom(
+            asked.fromMillis(),
+            item -> items.add(item) && isDue(item) && items.size() <= MOST_COMMANDS);
+    Schema own = by.instance(machine).schema();
     List<byte[]> commands = new ArrayList<>();
+    long nextMillis = DueIndex.NEVER;
     int bytes = 0;
-
-    DueIndex.Item item = index.after(null);
-    while (item != null
-        && item.atMillis() <= throughMillis
-        && commands.size() < MOST_COMMANDS
-        && bytes < ENOUGH_BYTES) {
+    for (DueIndex.Item item : isPaused ? List.<DueIndex.Item>of() : items) {
+      if (!isDue(item) || commands.size() == MOST_COMMANDS || bytes >= ENOUGH_BYTES) {
+        nextMillis = item.atMillis();
+        break;
+      }
       byte[] command =
           SystemGroups.spaceOf(item.group()) == SystemGroups.Space.FEED
-              ? new ExpireEvents(throughMillis).encode()
-              : commandFor(item, by.latestRows(machine, item.group()), own);
+              ? new ExpireEvents(asked.throughMillis()).encode()
+              : commandFor(item, rows.system(item.group()), own);
       commands.add(command);
       bytes += command.length;
-      item = index.after(item);
     }
-    long nextMillis = item == null ? DueIndex.NEVER : item.atMillis();
-    return new Effect(
-        Effect.Kind.RAN, ListDue.Found.CODEC.toBytes(new ListDue.Found(commands, nextMillis)));
+    long firstMillis = items.isEmpty() ? DueIndex.NEVER : items.get(0).atMillis();
+    ListDue.Found found =
+        new ListDue.Found(commands, firstMillis, nextMillis, Setbacks.in(rows), isPaused);
+    return new Effect(Effect.Kind.RAN, ListDue.Found.CODEC.toBytes(found));
+  }
+
+  private boolean isDue(DueIndex.Item item) {
+    return item.atMillis() <= asked.throughMillis();
   }
 
   /** In the middle of an upgrade, or after one was given up, a call may be of a later version. */

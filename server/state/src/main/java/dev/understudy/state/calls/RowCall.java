@@ -4,6 +4,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.Service;
 import dev.understudy.state.calls.Instance.CallRows;
+import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.work.Invocation;
 import java.util.ArrayList;
@@ -112,6 +113,15 @@ abstract class RowCall extends Invocation {
           new Keyed(running, service.keyOf(running.bytes(), running.offset(), running.length()));
     }
     return keyed.key;
+  }
+
+  void send(byte[] to, byte[] call) {
+    try {
+      instance.outgoing.add(new Parcel.Message(key(), to, call));
+    } catch (Error error) {
+      failure = failure == null ? error : failure;
+      throw error;
+    }
   }
 
   /** What a write has changed so far. */

@@ -25,6 +25,10 @@ final class Runner {
 
   final CallHost shared;
   final int partition;
+
+  /** The cluster's wall time when the read that runs now was taken. */
+  long readMillis;
+
   private final Pending pending = new Pending();
   private final Expiries expiries = new Expiries();
 
@@ -118,7 +122,7 @@ final class Runner {
 
   Instance instance(PartitionMachine machine) {
     if (instance == null) {
-      instance = new Instance(shared.host.service(), machine.rows(), pending, shared.tableSeed);
+      instance = new Instance(shared, machine.rows(), pending);
     }
     return instance;
   }
@@ -147,12 +151,13 @@ final class Runner {
   /** The same, and gives its outcome. */
   Effect drop(PartitionMachine machine, RowCall call, Request request, Throwable failure) {
     discard(call);
-    return failure instanceof StoreCall.Crowded
-        ? NO_ROOM
-        : afterDrop(machine, request, verdictOn(request, failure));
+    return afterDrop(machine, request, verdictOn(request, failure));
   }
 
   Effect verdictOn(Request request, Throwable failure) {
+    if (failure instanceof StoreCall.Crowded) {
+      return NO_ROOM;
+    }
     return request.handler() != null
             && (failure instanceof VersionGap || failure instanceof UnreadableState)
         ? BLAMELESS
@@ -169,7 +174,9 @@ final class Runner {
   /** A system command may have to note that its call was dropped. */
   Effect afterDrop(PartitionMachine machine, Request request, Effect dropped) {
     SystemHandler handler = request.handler();
-    return handler == null ? dropped : handler.afterDrop(this, machine, request, dropped);
+    return handler == null || dropped.kind() != Effect.Kind.RAN
+        ? dropped
+        : handler.afterDrop(this, machine, request, dropped);
   }
 
   Effect dropped(Request request, String cause) {

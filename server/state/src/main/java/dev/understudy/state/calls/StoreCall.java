@@ -21,12 +21,16 @@ final class StoreCall extends RowCall {
   private long chargedChangeBytes;
   private byte[] result = NOTHING;
 
-  /** Other calls are using the memory that this one needs, so it may be tried again. */
+  /** Others are using the room that this call needs, so it may be tried again. */
   static final class Crowded extends Breach {
     private static final long serialVersionUID = 1;
 
     Crowded() {
-      super("found no room beside other calls");
+      this("found no room beside other calls");
+    }
+
+    Crowded(String what) {
+      super(what);
     }
   }
 

@@ -482,6 +482,7 @@ public final class StoreCalls {
   private final class Read extends Call {
     private final Answer answer;
     private final int mark = track.mark();
+    private final long wallMillis = shared.host.events().wallMillis();
     private final long queuedNanos = shared.host.env().nanos();
     private Status status = Status.NOT_PRIMARY;
     private byte[] result = NOTHING;
@@ -494,6 +495,7 @@ public final class StoreCalls {
 
     @Override
     @Nullable Effect screen(PartitionMachine machine) {
+      by.readMillis = wallMillis;
       String bar = request.handler() != null ? null : track.barOn(request.bytes(), queuedNanos);
       if (bar != null) {
         return by.dropped(request, bar);

@@ -2,13 +2,22 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.KeyedStore;
+import dev.understudy.service.SystemRows;
+import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
+import dev.understudy.state.machine.ListBacklogs;
 import dev.understudy.state.machine.ListDue;
+import dev.understudy.state.machine.ListFailed;
+import dev.understudy.state.machine.ListParcels;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.PutOff;
+import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.ResumeTimers;
+import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +47,27 @@ interface SystemHandler {
     if (command instanceof RestoreStep step) {
       return new RestoreHandler(step);
     } else if (command instanceof ListDue list) {
-      return new ListDueHandler(list.throughMillis());
+      return new ListDueHandler(list);
     } else if (command instanceof ExpireEvents expire) {
       return EventHandlers.expiring(expire);
     } else if (command instanceof Fire fire) {
       return new FireHandler(fire);
+    } else if (command instanceof Deliver deliver) {
+      return new DeliverHandler(deliver);
+    } else if (command instanceof Settle settle) {
+      return onRows(settle::runOn);
+    } else if (command instanceof ListBacklogs list) {
+      return onRows(list::runOn);
+    } else if (command instanceof ListParcels list) {
+      return onRows(list::runOn);
+    } else if (command instanceof ListFailed list) {
+      return onRows(list::runOn);
+    } else if (command instanceof ResumeTimers resume) {
+      return onRows(resume::runOn);
+    } else if (command instanceof ResolveFailed resolve) {
+      return (by, machine, request) ->
+          onRows(rows -> resolve.runOn(rows, request.entry().wallMillis()))
+              .screen(by, machine, request);
     } else if (command instanceof PutOff putOff) {
       return (by, machine, request) ->
           by.isClosedByRestore(machine)
@@ -50,5 +75,10 @@ interface SystemHandler {
               : new FireHandler(putOff.fire()).afterDrop(by, machine, request, Runner.BLAMELESS);
     }
     throw new IllegalArgumentException(command + " is not run as a request");
+  }
+
+  private static SystemHandler onRows(Function<SystemRows, byte[]> work) {
+    return (by, machine, request) ->
+        by.isClosedByRestore(machine) ? Runner.NO_ROOM : Amendment.of(by, machine, work);
   }
 }

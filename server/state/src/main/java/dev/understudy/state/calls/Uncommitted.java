@@ -180,12 +180,7 @@ final class Uncommitted {
 
     @Override
     protected void scanBelow(byte[] from, byte[] end, boolean descending, Visitor visitor) {
-      Visitor beforeEnd = (key, value) -> Arrays.equals(key, end) || visitor.visit(key, value);
-      if (descending) {
-        Objects.requireNonNull(below).descend(from, end, beforeEnd);
-      } else {
-        Objects.requireNonNull(below).ascend(from, end, beforeEnd);
-      }
+      scanBefore(Objects.requireNonNull(below), from, end, descending, visitor);
     }
   }
 }

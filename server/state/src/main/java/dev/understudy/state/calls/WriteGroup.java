@@ -58,6 +58,7 @@ final class WriteGroup extends HeapJob {
       Place place = write.place();
       Effect known =
           now > each.deadlineNanos
+                  || (each.verdict != null && each.verdict.kind() != Effect.Kind.RAN)
               ? Runner.NO_ROOM
               : by.screen(machine, request, place != null && chains.isNext(0, 0, place));
       Id id = new Id(write.client(), write.sequence());
@@ -142,7 +143,7 @@ final class WriteGroup extends HeapJob {
         ended.isLoading() && request.handler() != null
             ? Runner.BLAMELESS
             : by.verdictOn(request, failure);
-    warning = by.warningOf(request, failure);
+    warning = failure instanceof StoreCall.Crowded ? null : by.warningOf(request, failure);
   }
 
   @Override

@@ -47,6 +47,16 @@ public record Host(
       return Versions.UNNAMED;
     }
 
+    /** The cluster's time, for a read. It is for the loop. */
+    default long wallMillis() {
+      return 0;
+    }
+
+    /** How many the cluster has. It is asked on any thread, and only for a write that sends. */
+    default int partitions() {
+      throw new IllegalStateException("the number of partitions is not known");
+    }
+
     /** What the states that are stored from now on say of themselves. */
     default Owner owner() {
       return Owner.UNKNOWN;

@@ -2,17 +2,29 @@ package dev.understudy.state.machine;
 
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
+import dev.understudy.service.Setbacks;
 import java.util.List;
 
-/** Reads the first of the work that is due through that time. The result is a {@link Found}. */
-public record ListDue(long throughMillis) implements SystemCommand {
+/**
+ * Reads the first of the work that is due through a time. The result is a {@link Found}.
+ *
+ * @param fromMillis the index has nothing earlier. A store may be slow to pass deleted rows.
+ */
+public record ListDue(long fromMillis, long throughMillis) implements SystemCommand {
   /**
    * What to log now.
    *
    * @param commands encoded system commands
+   * @param firstMillis the time of the index's first item
    * @param nextMillis when to look again, if no write brings earlier work
+   * @param isPaused whether nothing is to be done until an operator says so
    */
-  public record Found(List<byte[]> commands, long nextMillis) {
+  public record Found(
+      List<byte[]> commands,
+      long firstMillis,
+      long nextMillis,
+      Setbacks setbacks,
+      boolean isPaused) {
     public static final Codec<Found> CODEC = Records.codec(Found.class);
   }
 }

@@ -6,6 +6,8 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.ids.Restoration.Stage;
+import dev.understudy.state.mail.Marks;
+import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.GuardedStore;
 import java.util.Arrays;
@@ -59,9 +61,10 @@ public final class Restoring {
     long bytes = 0;
     for (RestoreStep.Run run : step.runs()) {
       for (RestoreStep.Row row : run.rows()) {
+        byte[] key = OutboxTable.restoredKey(run.group(), row.key());
         byte[] value = row.value();
         if (row.continues()) {
-          byte[] start = machine.rows().rows(run.group()).get(row.key());
+          byte[] start = machine.rows().rows(run.group()).get(key);
           value = concat(start == null ? NOTHING : start, value);
         }
         bytes += value.length;
@@ -73,7 +76,7 @@ public final class Restoring {
         if (step.givesUp()) {
           changes.delete(run.group(), row.key());
         } else {
-          changes.put(run.group(), row.key(), value);
+          changes.put(run.group(), key, Marks.restoredValue(run.group(), value));
         }
       }
     }

@@ -18,7 +18,14 @@ final class SystemCodec {
           kind("EXP1", ExpireEvents.class),
           kind("DUE1", ListDue.class),
           kind("FIR1", Fire.class),
-          kind("OFF1", PutOff.class));
+          kind("OFF1", PutOff.class),
+          kind("DLV1", Deliver.class),
+          kind("SET1", Settle.class),
+          kind("BKL1", ListBacklogs.class),
+          kind("PCL1", ListParcels.class),
+          kind("FLD1", ListFailed.class),
+          kind("RSV1", ResolveFailed.class),
+          kind("RSM1", ResumeTimers.class));
 
   private record Kind<T extends SystemCommand>(long mark, Class<T> type, Codec<T> codec) {
     byte[] encode(SystemCommand command) {
@@ -36,9 +43,15 @@ final class SystemCodec {
   }
 
   static boolean isIn(byte[] bytes, int offset, int length) {
-    return length >= Long.BYTES
-        && bytes[offset] == 0
-        && kindOf(new Decoder(bytes, offset, length).getLong()) != null;
+    return typeIn(bytes, offset, length) != null;
+  }
+
+  static @Nullable Class<?> typeIn(byte[] bytes, int offset, int length) {
+    Kind<?> kind =
+        length >= Long.BYTES && bytes[offset] == 0
+            ? kindOf(new Decoder(bytes, offset, length).getLong())
+            : null;
+    return kind == null ? null : kind.type;
   }
 
   static byte[] encode(SystemCommand command) {

@@ -16,7 +16,19 @@ import org.jspecify.annotations.Nullable;
  * <p>It has no request id. Each kind is safe to repeat because of the state that it reads.
  */
 public sealed interface SystemCommand
-    permits RestoreStep, Upgrade, ListDue, Fire, PutOff, ExpireEvents {
+    permits RestoreStep,
+        Upgrade,
+        ListDue,
+        Fire,
+        PutOff,
+        ExpireEvents,
+        Deliver,
+        Settle,
+        ListBacklogs,
+        ListParcels,
+        ListFailed,
+        ResolveFailed,
+        ResumeTimers {
   /** The service's call that it runs, if it runs one. */
   default byte @Nullable [] call() {
     return null;
@@ -44,6 +56,11 @@ public sealed interface SystemCommand
 
   static boolean isIn(Write write) {
     return SystemCodec.isIn(write.bytes(), write.offset(), write.length());
+  }
+
+  /** The same for one kind, which it tells without decoding. */
+  static boolean isIn(Write write, Class<? extends SystemCommand> kind) {
+    return SystemCodec.typeIn(write.bytes(), write.offset(), write.length()) == kind;
   }
 
   /** Null if the write is a service's call. */

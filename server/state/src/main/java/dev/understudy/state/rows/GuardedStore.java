@@ -6,7 +6,6 @@ import dev.understudy.api.Text;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.Names;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} that a service sees. Its rules are here, so that all stores share them. */
@@ -17,21 +16,33 @@ public final class GuardedStore implements KeyedStore {
   public static final int MAX_VALUE_BYTES = 6 << 20;
 
   private final Groups groups;
-  private final Supplier<byte[]> runningKey;
+  private final @Nullable RunningCall running;
   private boolean writable;
 
-  /** For calls that earlier releases logged, which had no rows for keys. */
-  public GuardedStore(Groups groups) {
-    this(
-        groups,
-        () -> {
-          throw new Misuse("a call that an earlier release logged has no rows of its own");
-        });
+  /** The parts of a {@link KeyedStore} that belong to whichever call is running. */
+  public interface RunningCall {
+    byte[] key();
+
+    long readMillis();
+
+    void send(byte[] to, byte[] call);
   }
 
-  public GuardedStore(Groups groups, Supplier<byte[]> runningKey) {
+  /** For calls that earlier releases logged, which had none of those. */
+  public GuardedStore(Groups groups) {
+    this(groups, null);
+  }
+
+  public GuardedStore(Groups groups, @Nullable RunningCall running) {
     this.groups = groups;
-    this.runningKey = runningKey;
+    this.running = running;
+  }
+
+  private RunningCall running() {
+    if (running == null) {
+      throw new Misuse("a call that an earlier release logged has no rows of its own");
+    }
+    return running;
   }
 
   /** Says whether a write method is running. */
@@ -50,7 +61,17 @@ public final class GuardedStore implements KeyedStore {
 
   @Override
   public byte[] key() {
-    return runningKey.get();
+    return running().key();
+  }
+
+  @Override
+  public void send(byte[] to, byte[] call) {
+    running().send(to, call);
+  }
+
+  @Override
+  public long readMillis() {
+    return running().readMillis();
   }
 
   @Override

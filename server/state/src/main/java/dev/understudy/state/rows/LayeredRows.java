@@ -4,6 +4,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.Text;
 import dev.understudy.state.DiskStore;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,6 +30,17 @@ public abstract class LayeredRows implements Rows {
 
   /** Visits the rows under the layer with {@code from <= key < end}. */
   protected abstract void scanBelow(byte[] from, byte[] end, boolean descending, Visitor visitor);
+
+  /** The same for rows whose scans include their end. */
+  protected static void scanBefore(
+      Rows rows, byte[] from, byte[] end, boolean descending, Visitor visitor) {
+    Visitor beforeEnd = (key, value) -> Arrays.equals(key, end) || visitor.visit(key, value);
+    if (descending) {
+      rows.descend(from, end, beforeEnd);
+    } else {
+      rows.ascend(from, end, beforeEnd);
+    }
+  }
 
   protected final GroupTable.Group slots() {
     if (layer != layer()) {

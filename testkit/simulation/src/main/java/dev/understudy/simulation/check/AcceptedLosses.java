@@ -4,6 +4,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Write;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
@@ -139,6 +140,10 @@ final class AcceptedLosses {
     long replacedTerm = replacedTerm(entry.index());
     return !hasForked()
         && (entry.term() >= firstForcedAt || (replacedTerm != 0 && replacedTerm != entry.term()));
+  }
+
+  boolean holds(EntryId entry) {
+    return replacedTerm(entry.index()) == entry.term();
   }
 
   private long replacedTerm(long index) {

@@ -50,6 +50,7 @@ public final class Checkers {
   private final Function<Entry, String> describe;
   private @Nullable TimersOnce timers;
   private @Nullable EventsInOrder events;
+  private @Nullable MessagesOnce messages;
   private final LongSupplier clock;
   private final Verdicts verdicts;
 
@@ -125,6 +126,17 @@ public final class Checkers {
       BiFunction<Entry, List<StoredEvent>, @Nullable String> objection) {
     events = new EventsInOrder(configurations.partitions(), objection, verdicts);
     return events;
+  }
+
+  /** The same if it may send messages, of which so many bytes fill a backlog. */
+  public MessagesOnce expectMessages(long fullBytes, Function<byte[], String> describeCall) {
+    messages = new MessagesOnce(configurations.partitions(), fullBytes, describeCall, verdicts);
+    return messages;
+  }
+
+  /** Whether an entry is in the partition's history as it now stands. */
+  public boolean survives(int partition, EntryId entry) {
+    return accepted.isEmpty() || accepted.get(partition).holds(entry);
   }
 
   /** The operator is about to accept a dry run that keeps all through that entry. */
@@ -245,6 +257,9 @@ public final class Checkers {
     if (events != null) {
       events.onFirstApplied(partition, entry);
     }
+    if (messages != null) {
+      messages.onFirstApplied(partition, entry);
+    }
     for (Execution each : applied.executed) {
       once.onExecuted(partition, entry, idDigestOf(each.write), each.resultDigest);
       if (!each.dropped) {
@@ -258,6 +273,9 @@ public final class Checkers {
     once.forget(partition);
     if (timers != null) {
       timers.forget(partition);
+    }
+    if (messages != null) {
+      messages.forget(partition);
     }
     recovery.fork(first).forEach(kept -> once.remember(partition, kept.idDigest(), kept.result()));
     order.forget(recovery::hasLostUndated);

@@ -1,6 +1,7 @@
 package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Entry;
+import dev.understudy.service.KeptMessage;
 import dev.understudy.service.Names;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.TimerRow;
@@ -64,11 +65,12 @@ public final class TimersOnce {
     List<Setting> removed = follow(entry, followed.set);
     for (Entry each : entry.writes()) {
       if (SystemCommand.in(Objects.requireNonNull(each.write())) instanceof Fire fire
+          && KeptMessage.of(fire.name()) == null
           && SystemCommand.callOf(each) != null) {
         if (each.wallMillis() < fire.atMillis()) {
           object(partition, each, "came " + (fire.atMillis() - each.wallMillis()) + " ms early");
         } else if (!removed.remove(
-            Setting.of(fire.name(), new TimerRow(fire.atMillis(), fire.call(), fire.atMillis())))) {
+            Setting.of(fire.name(), new TimerRow(fire.atMillis(), fire.call())))) {
           object(partition, each, "did not use up a timer that was set");
         }
       }
@@ -82,10 +84,12 @@ public final class TimersOnce {
         entry,
         (group, name, value) -> {
           SystemGroups.OfKey owner = SystemGroups.parse(group);
-          if (owner != null && owner.space() == SystemGroups.Space.TIMERS) {
+          if (owner != null
+              && owner.space() == SystemGroups.Space.TIMERS
+              && KeptMessage.of(name) == null) {
             Slot slot = new Slot(owner.key(), Names.decode(name));
             TimerRow timer = value == null ? null : TimerRow.decode(value.toBytes());
-            if (timer != null && !timer.dropped()) {
+            if (timer != null && !timer.hasFailed()) {
               set.put(slot, Setting.of(name, timer));
             } else if (set.containsKey(slot)) {
               removed.add(set.remove(slot));

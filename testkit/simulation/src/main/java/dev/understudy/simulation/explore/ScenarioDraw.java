@@ -112,6 +112,8 @@ final class ScenarioDraw {
       draw.inboxState(new Dice(SeededRandom.mix(seed, 81)));
       if (draw.hasSmallInboxes() && new Dice(SeededRandom.mix(seed, 120)).oneIn(4)) {
         draw.set("settings.inbox_events", true);
+      } else {
+        draw.messages(new Dice(SeededRandom.mix(seed, 100)));
       }
     }
     Scenario drawn = draw.scenario;
@@ -261,6 +263,15 @@ final class ScenarioDraw {
     }
     if (kinds.oneIn(2)) {
       set("settings.inbox_timers", true);
+    }
+  }
+
+  private void messages(Dice mail) {
+    if (hasSmallInboxes() && !scenario.settings().flag("inbox_timers", false) && mail.oneIn(3)) {
+      set("settings.inbox_messages", true);
+      if (mail.oneIn(4)) {
+        set("settings.outbox_backlog", 2000L);
+      }
     }
   }
 

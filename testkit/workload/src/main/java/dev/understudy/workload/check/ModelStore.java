@@ -17,6 +17,7 @@ final class ModelStore implements KeyedStore {
   private final TreeMap<byte[], TreeMap<byte[], byte[]>> groups = new TreeMap<>(Arrays::compare);
   private final String owner;
   private long hash;
+  private boolean wasAskedTheTime;
 
   ModelStore(String key) {
     owner = key;
@@ -55,6 +56,24 @@ final class ModelStore implements KeyedStore {
   @Override
   public void emit(byte[] event, long keepMillis, long wallMillis, long seed) {
     EventWriter.requireFits(key(), event);
+  }
+
+  @Override
+  public long readMillis() {
+    wasAskedTheTime = true;
+    return 0;
+  }
+
+  /** Whether a read has asked for its time, which no history holds, since this was last called. */
+  boolean takeAskedTheTime() {
+    boolean was = wasAskedTheTime;
+    wasAskedTheTime = false;
+    return was;
+  }
+
+  @Override
+  public void send(byte[] to, byte[] call) {
+    // A delivery enters the history of the key that gets it.
   }
 
   @Override

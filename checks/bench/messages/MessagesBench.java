@@ -1,0 +1,311 @@
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.remote.Cluster;
+import dev.understudy.remote.Remote;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/**
+ * Compares deliveries with plain appends, and times groups' messages and timers. Users and groups
+ * are drawn with a Zipf exponent of 0.8. A message has arrived once a read shows it.
+ */
+public final class MessagesBench {
+  private static final int USERS = Integer.getInteger("users", 60_000);
+  private static final int SECONDS = Integer.getInteger("seconds", 10);
+  private static final int PARTITIONS = Integer.getInteger("partitions");
+  private static final int WAITING_TIMERS = Integer.getInteger("timers", 10_000_000);
+  private static final int TIMERS_PER_SECOND = Integer.getInteger("timerRate", 20_000);
+  private static final int LARGE = 1000;
+  private static final int IN_FLIGHT = 4096;
+  private static final long SECOND = 1_000_000_000;
+  private static final String BODY = "x".repeat(134);
+
+  private final SplittableRandom random = new SplittableRandom();
+  private final Remote<Groups> service;
+  private final int[] expected = new int[USERS];
+
+  /** The members of a group that only the latency's probes use, in the order of their messages. */
+  private final TreeSet<String> probed = new TreeSet<>();
+
+  private int probes;
+  private double peakPerSecond;
+
+  private MessagesBench(Remote<Groups> service) {
+    this.service = service;
+  }
+
+  /** Takes the managers, the process that leads the group "probe", and the cases. */
+  public static void main(String[] arguments) {
+    try (Cluster cluster = Cluster.connect(arguments[0])) {
+      MessagesBench bench = new MessagesBench(cluster.service(Groups.class));
+      for (String name : List.of(arguments).subList(2, arguments.length)) {
+        switch (name) {
+          case "appends" -> bench.appends();
+          case "groups" -> bench.peakPerSecond = bench.deliveries(LARGE, 200, 16);
+          case "pairs" -> bench.deliveries(1, 20_000, IN_FLIGHT);
+          case "latency" -> bench.latency();
+          case "kill" -> bench.kill(Long.parseLong(arguments[1]));
+          case "timers" -> bench.timers();
+          default -> throw new IllegalArgumentException("there is no case " + name);
+        }
+      }
+      bench.checkAll();
+    }
+  }
+
+  private static void print(String format, Object... figures) {
+    System.out.printf(Locale.ROOT, format + "; ", figures);
+  }
+
+  private void appends() {
+    appendFor(SECONDS);
+    print("appends %.0f/s", appendFor(SECONDS));
+  }
+
+  private double appendFor(int seconds) {
+    long began = System.nanoTime();
+    int calls = callWhile(IN_FLIGHT, lasting(seconds), call -> append(draw(USERS)));
+    return 1e9 * calls / (System.nanoTime() - began);
+  }
+
+  private CompletableFuture<?> append(int user) {
+    expected[user]++;
+    return service.async(it -> it.append("u" + user, BODY));
+  }
+
+  /** Groups of one size. */
+  private final class Crowd {
+    private final int[][] members;
+
+    Crowd(int size, int groups) {
+      members = new int[groups][];
+      SplittableRandom same = new SplittableRandom(size);
+      for (int group = 0; group < groups; group++) {
+        members[group] =
+            IntStream.generate(() -> draw(USERS, same)).distinct().limit(size).toArray();
+      }
+      callWhile(64, group -> group < groups, this::join);
+    }
+
+    private String nameOf(int group) {
+      return "g" + members[group].length + "-" + group;
+    }
+
+    private CompletableFuture<?> join(int group) {
+      List<String> names = IntStream.of(members[group]).mapToObj(user -> "u" + user).toList();
+      return service.asyncVoid(it -> it.join(nameOf(group), names));
+    }
+
+    /** With a wait, it ends when one member, drawn at random, has as many as have been sent. */
+    CompletableFuture<?> post(boolean waits) {
+      int group = draw(members.length);
+      IntStream.of(members[group]).forEach(user -> expected[user]++);
+      int witness = members[group][random.nextInt(members[group].length)];
+      int count = expected[witness];
+      CompletableFuture<?> posted = service.asyncVoid(it -> it.post(nameOf(group), BODY));
+      return waits ? posted.thenCompose(sent -> arrival("u" + witness, count)) : posted;
+    }
+  }
+
+  private double deliveries(int size, int groups, int inFlight) {
+    Crowd crowd = new Crowd(size, groups);
+    double perSecond = 0;
+    for (int round = 0; round < 2; round++) {
+      long began = System.nanoTime();
+      // Without waiting for some, the senders would only fill the backlogs.
+      int posts = callWhile(inFlight, lasting(SECONDS), at -> crowd.post(size > 1 || at % 64 == 0));
+      checkAll();
+      long ended = System.nanoTime();
+      checkAll();
+      perSecond = 1e9 * posts * size / (2 * ended - System.nanoTime() - began);
+    }
+    print("groups of %d: %.0f deliveries/s", size, perSecond);
+    return perSecond;
+  }
+
+  /** Keeps half of the peak of deliveries going while a task runs. */
+  private void atHalfOfPeak(Runnable task) {
+    if (probed.isEmpty()) {
+      IntStream.range(0, LARGE).forEach(member -> probed.add("p" + member));
+      service.asyncVoid(it -> it.join("probe", List.copyOf(probed))).join();
+    }
+    Crowd crowd = new Crowd(LARGE, 200);
+    CompletableFuture<?> ended = CompletableFuture.runAsync(task);
+    paced(peakPerSecond / 2 / LARGE, call -> !ended.isDone(), call -> crowd.post(false));
+    ended.join();
+  }
+
+  /** Returns the milliseconds from sending until every partition's last member has it. */
+  private double probe(Runnable onceSaved) {
+    Map<Integer, String> last = new HashMap<>();
+    probed.forEach(member -> last.put(Partitioning.partitionOf(member, PARTITIONS), member));
+    int count = ++probes;
+    long began = System.nanoTime();
+    service.asyncVoid(it -> it.post("probe", count + BODY)).join();
+    onceSaved.run();
+    last.values().stream().map(each -> arrival(each, count)).toList().forEach(each -> each.join());
+    return (System.nanoTime() - began) / 1e6;
+  }
+
+  private void latency() {
+    List<Double> millis = new ArrayList<>();
+    atHalfOfPeak(
+        () -> {
+          for (IntPredicate goesOn = lasting(2 * SECONDS); goesOn.test(0); ) {
+            millis.add(probe(() -> {}));
+            LockSupport.parkNanos(SECOND / 25);
+          }
+        });
+    print("a group has it after %s", spread(millis));
+  }
+
+  private void kill(long process) {
+    atHalfOfPeak(
+        () -> {
+          LockSupport.parkNanos(2 * SECOND);
+          Runnable kill = () -> ProcessHandle.of(process).orElseThrow().destroyForcibly();
+          print("with its primary killed, after %.0f ms", probe(kill));
+        });
+  }
+
+  private void timers() {
+    int users = WAITING_TIMERS / 100;
+    long day = 86_400_000;
+    callWhile(
+        64,
+        user -> user < users,
+        user -> service.asyncVoid(it -> it.remind("t" + user, 0, 100, day + 997L * user % day)));
+    int[] set = new int[USERS];
+    paced(
+        TIMERS_PER_SECOND,
+        lasting(3 * SECONDS),
+        call -> {
+          int user = draw(USERS);
+          int name = 100 + set[user]++;
+          long delay = random.nextLong(500, 3000);
+          return service.asyncVoid(it -> it.remind("t" + user, name, 1, delay));
+        });
+    LockSupport.parkNanos(5 * SECOND);
+    List<Double> millis = new ArrayList<>();
+    callWhile(
+        256,
+        user -> user < USERS,
+        user ->
+            service
+                .async(it -> it.lateness("t" + user))
+                .thenAccept(
+                    late -> {
+                      require(late.size() == set[user], "t" + user + " has " + late.size());
+                      synchronized (millis) {
+                        late.forEach(each -> millis.add((double) each));
+                      }
+                    }));
+    require(Collections.min(millis) >= 0, "a timer was early");
+    print("with %d waiting, timers are late by %s", WAITING_TIMERS, spread(millis));
+  }
+
+  private static String spread(Collection<Double> millis) {
+    double[] sorted = millis.stream().mapToDouble(each -> each).sorted().toArray();
+    return String.format(
+        Locale.ROOT,
+        "p50 %.0f, p99 %.0f, at most %.0f ms (of %d)",
+        sorted[sorted.length / 2],
+        sorted[(int) (sorted.length * 0.99)],
+        sorted[sorted.length - 1],
+        sorted.length);
+  }
+
+  private CompletableFuture<Integer> arrival(String user, int count) {
+    return service
+        .async(it -> it.unread(user))
+        .thenCompose(
+            has ->
+                has >= count
+                    ? CompletableFuture.completedFuture(has)
+                    : new CompletableFuture<Integer>()
+                        .completeOnTimeout(0, 5, TimeUnit.MILLISECONDS)
+                        .thenCompose(waited -> arrival(user, count)));
+  }
+
+  /** Waits for every message, and then looks for any that came twice or out of order. */
+  private void checkAll() {
+    callWhile(
+        IN_FLIGHT,
+        user -> user < USERS,
+        user ->
+            arrival("u" + user, expected[user])
+                .thenAccept(has -> require(has == expected[user], "u" + user + " has " + has)));
+    List<String> sent = IntStream.range(0, probes).mapToObj(at -> probes - at + BODY).toList();
+    for (String member : probed) {
+      require(sent.equals(service.async(it -> it.newest(member, probes + 1)).join()), member);
+    }
+  }
+
+  private static void require(boolean holds, String what) {
+    if (!holds) {
+      throw new AssertionError("wrong: " + what);
+    }
+  }
+
+  private int draw(int count) {
+    return draw(count, random);
+  }
+
+  private static int draw(int count, SplittableRandom from) {
+    return (int) Math.pow(from.nextDouble(1, Math.pow(count + 1, 0.2)), 5) - 1;
+  }
+
+  private static IntPredicate lasting(int seconds) {
+    long end = System.nanoTime() + seconds * SECOND;
+    return call -> System.nanoTime() < end;
+  }
+
+  private static void paced(
+      double perSecond, IntPredicate goesOn, IntFunction<CompletableFuture<?>> call) {
+    long began = System.nanoTime();
+    callWhile(
+        Integer.MAX_VALUE,
+        goesOn,
+        number -> {
+          long due = began + (long) (number * SECOND / perSecond);
+          while (System.nanoTime() < due) {
+            LockSupport.parkNanos(due - System.nanoTime());
+          }
+          return call.apply(number);
+        });
+  }
+
+  /** Returns the number of calls once all have ended. Any failure ends the program. */
+  private static int callWhile(
+      int inFlight, IntPredicate goesOn, IntFunction<CompletableFuture<?>> call) {
+    Semaphore room = new Semaphore(inFlight);
+    int calls = 0;
+    for (; goesOn.test(calls); calls++) {
+      room.acquireUninterruptibly();
+      call.apply(calls)
+          .whenComplete(
+              (result, failure) -> {
+                if (failure != null) {
+                  failure.printStackTrace();
+                  Runtime.getRuntime().halt(1);
+                }
+                room.release();
+              });
+    }
+    room.acquireUninterruptibly(inFlight);
+    return calls;
+  }
+}

@@ -1,0 +1,25 @@
+package dev.understudy.service;
+
+import dev.understudy.api.Outbox;
+import dev.understudy.api.Store;
+import java.util.function.Consumer;
+
+/** The {@link Outbox} that an instance of a service is given. */
+record ServiceOutbox(BoundService service, LaterCall later, Store store, WriteContext context)
+    implements Outbox<Object> {
+  /** A message that fails is kept in a row whose index holds both keys. */
+  private static final int MOST_KEY_BYTES = 16 << 10;
+
+  @Override
+  public void send(Consumer<Object> call) {
+    context.use("the outbox");
+    KeyedStore rows = (KeyedStore) store;
+    byte[] command = later.commandOf(call);
+    byte[] to = service.keyOf(command, 0, command.length);
+    if (Math.max(to.length, rows.key().length) > MOST_KEY_BYTES) {
+      throw new IllegalArgumentException(
+          "a key that sends or gets a message may take " + MOST_KEY_BYTES + " bytes");
+    }
+    rows.send(to, command);
+  }
+}

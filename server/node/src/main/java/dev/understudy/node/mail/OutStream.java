@@ -1,0 +1,225 @@
+package dev.understudy.node.mail;
+
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.state.machine.ListParcels;
+import dev.understudy.state.mail.Parcel;
+import dev.understudy.state.mail.Stamp;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The parcels from one partition to another that are not known to be taken. One batch is under way
+ * at a time, and starts with the oldest, so nothing can overtake that.
+ */
+final class OutStream {
+  private static final int BATCH_BYTES = 64 << 10;
+  private static final int MOST_HELD_BYTES = 4 * BATCH_BYTES;
+
+  /** A primary that answers probes and yet no batch gets it again after at most so many waits. */
+  private static final int MOST_WAITS = 16;
+
+  final int target;
+
+  /** When it began to wait for a receipt, or to pause. */
+  long sinceNanos;
+
+  /** How many messages the outbox has for the target. */
+  long messages;
+
+  private final Sender sender;
+  private final PostOffice office;
+
+  /** The oldest parcels. While it is behind, the store has more. */
+  private final ArrayDeque<Held> held = new ArrayDeque<>(2);
+
+  private int heldBytes;
+  private boolean isBehind;
+  private boolean isLoading;
+  private State state = State.IDLE;
+  private Stamp taken = Stamp.NONE;
+  private Stamp newest = Stamp.NONE;
+  private int waits;
+
+  /** It may be sent once that entry is committed. */
+  private record Held(Parcel parcel, long index) {}
+
+  private enum State {
+    IDLE,
+    SENT,
+    PAUSED,
+    SEARCHING,
+    CLOSED
+  }
+
+  OutStream(Sender sender, int target, boolean isBehind) {
+    this.sender = sender;
+    this.target = target;
+    this.isBehind = isBehind;
+    office = sender.office;
+  }
+
+  /** An entry that is not yet committed has added a parcel. */
+  void add(Parcel parcel, long index) {
+    newest = parcel.stamp();
+    isBehind |=
+        heldBytes >= MOST_HELD_BYTES
+            || !office.hasRoom()
+            || office.env.rarely("a parcel is read back from the store");
+    if (!isBehind) {
+      hold(parcel, index);
+    }
+  }
+
+  private void hold(Parcel parcel, long index) {
+    held.add(new Held(parcel, index));
+    count(PostOffice.weightOf(parcel));
+  }
+
+  private void count(int bytes) {
+    heldBytes += bytes;
+    office.countHeld(bytes);
+  }
+
+  /** Sends or loads, if there is anything to send and nothing to wait for. */
+  void advance() {
+    if (state != State.IDLE) {
+      return;
+    } else if (held.isEmpty() && isBehind) {
+      load();
+      return;
+    }
+    List<Parcel> parcels = new ArrayList<>();
+    int bytes = 0;
+    long committed = sender.lead.commitIndex();
+    for (Held each : held) {
+      if (each.index > committed || bytes >= BATCH_BYTES) {
+        break;
+      }
+      parcels.add(each.parcel);
+      bytes += each.parcel.value().length;
+    }
+    if (!parcels.isEmpty()) {
+      send(new MailMessage.Batch(sender.lead.partition(), target, committed, parcels));
+    }
+  }
+
+  private void send(MailMessage.Batch batch) {
+    Roads.Way way = office.searches.wayTo(target);
+    if (way == null) {
+      search();
+    } else {
+      way.send(batch);
+      await(State.SENT);
+    }
+  }
+
+  private void load() {
+    if (isLoading) {
+      return;
+    } else if (!sender.lead.canRun() || !office.hasRoom()) {
+      await(State.PAUSED);
+      return;
+    }
+    isLoading = true;
+    office.countHeld(BATCH_BYTES);
+    sender.lead.read(new ListParcels(target, taken, BATCH_BYTES), this::onLoaded);
+  }
+
+  private void onLoaded(Status status, byte[] result) {
+    isLoading = false;
+    office.countHeld(-BATCH_BYTES);
+    if (state == State.CLOSED) {
+      return;
+    } else if (status != Status.OK) {
+      await(State.PAUSED);
+      return;
+    }
+    ListParcels.Found found = ListParcels.Found.CODEC.fromBytes(result);
+    found.parcels().forEach(parcel -> hold(parcel, 0));
+    isBehind =
+        found.hasMore() || newest.isAfter(held.isEmpty() ? taken : held.getLast().parcel.stamp());
+    advance();
+  }
+
+  void onReceipt(MailMessage.Receipt receipt) {
+    Stamp before = taken;
+    while (!held.isEmpty() && !held.element().parcel.stamp().isAfter(receipt.through())) {
+      Parcel parcel = held.remove().parcel;
+      count(-PostOffice.weightOf(parcel));
+      taken = parcel.stamp();
+      waits = 0;
+      sender.onTaken(target, parcel, receipt.targetIndex());
+    }
+    if (receipt.outcome() == MailMessage.Outcome.TAKEN && taken.isAfter(before)) {
+      goOn();
+    } else if (state == State.SENT && receipt.outcome() == MailMessage.Outcome.REFUSED) {
+      await(State.PAUSED);
+    } else if (state == State.SENT && receipt.outcome() == MailMessage.Outcome.ELSEWHERE) {
+      waits = 0;
+      search();
+    }
+  }
+
+  /** Its wait or its pause has lasted long enough. */
+  void onTimeOut() {
+    if (state == State.SENT) {
+      search();
+    } else {
+      goOn();
+    }
+  }
+
+  private void search() {
+    enter(State.SEARCHING);
+    office.searches.add(this);
+    if (office.isHalfFull()) {
+      // A dead target must not keep the memory that others need.
+      letGo();
+      isBehind = true;
+    }
+  }
+
+  /** A primary that has been there all along is more likely to be slow than to lack the batch. */
+  void onFound(boolean wasLost) {
+    waits++;
+    if (waits % (MOST_WAITS / 2) == 0) {
+      // It may be cut off from the managers, and not know that it has been replaced.
+      office.searches.askManagers(target);
+    }
+    if (wasLost || held.isEmpty() || Integer.bitCount(waits) == 1 || waits % MOST_WAITS == 0) {
+      goOn();
+    } else {
+      await(State.SENT);
+    }
+  }
+
+  private void goOn() {
+    enter(State.IDLE);
+    advance();
+  }
+
+  private void await(State what) {
+    enter(what);
+    office.watch(this, what == State.PAUSED);
+  }
+
+  private void enter(State next) {
+    if (state == State.SEARCHING) {
+      office.searches.remove(this);
+    } else if (state != State.IDLE) {
+      office.unwatch(this);
+    }
+    state = next;
+  }
+
+  private void letGo() {
+    held.clear();
+    count(-heldBytes);
+  }
+
+  void close() {
+    enter(State.CLOSED);
+    letGo();
+  }
+}

@@ -1,0 +1,183 @@
+package dev.understudy.node.mail;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.node.link.NodeClock;
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.replica.Lead;
+import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.SystemWork;
+import dev.understudy.protocol.Entry;
+import dev.understudy.state.mail.Parcel;
+import dev.understudy.state.mail.Stamp;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** What the primaries of one loop share to send and take messages between keys. */
+public final class PostOffice {
+  /** Longer than a commit takes, and shorter than a failover. */
+  private static final long PATIENCE_NANOS = 200_000_000;
+
+  private static final long PAUSE_NANOS = 50_000_000;
+
+  /** Parcels beyond this wait in the store. */
+  private static final long MOST_HELD_BYTES = 32 << 20;
+
+  private static final int PARCEL_OVERHEAD_BYTES = 128;
+
+  final Environment env;
+  final Searches searches;
+
+  /** Counts repeats too. */
+  long delivered;
+
+  private final NodeClock clock;
+  private final Replicas replicas;
+  private final int self;
+  private final Atlas atlas;
+  private final Roads roads;
+  private final Map<Integer, Desk> desks = new HashMap<>();
+
+  // Each is in the order in which its streams began to wait.
+  private final Set<OutStream> awaitingReceipt = new LinkedHashSet<>();
+  private final Set<OutStream> pausing = new LinkedHashSet<>();
+
+  private long heldBytes;
+
+  /** It must be made before any partition is assigned. */
+  public PostOffice(NodeParts parts, Replicas replicas, Address own, int partitions) {
+    this.replicas = replicas;
+    env = parts.env();
+    clock = parts.clock();
+    self = parts.log().self().node();
+    atlas = new Atlas(parts, own, partitions, this::onNewRoute);
+    roads = new Roads(parts, atlas, this::onMessage);
+    searches = new Searches(env, atlas, roads);
+    replicas.addWork(Desk::new);
+  }
+
+  /** This node has been given another route for a partition. */
+  public void onRouteChanged(int partition) {
+    atlas.learn(replicas.located(partition));
+  }
+
+  private void onNewRoute(int partition) {
+    searches.onNewRoute(partition);
+  }
+
+  public void onTick() {
+    roads.onTick();
+    expire(awaitingReceipt, PATIENCE_NANOS);
+    expire(pausing, PAUSE_NANOS);
+  }
+
+  private void expire(Set<OutStream> waiting, long nanos) {
+    while (!waiting.isEmpty() && clock.turnNanos() - waiting.iterator().next().sinceNanos > nanos) {
+      waiting.iterator().next().onTimeOut();
+    }
+  }
+
+  /** How many messages the partitions led here have yet to settle. */
+  public long waitingMessages() {
+    return desks.values().stream().mapToLong(desk -> desk.sender.waitingMessages()).sum();
+  }
+
+  public long deliveredMessages() {
+    return delivered;
+  }
+
+  public int connections() {
+    return roads.connections();
+  }
+
+  private void onMessage(MailMessage message, Roads.Way back) {
+    if (message instanceof MailMessage.Batch batch) {
+      Desk desk = desks.get(batch.target());
+      if (desk != null) {
+        desk.recipient.onBatch(batch, back);
+      } else {
+        back.send(
+            new MailMessage.Receipt(
+                batch.source(), batch.target(), MailMessage.Outcome.ELSEWHERE, Stamp.NONE, 0));
+      }
+    } else if (message instanceof MailMessage.Receipt receipt) {
+      Desk desk = desks.get(receipt.source());
+      if (desk != null) {
+        desk.sender.onReceipt(receipt);
+      }
+    } else if (message instanceof MailMessage.Probe probe) {
+      int partition = probe.partition();
+      back.send(
+          new MailMessage.Whereabouts(
+              replicas.located(partition), self, desks.containsKey(partition), probe.detour()));
+    } else if (message instanceof MailMessage.Whereabouts answer) {
+      searches.onAnswer(answer);
+    }
+  }
+
+  void watch(OutStream stream, boolean pauses) {
+    stream.sinceNanos = clock.turnNanos();
+    (pauses ? pausing : awaitingReceipt).add(stream);
+  }
+
+  void unwatch(OutStream stream) {
+    if (!awaitingReceipt.remove(stream)) {
+      pausing.remove(stream);
+    }
+  }
+
+  static int weightOf(Parcel parcel) {
+    return PARCEL_OVERHEAD_BYTES + parcel.value().length;
+  }
+
+  void countHeld(int bytes) {
+    heldBytes += bytes;
+  }
+
+  boolean hasRoom() {
+    return heldBytes < MOST_HELD_BYTES;
+  }
+
+  boolean isHalfFull() {
+    return heldBytes > MOST_HELD_BYTES / 2;
+  }
+
+  /** One term of a partition that is led here. */
+  private final class Desk implements SystemWork {
+    final Sender sender;
+    final Recipient recipient;
+    private final int partition;
+
+    Desk(Lead lead) {
+      partition = lead.partition();
+      sender = new Sender(PostOffice.this, lead);
+      recipient = new Recipient(PostOffice.this, lead);
+      desks.put(partition, this);
+    }
+
+    @Override
+    public void onRan(Entry entry) {
+      sender.onRan(entry);
+    }
+
+    @Override
+    public void onSystemOutcome(Entry own, long index) {
+      recipient.onOutcome(own, index);
+    }
+
+    @Override
+    public void onApplied(long index) {
+      sender.onApplied(index);
+      recipient.onApplied(index);
+    }
+
+    @Override
+    public void abandon() {
+      desks.remove(partition, this);
+      sender.abandon();
+      recipient.abandon();
+    }
+  }
+}

@@ -1,0 +1,179 @@
+package dev.understudy.node.mail;
+
+import dev.understudy.node.replica.Lead;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.state.machine.Deliver;
+import dev.understudy.state.mail.Parcel;
+import dev.understudy.state.mail.Stamp;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Logs the messages that reach a partition, in one term, and answers each batch once it is
+ * committed. It keeps only a few under way, so that callers' writes do not wait behind a flood.
+ */
+final class Recipient {
+  private static final int MOST_UNDER_WAY = 512;
+
+  /** The same while callers queue for the worker. */
+  private static final int FEW_UNDER_WAY = 64;
+
+  private final PostOffice office;
+  private final Lead lead;
+  private final Map<Integer, Arrival> bySource = new LinkedHashMap<>(0);
+  private final ArrayDeque<Arrival> unlogged = new ArrayDeque<>(0);
+  private final ArrayDeque<Logged> running = new ArrayDeque<>(0);
+  private final ArrayDeque<Logged> uncommitted = new ArrayDeque<>(0);
+
+  /** One message. Once it has run, the index is that of the entry with its outcome. */
+  private static final class Logged {
+    final Arrival arrival;
+
+    /** The stamp of its parcel, if it is the last in that. */
+    final @Nullable Stamp ends;
+
+    long index;
+
+    Logged(Arrival arrival, @Nullable Stamp ends, long index) {
+      this.arrival = arrival;
+      this.ends = ends;
+      this.index = index;
+    }
+  }
+
+  Recipient(PostOffice office, Lead lead) {
+    this.office = office;
+    this.lead = lead;
+  }
+
+  /** While a source's batch is under way, another is only that one again, or can wait. */
+  void onBatch(MailMessage.Batch batch, Roads.Way back) {
+    Arrival earlier = bySource.get(batch.source());
+    Arrival arrival = new Arrival(batch, back);
+    if (earlier != null) {
+      earlier.back = back;
+    } else if (lead.tryHold(arrival.weight)) {
+      bySource.put(batch.source(), arrival);
+      unlogged.add(arrival);
+    } else {
+      arrival.answer(MailMessage.Outcome.REFUSED);
+    }
+    logMore();
+  }
+
+  private void logMore() {
+    if (unlogged.isEmpty() || !lead.canRun()) {
+      return;
+    }
+    int most = lead.isCrowded() ? FEW_UNDER_WAY : MOST_UNDER_WAY;
+    while (!unlogged.isEmpty() && running.size() + uncommitted.size() < most) {
+      Arrival next = unlogged.element();
+      next.logNext();
+      if (next.isLogged()) {
+        unlogged.remove();
+      }
+    }
+  }
+
+  void onOutcome(Entry own, long index) {
+    if (running.isEmpty() || running.element().index != own.index()) {
+      return;
+    }
+    Logged ran = running.remove();
+    ran.index = index;
+    uncommitted.add(ran);
+    Arrival arrival = ran.arrival;
+    if (Objects.requireNonNull(own.effect()).kind() != Effect.Kind.RAN) {
+      // Those behind it find that it is missing, and do nothing.
+      office.env.reached("a message is refused");
+      arrival.wasRefused = true;
+      unlogged.remove(arrival);
+    } else if (!arrival.wasRefused && ran.ends != null) {
+      arrival.through = ran.ends;
+    }
+  }
+
+  void onApplied(long index) {
+    while (!uncommitted.isEmpty() && uncommitted.element().index <= index) {
+      Arrival arrival = uncommitted.remove().arrival;
+      office.delivered++;
+      if (--arrival.underWay == 0 && (arrival.wasRefused || arrival.isLogged())) {
+        bySource.remove(arrival.batch.source());
+        lead.release(arrival.weight);
+        arrival.answer(
+            arrival.wasRefused ? MailMessage.Outcome.REFUSED : MailMessage.Outcome.TAKEN);
+      }
+    }
+    logMore();
+  }
+
+  void abandon() {
+    for (Arrival each : bySource.values()) {
+      lead.release(each.weight);
+      each.through = Stamp.NONE;
+      each.answer(MailMessage.Outcome.ELSEWHERE);
+    }
+    bySource.clear();
+    unlogged.clear();
+    running.clear();
+    uncommitted.clear();
+  }
+
+  private final class Arrival {
+    final MailMessage.Batch batch;
+    final int weight;
+    Roads.Way back;
+    int underWay;
+    boolean wasRefused;
+
+    /** The last parcel all of whose messages have run. */
+    Stamp through = Stamp.NONE;
+
+    private int parcelAt;
+    private int messageAt;
+    private List<Parcel.Message> messages = List.of();
+    private Stamp previous = Stamp.NONE;
+
+    Arrival(MailMessage.Batch batch, Roads.Way back) {
+      this.batch = batch;
+      this.back = back;
+      int bytes = 0;
+      for (Parcel each : batch.parcels()) {
+        bytes += PostOffice.weightOf(each);
+      }
+      weight = bytes;
+    }
+
+    boolean isLogged() {
+      return parcelAt == batch.parcels().size();
+    }
+
+    void logNext() {
+      Parcel parcel = batch.parcels().get(parcelAt);
+      messages = messageAt == 0 ? parcel.messages() : messages;
+      Stamp stamp = parcel.stamp().plus(messageAt);
+      Deliver deliver =
+          new Deliver(
+              batch.source(), batch.sourceIndex(), previous, stamp, messages.get(messageAt++));
+      previous = stamp;
+      boolean isLast = messageAt == messages.size();
+      if (isLast) {
+        messageAt = 0;
+        parcelAt++;
+      }
+      underWay++;
+      running.add(new Logged(this, isLast ? parcel.stamp() : null, lead.log(deliver.encode())));
+    }
+
+    void answer(MailMessage.Outcome outcome) {
+      back.send(
+          new MailMessage.Receipt(
+              batch.source(), batch.target(), outcome, through, lead.commitIndex()));
+    }
+  }
+}

@@ -1,0 +1,143 @@
+package dev.understudy.node.mail;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Route;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks for the primaries of partitions that have not answered. It asks their members, who hear of
+ * a successor first, so that a failure sends no herd to the managers.
+ */
+final class Searches {
+  private static final long QUICK_GAP_NANOS = 30_000_000;
+  private static final long SLOW_GAP_NANOS = 400_000_000;
+  private static final int QUICK_ROUNDS = 64;
+
+  /** The managers are asked in one round of so many, and the primary is dialled in another. */
+  private static final int MANAGERS_ROUNDS = 16;
+
+  private final Environment env;
+  private final Atlas atlas;
+  private final Roads roads;
+  private final Map<Integer, Search> byPartition = new HashMap<>();
+
+  /** For the nodes that were last found by one. */
+  private final Map<Integer, Detour> detours = new HashMap<>();
+
+  private record Detour(int choice, long foundNanos) {
+    /** Then the shortest way gets another chance. */
+    static final long LIFE_NANOS = 10_000_000_000L;
+  }
+
+  Searches(Environment env, Atlas atlas, Roads roads) {
+    this.env = env;
+    this.atlas = atlas;
+    this.roads = roads;
+  }
+
+  /** Null while the partition's primary is in doubt. */
+  Roads.@Nullable Way wayTo(int partition) {
+    int node = atlas.primaryOf(partition);
+    if (node == NodeIds.NONE || byPartition.containsKey(partition)) {
+      return null;
+    }
+    Detour detour = detours.get(node);
+    boolean isFresh = detour != null && env.nanos() - detour.foundNanos < Detour.LIFE_NANOS;
+    return roads.to(node, detour != null && isFresh ? detour.choice : Roads.SHORTEST);
+  }
+
+  /** Tells the stream once its target has a primary that answers. */
+  void add(OutStream stream) {
+    Search search = byPartition.get(stream.target);
+    if (search == null) {
+      search = new Search(stream.target);
+      byPartition.put(stream.target, search);
+      search.askAround();
+    }
+    search.streams.add(stream);
+  }
+
+  void remove(OutStream stream) {
+    Search search = byPartition.get(stream.target);
+    if (search != null && search.streams.remove(stream) && search.streams.isEmpty()) {
+      search.end();
+    }
+  }
+
+  void askManagers(int partition) {
+    atlas.askManagers(partition);
+  }
+
+  void onNewRoute(int partition) {
+    if (byPartition.containsKey(partition)) {
+      probe(atlas.primaryOf(partition), partition, Roads.SHORTEST);
+    }
+  }
+
+  void onAnswer(MailMessage.Whereabouts answer) {
+    int partition = answer.located().partition();
+    atlas.learn(answer.located());
+    Search search = byPartition.get(partition);
+    if (search == null || !answer.leads() || answer.node() != atlas.primaryOf(partition)) {
+      return;
+    } else if (answer.detour() == Roads.SHORTEST) {
+      detours.remove(answer.node());
+    } else {
+      env.reached("mail takes a detour");
+      detours.put(answer.node(), new Detour(answer.detour(), env.nanos()));
+      atlas.doubtRing();
+    }
+    search.end();
+    boolean wasLost = search.rounds > 1 || answer.node() != search.firstAsked;
+    search.streams.forEach(stream -> stream.onFound(wasLost));
+  }
+
+  private void probe(int node, int partition, int detour) {
+    if (node != NodeIds.NONE) {
+      roads.to(node, detour).send(new MailMessage.Probe(partition, detour));
+    }
+  }
+
+  private final class Search {
+    final Set<OutStream> streams = new LinkedHashSet<>();
+    final int partition;
+    final int firstAsked;
+    int rounds;
+    private @Nullable Timer timer;
+
+    Search(int partition) {
+      this.partition = partition;
+      firstAsked = atlas.primaryOf(partition);
+    }
+
+    void askAround() {
+      Route route = atlas.routeOf(partition);
+      if (++rounds % MANAGERS_ROUNDS == 0 || route == null) {
+        atlas.askManagers(partition);
+      }
+      if (route != null) {
+        probe(route.primary(), partition, Roads.SHORTEST);
+        route.backups().forEach(node -> probe(node, partition, Roads.SHORTEST));
+        if (rounds > 1) {
+          boolean isLastResort = rounds % MANAGERS_ROUNDS == MANAGERS_ROUNDS - 1;
+          int detour = isLastResort ? Roads.STRAIGHT : env.random().nextInt(Integer.MAX_VALUE);
+          probe(route.primary(), partition, detour);
+        }
+      }
+      timer =
+          env.schedule(rounds < QUICK_ROUNDS ? QUICK_GAP_NANOS : SLOW_GAP_NANOS, this::askAround);
+    }
+
+    void end() {
+      Objects.requireNonNull(timer).cancel();
+      byPartition.remove(partition);
+    }
+  }
+}

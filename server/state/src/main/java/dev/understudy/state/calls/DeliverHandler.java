@@ -1,0 +1,42 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.protocol.Effect;
+import dev.understudy.service.KeyedStore;
+import dev.understudy.service.TimerTable;
+import dev.understudy.state.machine.Deliver;
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.mail.Parcel;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a message. One whose call does not run is taken all the same, and kept as a timer is. */
+record DeliverHandler(Deliver deliver) implements SystemHandler {
+  @Override
+  public @Nullable Effect screen(Runner by, PartitionMachine machine, Request request) {
+    return null;
+  }
+
+  @Override
+  public boolean claim(KeyedStore store) {
+    return deliver.claim(store);
+  }
+
+  @Override
+  public Effect afterDrop(Runner by, PartitionMachine machine, Request request, Effect dropped) {
+    Parcel.Message message = deliver.message();
+    return Amendment.of(
+        by,
+        machine,
+        rows -> {
+          if (!deliver.take(rows)) {
+            return new byte[0];
+          }
+          new TimerTable(rows, TimerTable.groupOf(message.to()))
+              .keep(
+                  message.from(),
+                  message.call(),
+                  FireHandler.failureIn(dropped),
+                  FireHandler.retryOf(request));
+          return dropped.result();
+        });
+  }
+}

@@ -1,0 +1,40 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.protocol.Effect;
+import dev.understudy.service.SystemRows;
+import dev.understudy.state.mail.OutboxTable;
+import dev.understudy.state.mail.Parcel;
+import dev.understudy.state.work.Invocation;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The messages of the write that is running. They become rows when it returns. */
+final class Outgoing {
+  private static final int MOST_BYTES = Effect.MAX_CHANGE_BYTES / 2;
+
+  private List<Parcel.Message> messages = List.of();
+  private int bytes;
+
+  void add(Parcel.Message message) {
+    bytes += message.weightBytes();
+    if (bytes > MOST_BYTES) {
+      throw new Invocation.Breach("sent over " + (MOST_BYTES >> 20) + " MiB of messages");
+    } else if (messages.isEmpty()) {
+      messages = new ArrayList<>();
+    }
+    messages.add(message);
+  }
+
+  /** Refusing a delivery could make two partitions wait for each other, so only clients wait. */
+  void putInto(SystemRows store, Request sender, CallHost shared) {
+    if (!messages.isEmpty()) {
+      long fullBytes = sender.handler() == null ? shared.limits.backlogBytes() : Long.MAX_VALUE;
+      int partitions = shared.host.events().partitions();
+      if (!new OutboxTable(store).tryAdd(sender.entry(), messages, partitions, fullBytes)) {
+        throw new StoreCall.Crowded("sent to a partition whose backlog is full");
+      }
+      messages = List.of();
+      bytes = 0;
+    }
+  }
+}

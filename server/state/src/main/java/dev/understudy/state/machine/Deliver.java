@@ -1,0 +1,38 @@
+package dev.understudy.state.machine;
+
+import dev.understudy.service.KeyedStore;
+import dev.understudy.service.Setbacks;
+import dev.understudy.service.SystemRows;
+import dev.understudy.service.TimerTable;
+import dev.understudy.state.mail.Marks;
+import dev.understudy.state.mail.Parcel;
+import dev.understudy.state.mail.Stamp;
+
+/**
+ * Takes a message from another partition, and runs its call. It does nothing unless the message is
+ * the next from there. Then, or if the message is put off, its result is empty.
+ *
+ * @param sourceIndex the source had committed the message by this entry. A restore that keeps the
+ *     delivery must keep that too.
+ * @param previous the message before it, or none if all earlier ones are known to be taken
+ */
+public record Deliver(
+    int source, long sourceIndex, Stamp previous, Stamp stamp, Parcel.Message message)
+    implements SystemCommand {
+  @Override
+  public byte[] call() {
+    return message.call();
+  }
+
+  @Override
+  public boolean claim(KeyedStore store) {
+    return take(store)
+        && !(Setbacks.in(store).putOff() > 0
+            && new TimerTable(store).queueBehind(message.from(), message.call()));
+  }
+
+  /** Returns whether it is the next message, which it no longer is afterwards. */
+  public boolean take(SystemRows store) {
+    return Marks.tryRaise(store, source, previous, stamp);
+  }
+}

@@ -1,0 +1,22 @@
+package dev.understudy.state.machine;
+
+import dev.understudy.service.DueIndex;
+import dev.understudy.service.SystemRows;
+import dev.understudy.service.TimerTable;
+import java.util.List;
+
+/**
+ * An operator has failed calls tried again, or discards them. One that is no longer as it was
+ * listed is left alone, since its name may have passed to another.
+ */
+public record ResolveFailed(List<ListFailed.Failed> calls, boolean retries)
+    implements SystemCommand {
+  public byte[] runOn(SystemRows store, long wallMillis) {
+    for (ListFailed.Failed each : calls) {
+
+      new TimerTable(store, each.item().group())
+          .resolve(each.item().row(), each.timer(), retries ? wallMillis : DueIndex.NEVER);
+    }
+    return new byte[0];
+  }
+}

@@ -1,0 +1,17 @@
+package dev.understudy.state.mail;
+
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Records;
+
+/**
+ * How much of an outbox is for one partition. It has no row while that is nothing.
+ *
+ * @param partitions how many the cluster has, which says what keys the target stands for
+ */
+public record Backlog(int target, int partitions, long messages, long bytes) {
+  public static final Codec<Backlog> CODEC = Records.growing(Backlog.class);
+
+  Backlog plus(long moreMessages, long moreBytes) {
+    return new Backlog(target, partitions, messages + moreMessages, bytes + moreBytes);
+  }
+}

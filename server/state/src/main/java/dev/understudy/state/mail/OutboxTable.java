@@ -1,0 +1,182 @@
+package dev.understudy.state.mail;
+
+import dev.understudy.api.Rows;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.SystemGroups;
+import dev.understudy.service.SystemRows;
+import dev.understudy.state.rows.Changes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A partition's unsettled {@link Parcel}s, by target and stamp, with each target's backlog. */
+public final class OutboxTable {
+  private static final byte[] PARCELS = SystemGroups.ofPartition(SystemGroups.Space.OUTBOX);
+  private static final byte[] BACKLOGS = SystemGroups.ofPartition(SystemGroups.Space.BACKLOGS);
+  private static final int ENOUGH_PARCEL_BYTES = 32 << 10;
+
+  private final Rows parcels;
+  private final Rows backlogs;
+
+  /** Hears what an entry does to the table. */
+  public interface Watcher {
+    void onAdded(int target, Parcel parcel);
+
+    /** It is null once all is settled. */
+    void onBacklog(int target, @Nullable Backlog backlog);
+  }
+
+  public OutboxTable(SystemRows store) {
+    parcels = store.system(PARCELS);
+    backlogs = store.system(BACKLOGS);
+  }
+
+  /** The entry must have an effect, and must not be a step of a restore. */
+  public static void watch(Entry entry, Watcher watcher) {
+    Changes.forEachRow(
+        entry,
+        (group, key, value) -> {
+          if (value != null && Arrays.equals(group, PARCELS)) {
+            watcher.onAdded(targetOf(key), parcelOf(key, value.toBytes()));
+          } else if (Arrays.equals(group, BACKLOGS)) {
+            watcher.onBacklog(
+                targetOf(key), value == null ? null : Backlog.CODEC.fromBytes(value.toBytes()));
+          }
+        });
+  }
+
+  /** The cluster's number of partitions, if the entry has changed a backlog. */
+  public static int partitionsIn(Entry entry, int otherwise) {
+    int[] found = {otherwise};
+    if (entry.effect() != null) {
+      Changes.forEachRow(
+          entry,
+          (group, key, value) -> {
+            if (value != null && Arrays.equals(group, BACKLOGS)) {
+              found[0] = Backlog.CODEC.fromBytes(value.toBytes()).partitions();
+            }
+          });
+    }
+    return found[0];
+  }
+
+  /**
+   * Adds the messages of one write, or returns false and adds none if one of their targets already
+   * has a backlog of so many bytes.
+   */
+  public boolean tryAdd(Entry write, List<Parcel.Message> sent, int partitions, long fullBytes) {
+    Map<Integer, List<Parcel.Message>> byTarget = new TreeMap<>();
+    for (Parcel.Message each : sent) {
+      int target = Partitioning.partitionOf(each.to(), 0, each.to().length, partitions);
+      byTarget.computeIfAbsent(target, unused -> new ArrayList<>(2)).add(each);
+    }
+    List<Backlog> found = new ArrayList<>(byTarget.size());
+    for (int target : byTarget.keySet()) {
+      Backlog backlog = backlogOf(target);
+      if (backlog != null && backlog.bytes() >= fullBytes) {
+        return false;
+      }
+      found.add(backlog == null ? new Backlog(target, partitions, 0, 0) : backlog);
+    }
+    Stamp first = new Stamp(0, write.term(), write.index(), 0);
+    found.replaceAll(each -> add(each, first, Objects.requireNonNull(byTarget.get(each.target()))));
+    found.forEach(this::put);
+    return true;
+  }
+
+  private Backlog add(Backlog before, Stamp first, List<Parcel.Message> messages) {
+    long addedBytes = 0;
+    for (int start = 0, end = 0; start < messages.size(); start = end) {
+      int bytes = 0;
+      while (end < messages.size() && bytes < ENOUGH_PARCEL_BYTES) {
+        bytes += messages.get(end++).weightBytes();
+      }
+      Parcel parcel = Parcel.of(first.plus(start), messages.subList(start, end), bytes);
+      parcels.put(keyOf(before.target(), parcel.stamp()), parcel.value());
+      addedBytes += parcel.value().length;
+    }
+    return before.plus(messages.size(), addedBytes);
+  }
+
+  /** Removes those of the parcels that are still here. */
+  public void remove(int target, List<Stamp> stamps) {
+    Backlog left = backlogOf(target);
+    if (left == null) {
+      return;
+    }
+    for (Stamp stamp : stamps) {
+      byte[] key = keyOf(target, stamp);
+      byte[] value = parcels.get(key);
+      if (value != null) {
+        parcels.delete(key);
+        left = left.plus(-new Parcel(stamp, value).count(), -value.length);
+      }
+    }
+    put(left);
+  }
+
+  /** Shows a target's parcels after a stamp, in order, until the visitor says no. */
+  public void visitAfter(int target, Stamp passed, Predicate<Parcel> visitor) {
+    parcels.ascend(
+        keyOf(target, passed.plus(1)),
+        keyOf(target, Stamp.LAST),
+        (key, value) -> visitor.test(parcelOf(key, value)));
+  }
+
+  /** The same for the backlogs, from a target on. */
+  public void visitBacklogsFrom(int target, Predicate<Backlog> visitor) {
+    backlogs.ascend(
+        keyOf(target),
+        keyOf(Integer.MAX_VALUE),
+        (key, value) -> visitor.test(Backlog.CODEC.fromBytes(value)));
+  }
+
+  /** The key that a row of any group has in a restored cluster. */
+  public static byte[] restoredKey(byte[] group, byte[] key) {
+    return Arrays.equals(group, PARCELS) ? keyOf(targetOf(key), stampOf(key).restored()) : key;
+  }
+
+  public static Parcel parcelOf(byte[] key, byte[] value) {
+    return new Parcel(stampOf(key), value);
+  }
+
+  private @Nullable Backlog backlogOf(int target) {
+    byte[] value = backlogs.get(keyOf(target));
+    return value == null ? null : Backlog.CODEC.fromBytes(value);
+  }
+
+  private void put(Backlog backlog) {
+    if (backlog.messages() == 0) {
+      backlogs.delete(keyOf(backlog.target()));
+    } else {
+      backlogs.put(keyOf(backlog.target()), Backlog.CODEC.toBytes(backlog));
+    }
+  }
+
+  private static int targetOf(byte[] key) {
+    return ByteBuffer.wrap(key).getInt();
+  }
+
+  private static Stamp stampOf(byte[] key) {
+    if (key.length != Integer.BYTES + Stamp.BYTES) {
+      throw new MalformedException("a parcel has a key of " + key.length + " bytes");
+    }
+    return Stamp.get(ByteBuffer.wrap(key).position(Integer.BYTES));
+  }
+
+  static byte[] keyOf(int partition) {
+    return ByteBuffer.allocate(Integer.BYTES).putInt(partition).array();
+  }
+
+  private static byte[] keyOf(int target, Stamp stamp) {
+    return stamp.put(ByteBuffer.allocate(Integer.BYTES + Stamp.BYTES).putInt(target)).array();
+  }
+}
