@@ -24,7 +24,16 @@ public final class Admissions {
     return objection == null && isNewCode ? unseenSwap(node, enabled) : objection;
   }
 
-  /** The same for code that is known to be new. */
+  /** The schema of a node that is given that code, and has kept the version that runs. */
+  public static byte[] besideRunningVersion(byte[] nextSchema, byte[] enabledSchema) {
+    Schema next = Schema.decode(nextSchema);
+    return enabledSchema.length == 0
+        ? nextSchema
+        : next.withVersions(List.of(next.version(), Schema.decode(enabledSchema).version()))
+            .encode();
+  }
+
+  /** Like {@link #objection}, for code that is known to be new. */
   public static @Nullable String objectionToUpgrade(byte[] nextSchema, byte[] runningSchema) {
     String objection = objection(nextSchema, runningSchema);
     return objection != null

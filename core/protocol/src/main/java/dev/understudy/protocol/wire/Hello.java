@@ -55,7 +55,7 @@ public record Hello(
             }
             Body body = BODY.decode(in);
             int revision = in.remaining() > 0 ? in.getVarInt() : 0;
-            Levels levels = revision < REVISION ? new Levels(0, 0) : LEVELS.decode(in);
+            Levels levels = in.remaining() > 0 ? LEVELS.decode(in) : new Levels(0, 0);
             return new Hello(
                 body.cluster, body.purpose, body.sender, body.refusal, revision, levels);
           });

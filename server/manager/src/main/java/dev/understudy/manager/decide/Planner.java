@@ -23,6 +23,7 @@ import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
+import dev.understudy.service.Admissions;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -324,9 +325,10 @@ public final class Planner {
         });
   }
 
-  /** Why a node with that schema would be refused now, or null. */
+  /** Why a running node would be refused if it restarted with that schema, or null. */
   public @Nullable String objectionTo(byte[] schema) {
-    return registrar.objectionTo(schema, new Round(state));
+    return registrar.objectionTo(
+        Admissions.besideRunningVersion(schema, state.enabledSchema()), new Round(state));
   }
 
   public void onSeated(List<Address> managers) {
