@@ -34,6 +34,13 @@ for protocol in (2, 3):
     (third, fields), = entries(reader.xread({**idle, key: second}, block=0))
     assert fields["text"] == "three", fields
 
+    cursors = {"quiet": "$", f"{key}b": "$", key: third}
+    for text in ("a", "b"):
+        threading.Timer(0.2, reader.execute_command, ["ID", "NONE", "ROOM.POST", f"{key}b", text]).start()
+        reply = reader.xread(cursors, block=0)
+        (cursors[f"{key}b"], fields), = reply[0][1] if protocol == 2 else reply[f"{key}b"][0]
+        assert fields["text"] == text and len(reply) == 1, reply
+
     batch = reader.pipeline(transaction=False)
     batch.execute_command("ID", "NONE", "ROOM.POST", key, "four").xread({key: third})
     batch.execute_command("ID", "NONE", "ROOM.POST", key, "five")

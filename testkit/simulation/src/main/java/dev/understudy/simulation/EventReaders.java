@@ -25,11 +25,11 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has each client follow the events of a few busy keys, and the first client those of all keys. The
+ * Has each client follow the events of a few keys, and the first client those of all keys. The
  * readers dawdle, give up and start again, and all that they get goes to the checker.
  */
 final class EventReaders {
-  private static final int READERS_A_CLIENT = 4;
+  private static final int READERS_A_CLIENT = 8;
   private static final int BUSY_KEYS = 6;
   private static final long MILLISECOND = 1_000_000;
 
@@ -73,7 +73,9 @@ final class EventReaders {
         new Seat(
             machine, env, client.watches(), new SeededRandom(SeededRandom.mix(seed, 83 + index)));
     for (int i = 0; i < READERS_A_CLIENT; i++) {
-      seat.new KeyReader("u" + seat.random.nextInt(BUSY_KEYS)).ask();
+      // The next event of a busy key would make up for one that a reader has not heard of.
+      int among = i % 2 == 0 ? BUSY_KEYS : 10 * BUSY_KEYS;
+      seat.new KeyReader("u" + seat.random.nextInt(among)).ask();
     }
     if (index == 0) {
       seat.new Indexer().open();

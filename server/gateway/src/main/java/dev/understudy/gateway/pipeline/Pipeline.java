@@ -2,6 +2,7 @@ package dev.understudy.gateway.pipeline;
 
 import dev.understudy.env.Environment;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,6 @@ public final class Pipeline {
   /** See {@link #onInputEnded}. */
   private static final long GIVEN_UP_NANOS = 500_000_000L;
 
-  private final Backend backend;
   private final Environment env;
   private final Wire wire;
   private final Catalog catalog;
@@ -33,6 +33,7 @@ public final class Pipeline {
   private final Housekeeping housekeeping;
   private final Exchanges exchanges;
   private final Calls calls;
+  private final StreamReader streams;
   private final long openedNanos;
 
   /** What was read beyond the limit before reading stopped. */
@@ -53,11 +54,16 @@ public final class Pipeline {
   /** How many of the unstarted commands had come before the schema was last asked for. */
   private int coveredByNews;
 
-  /** Null unless the first of the unstarted commands is an XREAD, which has the turn to itself. */
-  private @Nullable StreamTurn streamTurn;
-
+  private StreamTurn streamTurn = StreamTurn.NONE;
   private Stage stage = Stage.OPEN;
   private Reply.@Nullable Failure lastWords;
+
+  /** Whether the first of the unstarted commands is an XREAD, which has the turn to itself. */
+  private enum StreamTurn {
+    NONE,
+    BEHIND_OTHERS,
+    RUNNING
+  }
 
   private enum Stage {
     OPEN,
@@ -68,7 +74,6 @@ public final class Pipeline {
   }
 
   public Pipeline(Backend backend, Wire wire) {
-    this.backend = backend;
     this.wire = wire;
     env = backend.env;
     catalog = backend.catalog;
@@ -76,6 +81,7 @@ public final class Pipeline {
     housekeeping = new Housekeeping(backend.client, catalog);
     exchanges = new Exchanges(budget);
     calls = new Calls(backend, exchanges, this);
+    streams = new StreamReader(backend);
     openedNanos = env.nanos();
   }
 
@@ -93,7 +99,7 @@ public final class Pipeline {
 
   /** Whether another command would start at once. Otherwise it is best left unread. */
   public boolean hasRoom() {
-    return !awaitingNews && streamTurn == null && exchanges.hasRoom() && takesReplies();
+    return !awaitingNews && streamTurn == StreamTurn.NONE && exchanges.hasRoom() && takesReplies();
   }
 
   public long unstartedBytes() {
@@ -107,18 +113,14 @@ public final class Pipeline {
       lastWords = error;
       wire.dropInput(error != null);
     }
-    if (streamTurn != null && streamTurn.read != null) {
-      streamTurn.read.stopBlocking();
-    }
+    streams.stopBlocking();
     proceedSoon();
   }
 
   /** As {@link #end}, and drops the commands that have not begun. */
   public void drain() {
-    if (streamTurn != null && streamTurn.read != null) {
-      streamTurn.read.cancel();
-    }
-    streamTurn = null;
+    streams.cancel();
+    streamTurn = StreamTurn.NONE;
     if (!unstarted.isEmpty()) {
       unstarted.clear();
       budget.commands.giveBack(unstartedBytes);
@@ -210,11 +212,10 @@ public final class Pipeline {
       unstartedBytes -= next.bytes();
       start(next);
     }
-    if (streamTurn != null
-        && streamTurn.read == null
+    if (streamTurn == StreamTurn.BEHIND_OTHERS
         && exchanges.first() == null
         && takesReplies()) {
-      streamTurn.start();
+      startStreamRead();
     }
     wire.adjustReading();
   }
@@ -225,9 +226,10 @@ public final class Pipeline {
     String name = command.keyword(0);
     if (name.equals("XREAD") && !housekeeping.isInTransaction()) {
       putBack(command);
-      streamTurn = new StreamTurn();
+      streamTurn = StreamTurn.BEHIND_OTHERS;
       return;
     }
+    streams.onOtherCommand();
     Catalog.Invocation call;
     try {
       Object reply = name.equals("QUIT") ? quit() : housekeeping.answer(name, command);
@@ -338,29 +340,27 @@ public final class Pipeline {
    * An XREAD sees every command before it, and none behind it. While it waits it is no exchange,
    * and so takes nothing from the share of other connections.
    */
-  private final class StreamTurn {
-    /** Null until the earlier commands have been answered. */
-    @Nullable StreamRead read;
-
-    void start() {
-      try {
-        StreamQuery query = StreamQuery.parse(unstarted.element());
-        read = new StreamRead(backend, query, catalog.eventType(), this::onReply);
-        if (stage != Stage.OPEN) {
-          read.stopBlocking();
-        }
-      } catch (IllegalArgumentException bad) {
-        onReply(Reply.Failure.usage(bad.getMessage()));
+  private void startStreamRead() {
+    Command command = unstarted.remove();
+    // Its words would be copied by every collection for as long as it waits.
+    unstarted.addFirst(new Command(List.of(), command.bytes()));
+    streamTurn = StreamTurn.RUNNING;
+    try {
+      streams.start(command, this::onStreamReply);
+      if (stage != Stage.OPEN) {
+        streams.stopBlocking();
       }
+    } catch (IllegalArgumentException bad) {
+      onStreamReply(Reply.Failure.usage(bad.getMessage()));
     }
+  }
 
-    private void onReply(Object reply) {
-      if (streamTurn == this) {
-        streamTurn = null;
-        Command command = unstarted.remove();
-        unstartedBytes -= command.bytes();
-        answer(command, reply);
-      }
+  private void onStreamReply(Object reply) {
+    if (streamTurn == StreamTurn.RUNNING) {
+      streamTurn = StreamTurn.NONE;
+      Command command = unstarted.remove();
+      unstartedBytes -= command.bytes();
+      answer(command, reply);
     }
   }
 }

@@ -1,8 +1,6 @@
 package dev.understudy.gateway.pipeline;
 
 import dev.understudy.api.Cursor;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,14 +8,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param count the most events of each key
  * @param blockMillis 0 for no limit, or {@link #NO_BLOCK}
+ * @param keys how many there are. They and their cursors are read only when they are asked for.
  */
-record StreamQuery(long count, long blockMillis, List<Stream> streams) {
+record StreamQuery(long count, long blockMillis, Command command, int keys) {
   static final long NO_BLOCK = -1;
 
   private static final String USAGE = "XREAD [COUNT n] [BLOCK ms] STREAMS KEY... CURSOR...";
-
-  /** The cursor is null for {@code $}. */
-  record Stream(String key, @Nullable Cursor after) {}
 
   /** Throws {@link IllegalArgumentException} if the command is not valid. */
   static StreamQuery parse(Command command) {
@@ -41,12 +37,25 @@ record StreamQuery(long count, long blockMillis, List<Stream> streams) {
     if (words <= 0 || words % 2 != 0) {
       throw new IllegalArgumentException("each key needs a cursor: " + USAGE);
     }
-    List<Stream> streams = new ArrayList<>(words / 2);
-    for (int key = at + 1; streams.size() < words / 2; key++) {
-      String cursor = command.text(key + words / 2);
-      streams.add(new Stream(command.text(key), cursor.equals("$") ? null : Cursor.parse(cursor)));
-    }
-    return new StreamQuery(count, blockMillis, streams);
+    return new StreamQuery(count, blockMillis, command, words / 2);
+  }
+
+  byte[] keyWord(int stream) {
+    return command.words().get(command.size() - 2 * keys + stream);
+  }
+
+  byte[] cursorWord(int stream) {
+    return command.words().get(command.size() - keys + stream);
+  }
+
+  String key(int stream) {
+    return command.text(command.size() - 2 * keys + stream);
+  }
+
+  /** Null for {@code $}. */
+  @Nullable Cursor cursor(int stream) {
+    String text = command.text(command.size() - keys + stream);
+    return text.equals("$") ? null : Cursor.parse(text);
   }
 
   private static long number(String text) {
