@@ -168,7 +168,7 @@ public final class WatchBench {
                   .addLast(
                       new RedisDecoder(),
                       new RedisBulkStringAggregator(),
-                      new RedisArrayAggregator(),
+                      new RedisArrayAggregator(1 << 20, 8),
                       reader);
             }
           };

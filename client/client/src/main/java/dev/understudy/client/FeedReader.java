@@ -63,7 +63,10 @@ public final class FeedReader {
     this.waits = waits;
     followed = count;
     this.watches = watches;
-    limit = Math.max(LEAST_PAGE_EVENTS, Math.min(EventQuery.MOST_EVENTS, HELD_EVENTS / count));
+    limit =
+        watches.env.rarely("a feed reads in tiny pages")
+            ? 2
+            : Math.max(LEAST_PAGE_EVENTS, Math.min(EventQuery.MOST_EVENTS, HELD_EVENTS / count));
     cursors =
         (given.isEmpty() ? Collections.nCopies(count, Cursor.OLDEST) : given)
             .toArray(Cursor[]::new);

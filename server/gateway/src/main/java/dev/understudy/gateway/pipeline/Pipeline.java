@@ -212,9 +212,7 @@ public final class Pipeline {
       unstartedBytes -= next.bytes();
       start(next);
     }
-    if (streamTurn == StreamTurn.BEHIND_OTHERS
-        && exchanges.first() == null
-        && takesReplies()) {
+    if (streamTurn == StreamTurn.BEHIND_OTHERS && exchanges.first() == null && takesReplies()) {
       startStreamRead();
     }
     wire.adjustReading();
