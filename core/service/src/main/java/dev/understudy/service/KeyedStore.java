@@ -20,15 +20,7 @@ public interface KeyedStore extends Store, SystemRows {
 
   /** Adds an event of the running call's key, given the time and the seed of that write. */
   default void emit(byte[] event, long keepMillis, long wallMillis, long seed) {
-    EventWriter.Sink sink =
-        (group, name, value) -> {
-          if (value == null) {
-            system(group).delete(name);
-          } else {
-            system(group).put(name, value);
-          }
-        };
-    new EventWriter(this::system, sink).emit(key(), event, keepMillis, wallMillis, seed);
+    new EventWriter(this).emit(key(), event, keepMillis, wallMillis, seed);
   }
 
   @Override

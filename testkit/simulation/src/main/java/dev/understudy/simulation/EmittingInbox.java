@@ -6,6 +6,7 @@ import dev.understudy.api.Events;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.KeepFor;
 import dev.understudy.api.KeyState;
+import dev.understudy.api.Outbox;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
 import dev.understudy.api.Timers;
@@ -95,6 +96,17 @@ abstract class EmittingInbox<T extends Inbox> extends ForwardingInbox<T> {
         Clock clock,
         @Setting(name = "keep", orElse = "1000") int keep) {
       super(new EmittingInbox.InTables(store, events, keep), timers, clock);
+    }
+  }
+
+  /** Its deliveries emit too. */
+  static final class WithMessages extends SendingInbox<EmittingInbox.InTables> {
+    WithMessages(
+        Store store,
+        @KeepFor(value = KEEP_SECONDS, unit = SECONDS) Events<Arrival> events,
+        Outbox<Inbox> outbox,
+        @Setting(name = "keep", orElse = "1000") int keep) {
+      super(new EmittingInbox.InTables(store, events, keep), outbox);
     }
   }
 

@@ -76,7 +76,10 @@ public final class Subject {
       return switch (scenario.settings().text("inbox_state", "store")) {
         case "key" -> SendingInbox.ByKey.class;
         case "heap" -> SendingInbox.OnHeap.class;
-        default -> SendingInbox.InTables.class;
+        default ->
+            scenario.settings().flag("inbox_events", false)
+                ? EmittingInbox.WithMessages.class
+                : SendingInbox.InTables.class;
       };
     }
     boolean timed = scenario.settings().flag("inbox_timers", false);

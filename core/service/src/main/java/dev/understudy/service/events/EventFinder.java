@@ -5,13 +5,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
+import dev.understudy.service.SystemRows;
 import dev.understudy.service.events.EventPage.Verdict;
 import dev.understudy.service.events.EventRows.FeedHead;
 import dev.understudy.service.events.EventRows.Linked;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link EventQuery} from a partition's rows. */
@@ -19,14 +19,14 @@ public final class EventFinder {
   /** Callers wait behind an answer, so it ends with the event that brings it to this size. */
   private static final int ENOUGH_BYTES = 128 << 10;
 
-  private final Function<byte[], Rows> groups;
+  private final SystemRows groups;
   private int bytes;
 
-  private EventFinder(Function<byte[], Rows> groups) {
+  private EventFinder(SystemRows groups) {
     this.groups = groups;
   }
 
-  public static List<EventPage> answer(EventQuery query, Function<byte[], Rows> groups) {
+  public static List<EventPage> answer(EventQuery query, SystemRows groups) {
     EventFinder finder = new EventFinder(groups);
     List<EventPage> pages = new ArrayList<>();
     for (EventQuery.Part part : query.parts()) {
@@ -41,7 +41,7 @@ public final class EventFinder {
   }
 
   private EventPage ofKey(String key, @Nullable Cursor after, int limit) {
-    Rows rows = groups.apply(EventRows.groupOf(key.getBytes(UTF_8)));
+    Rows rows = groups.system(EventRows.groupOf(key.getBytes(UTF_8)));
     Cursor latest = EventRows.latestIn(rows.get(HEAD));
     if (after == null) {
       return new EventPage(Verdict.HOLDS, List.of(), latest);
@@ -75,7 +75,7 @@ public final class EventFinder {
   }
 
   private EventPage ofFeed(@Nullable Cursor after, int limit) {
-    Rows feed = groups.apply(EventRows.feed());
+    Rows feed = groups.system(EventRows.feed());
     FeedHead head = FeedHead.of(feed.get(HEAD));
     Verdict verdict =
         after == null || feed.get(EventRows.nameOf(after)) != null
@@ -92,7 +92,7 @@ public final class EventFinder {
         (name, key) -> listed.add(new Listed(name, key)) && listed.size() < limit);
     List<StoredEvent> events = new ArrayList<>();
     for (Listed each : listed) {
-      byte[] row = Objects.requireNonNull(groups.apply(EventRows.groupOf(each.key)).get(each.name));
+      byte[] row = Objects.requireNonNull(groups.system(EventRows.groupOf(each.key)).get(each.name));
       StoredEvent event = EventRows.eventIn(new String(each.key, UTF_8), each.name, row).event();
       events.add(event);
       if (!hasRoomAfter(event)) {

@@ -5,11 +5,10 @@ import static dev.understudy.service.events.EventRows.HEAD;
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
 import dev.understudy.service.DueIndex;
+import dev.understudy.service.SystemRows;
 import dev.understudy.service.events.EventRows.FeedHead;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Adds a partition's events, and removes them when they are old. */
 public final class EventWriter {
@@ -25,33 +24,25 @@ public final class EventWriter {
   /** Events outstay their time by up to this, so that one write removes many. */
   private static final long LONGEST_GRACE_MILLIS = 10_000;
 
-  private final Function<byte[], Rows> groups;
-  private final Sink sink;
-  private final byte[] feed = EventRows.feed();
+  private final SystemRows groups;
+  private final Rows feed;
 
-  /** Takes the changes. Nothing is read once the first has been made. */
-  @FunctionalInterface
-  public interface Sink {
-    /** With null it deletes the row. */
-    void set(byte[] group, byte[] name, byte @Nullable [] value);
-  }
-
-  public EventWriter(Function<byte[], Rows> groups, Sink sink) {
+  public EventWriter(SystemRows groups) {
     this.groups = groups;
-    this.sink = sink;
+    feed = groups.system(EventRows.feed());
   }
 
   /** Takes the key in UTF-8, and the time and the seed of the write. */
   public void emit(byte[] key, byte[] value, long keepMillis, long wallMillis, long seed) {
     requireFits(key, value);
-    byte[] group = EventRows.groupOf(key);
-    Cursor previous = EventRows.latestIn(groups.apply(group).get(HEAD));
-    FeedHead head = FeedHead.of(groups.apply(feed).get(HEAD));
+    Rows own = groups.system(EventRows.groupOf(key));
+    Cursor previous = EventRows.latestIn(own.get(HEAD));
+    FeedHead head = FeedHead.of(feed.get(HEAD));
     Cursor cursor = cursorAfter(head.latest(), wallMillis, seed);
     byte[] name = EventRows.nameOf(cursor);
-    sink.set(group, name, EventRows.rowOf(previous, value));
-    sink.set(group, HEAD, name);
-    sink.set(feed, name, key);
+    own.put(name, EventRows.rowOf(previous, value));
+    own.put(HEAD, name);
+    feed.put(name, key);
     long dueMillis = head.dueMillis();
     if (dueMillis == DueIndex.NEVER) {
       dueMillis = dueMillisOf(cursor, keepMillis);
@@ -89,12 +80,11 @@ public final class EventWriter {
 
   /** Removes the first of the events whose time is over by then. */
   public void expire(long nowMillis) {
-    Rows rows = groups.apply(feed);
-    FeedHead head = FeedHead.of(rows.get(HEAD));
+    FeedHead head = FeedHead.of(feed.get(HEAD));
     record Old(byte[] name, byte[] key) {}
     List<Old> old = new ArrayList<>();
     long[] dueMillis = {DueIndex.NEVER};
-    rows.ascend(
+    feed.ascend(
         EventRows.nameAfter(head.expired()),
         EventRows.END,
         (name, key) -> {
@@ -105,8 +95,8 @@ public final class EventWriter {
           dueMillis[0] = dueMillisOf(cursor, head.keepMillis());
           return false;
         });
-    old.forEach(each -> sink.set(EventRows.groupOf(each.key), each.name, null));
-    old.forEach(each -> sink.set(feed, each.name, null));
+    old.forEach(each -> groups.system(EventRows.groupOf(each.key)).delete(each.name));
+    old.forEach(each -> feed.delete(each.name));
     Cursor expired =
         old.isEmpty() ? head.expired() : EventRows.cursorIn(old.get(old.size() - 1).name);
     setHead(new FeedHead(head.latest(), expired, head.keepMillis(), dueMillis[0]));
@@ -115,17 +105,16 @@ public final class EventWriter {
   }
 
   private void setHead(FeedHead head) {
-    sink.set(feed, HEAD, FeedHead.CODEC.toBytes(head));
+    feed.put(HEAD, FeedHead.CODEC.toBytes(head));
   }
 
   private void moveDue(long fromMillis, long toMillis) {
-    setDue(fromMillis, null);
-    setDue(toMillis, new byte[0]);
-  }
-
-  private void setDue(long atMillis, byte @Nullable [] value) {
-    if (atMillis != DueIndex.NEVER) {
-      sink.set(DueIndex.group(), new DueIndex.Item(atMillis, feed, HEAD).key(), value);
+    DueIndex due = new DueIndex(groups.system(DueIndex.group()));
+    if (fromMillis != DueIndex.NEVER) {
+      due.remove(new DueIndex.Item(fromMillis, EventRows.feed(), HEAD));
+    }
+    if (toMillis != DueIndex.NEVER) {
+      due.add(new DueIndex.Item(toMillis, EventRows.feed(), HEAD));
     }
   }
 }

@@ -23,7 +23,7 @@ public record Request(
 
   static Request toRead(byte[] command) {
     return EventQuery.isIn(command)
-        ? new Request(null, new byte[0], 0, 0, EventHandlers.reading(EventQuery.decode(command)))
+        ? new Request(null, new byte[0], 0, 0, new EventQueryHandler(EventQuery.decode(command)))
         : of(null, command, 0, command.length);
   }
 

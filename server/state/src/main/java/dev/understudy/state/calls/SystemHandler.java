@@ -49,7 +49,7 @@ interface SystemHandler {
     } else if (command instanceof ListDue list) {
       return new ListDueHandler(list);
     } else if (command instanceof ExpireEvents expire) {
-      return EventHandlers.expiring(expire);
+      return onRows(expire::runOn);
     } else if (command instanceof Fire fire) {
       return new FireHandler(fire);
     } else if (command instanceof Deliver deliver) {
