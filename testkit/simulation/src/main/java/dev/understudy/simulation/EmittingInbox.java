@@ -32,7 +32,11 @@ abstract class EmittingInbox<T extends Inbox> extends ForwardingInbox<T> {
 
   private final Events<Arrival> events;
 
-  record Arrival(long id, String body) {}
+  record Arrival(long id, String body) {
+    Arrival {
+      body = body.substring(0, Math.min(body.length(), 100));
+    }
+  }
 
   EmittingInbox(T inbox, Events<Arrival> events) {
     super(inbox);
@@ -61,14 +65,9 @@ abstract class EmittingInbox<T extends Inbox> extends ForwardingInbox<T> {
       Signature method = call == null || Dropped.is(effect.result()) ? null : schema.methodOf(call);
       if (call != null && method != null && method.name().equals("append")) {
         long id = (Long) Objects.requireNonNull(method.plainResult(effect.result()));
+        Arrival told = new Arrival(id, String.valueOf(method.plainArguments(call).get(1)));
         for (int i = 0; i < eventsFor(id); i++) {
-          due.add(
-              method.key(call)
-                  + " {id="
-                  + id
-                  + ", body="
-                  + method.plainArguments(call).get(1)
-                  + "}");
+          due.add(method.key(call) + " {id=" + id + ", body=" + told.body + "}");
         }
       }
     }

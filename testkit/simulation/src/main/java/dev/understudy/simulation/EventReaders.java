@@ -133,7 +133,7 @@ final class EventReaders {
       }
     }
 
-    Watches.Reader reader(int partition, Consumer<EventPage> then) {
+    Watches.Reader reader(Consumer<EventPage> then, Consumer<String> otherwise) {
       return new Watches.Reader() {
         @Override
         public void onPage(EventPage page) {
@@ -142,12 +142,16 @@ final class EventReaders {
 
         @Override
         public void onFailed(String reason) {
-          fail(partition, reason);
+          otherwise.accept(reason);
         }
       };
     }
 
-    /** These clients never time out. */
+    /** A read that does not wait is refused in an overload, as any other. */
+    Consumer<String> retrying(Runnable again) {
+      return reason -> env.schedule(100 * MILLISECOND, again);
+    }
+
     void fail(int partition, String reason) {
       machine.tell(
           () -> verdicts.broken(EventsInOrder.RULE, partition, "a reader failed: " + reason));
@@ -166,11 +170,10 @@ final class EventReaders {
       void ask() {
         tell(place, () -> place.owed = checker.latest(place.partition, key));
         int limit = random.nextInt(3) == 0 ? 1 + random.nextInt(3) : 1000;
-        Watches.Reader reader = reader(place.partition, this::onPage);
         if (random.nextInt(8) == 0) {
-          watches.read(key, cursor, limit, reader);
+          watches.read(key, cursor, limit, reader(this::onPage, retrying(this::ask)));
         } else {
-          Wait wait = watches.await(key, cursor, limit, reader);
+          Wait wait = watches.await(key, cursor, limit, reader(this::onPage, why -> fail(place.partition, why)));
           wait.onceLooked(() -> moveTo(wait.cursor()));
         }
       }
@@ -248,8 +251,11 @@ final class EventReaders {
         EventPage told = new EventPage(verdict, List.of(), after);
         tell(own.get(partition), () -> checker.onPage(partition, null, after, after, told));
         own.forEach(place -> tell(place, () -> place.reached = null));
-        watches.readFeed(
-            partition, null, 1, reader(partition, now -> skip(partition, now.latest())));
+        askForEnd(partition);
+      }
+
+      private void askForEnd(int partition) {
+        watches.readFeed(partition, null, 1, reader(now -> skip(partition, now.latest()), retrying(() -> askForEnd(partition))));
       }
 
       private void skip(int partition, Cursor latest) {
