@@ -173,7 +173,9 @@ final class EventReaders {
         if (random.nextInt(8) == 0) {
           watches.read(key, cursor, limit, reader(this::onPage, retrying(this::ask)));
         } else {
-          Wait wait = watches.await(key, cursor, limit, reader(this::onPage, why -> fail(place.partition, why)));
+          Wait wait =
+              watches.await(
+                  key, cursor, limit, reader(this::onPage, why -> fail(place.partition, why)));
           wait.onceLooked(() -> moveTo(wait.cursor()));
         }
       }
@@ -255,7 +257,11 @@ final class EventReaders {
       }
 
       private void askForEnd(int partition) {
-        watches.readFeed(partition, null, 1, reader(now -> skip(partition, now.latest()), retrying(() -> askForEnd(partition))));
+        watches.readFeed(
+            partition,
+            null,
+            1,
+            reader(now -> skip(partition, now.latest()), retrying(() -> askForEnd(partition))));
       }
 
       private void skip(int partition, Cursor latest) {

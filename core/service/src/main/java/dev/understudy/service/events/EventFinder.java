@@ -92,7 +92,8 @@ public final class EventFinder {
         (name, key) -> listed.add(new Listed(name, key)) && listed.size() < limit);
     List<StoredEvent> events = new ArrayList<>();
     for (Listed each : listed) {
-      byte[] row = Objects.requireNonNull(groups.system(EventRows.groupOf(each.key)).get(each.name));
+      byte[] row =
+          Objects.requireNonNull(groups.system(EventRows.groupOf(each.key)).get(each.name));
       StoredEvent event = EventRows.eventIn(new String(each.key, UTF_8), each.name, row).event();
       events.add(event);
       if (!hasRoomAfter(event)) {

@@ -1,0 +1,47 @@
+# Events, cursors and watches
+
+**Problem.** Push meant polling: a chat that was tried on the framework made 8,400 reads a second for 200 messages. A client had no way to hear of a commit.
+
+**Rule.** An event is a row of its key, and names the event before it. A read of those rows is the only source of truth. What a primary pushes is taken only if it follows the client's cursor, and otherwise makes the client read.
+So nothing about a watch is stored or handed over, and a lost, late or doubled push costs time and no answer.
+
+Except under "What it costs", the options were weighed by reading the code.
+
+## The cursor
+
+| Option | Why not |
+|---|---|
+| A count for each key | After `recover` or a restore, another event gets the same number, and a reader goes on without knowing. |
+| Generation, term, index and ordinal, with a table of each history's terms | Exact, but four numbers do not fit a Redis id, expiry needs a time beside them, and it needs the table. |
+| **The logged time, then a count and six random digits** | Chosen. Redis users expect the time there, and the name alone says when a row expires. |
+
+A reader at cursor *c* is shown the first row behind it, or the key's head if there is none. That names a predecessor *p*. If *p* is *c*, nothing lies between. If *p* is later, it has expired. If it is earlier, *c* is not in this history.
+So one comparison gives all three answers, and expiry deletes blindly, with no read of the key. A lost cursor passes for a good one only if the new history repeats its key, millisecond, count and six digits of the write's seed, which takes a clock that has gone back.
+
+Cursors rise in a partition, so the feed is an index under the same names, and is also the order of expiry. A split of partitions must give both halves the feed's head, and each its keys' rows of the feed.
+
+Two prices. A key's head stays for good: without it, a reader of a quiet key could not be told that it has missed nothing. And if most clocks jump ahead and come back, cursors keep the later time, and so do events until it comes.
+
+A limit on each key's count was rejected. It would leave holes in the feed just where keys are busy, and be a second rule.
+
+## Waiting
+
+| Option | Why not |
+|---|---|
+| A read that the primary parks | The client takes a long wait for a failed primary, and a request weighs hundreds of bytes. |
+| A hint, and then a read | A read is answered when all that it could have seen is committed, so under load it adds a whole commit. The feed does this, since its reader wants batches. |
+| **The events themselves, with their predecessor** | Chosen. The node keeps only a hash for each watch, and no cursor. |
+
+A watch has a connection of its own, so the client's dispatching knows nothing of it. To find a new primary it makes an empty read, and so uses all that calls know about routes and relays.
+A primary that is cut off from its peers still reaches its watchers, so its pulse names the partitions for which it holds no lease.
+
+A primary takes watches only once it serves. Before that it may commit entries that it has not run, and its predecessor may still answer the watcher's read.
+
+The client's one primitive is a request for one page. A slow reader has not asked, so there is no queue to bound. A key stays watched for 5 s after its last request, and the client remembers where its events end, so asking again costs no message.
+
+## What went wrong
+
+- Expiry stopped after 512 events of one millisecond. The due item kept its time, and a primary looks again only for an item that is put. A test with 2,000 events in one write found it.
+- Each read of events stopped a real node, whose meters decode every result as a service's. The emulator has no meters, and 500 seeds had passed. The test on real processes found it.
+- Exploration missed a client that does not read after a failover, since the next event of a busy key made it read. Half of the readers now follow quiet keys.
+  It missed a feed that skips the rest of a page, since no page was ever full. A rare branch now makes pages tiny.
