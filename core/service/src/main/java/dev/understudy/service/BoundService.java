@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.Collections;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.KeyState;
 import dev.understudy.api.SameParameterOrder;
@@ -222,6 +223,11 @@ public final class BoundService implements Service {
         context.end();
       }
       return result;
+    }
+
+    @Override
+    public void listParts(List<Object> found) {
+      Collections.addAll(found, this, guard, instance);
     }
 
     private byte[] run(Decoder command) {

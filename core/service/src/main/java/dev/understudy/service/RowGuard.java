@@ -12,15 +12,19 @@ final class RowGuard {
   /** The shapes with which the instance has read only part of a row, on any thread. */
   private final List<Shape> readInPart = Collections.synchronizedList(new ArrayList<>(0));
 
+  /** Spares most calls that list and its lock. */
+  private volatile boolean anyReadInPart;
+
   private boolean isWriting;
 
   /** If so, the instance's fields may hold a row that lacks something. */
   boolean hasReadInPart() {
-    return !readInPart.isEmpty();
+    return anyReadInPart;
   }
 
   void onNewInstance() {
     readInPart.clear();
+    anyReadInPart = false;
   }
 
   void beginWrite() {
@@ -34,11 +38,12 @@ final class RowGuard {
   void onDecoded(Shape shape, byte[] row) {
     if (!shape.holdsAllOf(row) && !readInPart.contains(shape)) {
       readInPart.add(shape);
+      anyReadInPart = true;
     }
   }
 
   void beforeEncoding(Shape shape) {
-    if (isWriting && readInPart.contains(shape)) {
+    if (isWriting && anyReadInPart && readInPart.contains(shape)) {
       throw new VersionGap(
           "would have rewritten a " + shape + " without the fields that a later version gave it");
     }

@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.List;
 import java.util.Arrays;
 
 /**
@@ -16,6 +17,11 @@ public interface StateMachine {
   }
 
   byte[] read(byte[] command);
+
+  /** Adds the objects that every call reads, so that they can be fetched ahead. */
+  default void listParts(List<Object> found) {
+    found.add(this);
+  }
 
   /** What the service's {@code save} gives, encoded. It throws whatever that does. */
   default byte[] saveState() {

@@ -224,7 +224,7 @@ final class BatchWriter {
     }
     int[] changed = new int[changes.partitions.size()];
     for (int i = 0; i < changed.length; i++) {
-      log.warmer.before(changes.partitions, i, Partition::warmForWriting);
+      log.walk.before(changes.partitions, i, Partition::warmForWriting);
       Partition partition = changes.partitions.get(i);
       partition.queued = false;
       partition.writeChanges(this, withManifest);
@@ -254,7 +254,7 @@ final class BatchWriter {
     }
     List<Partition> all = log.all();
     for (int i = 0; i < all.size(); i++) {
-      log.warmer.before(all, i, Partition::warmShape);
+      log.walk.before(all, i, Partition::warmShape);
       Partition partition = all.get(i);
       if (partition.exists()) {
         putShape(partition);

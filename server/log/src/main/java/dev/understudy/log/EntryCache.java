@@ -1,5 +1,7 @@
 package dev.understudy.log;
 
+import java.util.Collections;
+import java.util.List;
 import dev.understudy.protocol.Entries;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +29,8 @@ final class EntryCache {
     return endIndex - firstIndex;
   }
 
-  long warm() {
-    return runs == 0 ? ring[head] : run(0).count();
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, ring);
   }
 
   /** The run that holds an index. */

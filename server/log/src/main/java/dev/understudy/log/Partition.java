@@ -1,5 +1,6 @@
 package dev.understudy.log;
 
+import java.util.Collections;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
@@ -190,9 +191,24 @@ final class Partition implements PartitionLog {
   }
 
   @Override
+  public void listParts(List<Object> found) {
+    Collections.addAll(found, this, shape);
+    if (cache != null) {
+      cache.listParts(found);
+    }
+    if (sections != null) {
+      found.add(sections);
+    }
+  }
+
+  @Override
   public long warm() {
-    long sum = storedIndex + shape.lastIndex() + (queued ? 1 : 0);
-    return sum + (cache == null ? 0 : cache.warm());
+    return storedIndex + checkpointAskedNanos + (queued ? 1 : 0) + (cache == null ? 0 : 1);
+  }
+
+  /** The same for its commit point. */
+  long warmPositions() {
+    return warm() + shape.lastIndex();
   }
 
   /** The same for a manifest. */

@@ -53,6 +53,9 @@ public interface PartitionLog {
   /** Reads what appending and applying need into the cache. The caller must keep the sum. */
   long warm();
 
+  /** See {@link dev.understudy.env.Warmable#listParts}. */
+  void listParts(List<Object> found);
+
   /** Says that entries through this index need not stay in memory. */
   void uncacheThrough(long index);
 

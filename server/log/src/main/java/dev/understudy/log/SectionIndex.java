@@ -7,6 +7,9 @@ import java.util.Arrays;
  * from its first to the next slot's, which may be fewer than its section holds.
  */
 final class SectionIndex {
+  /** A log grows and is trimmed in cycles, through which the array should last. */
+  private static final int MOST_SLACK = 4;
+
   /** For each slot, its address, and then the low half of its first index with its length. */
   private long[] words = new long[4];
 
@@ -15,6 +18,7 @@ final class SectionIndex {
 
   private int size;
   private long lastIndex;
+  private long lastAddress;
   private long bytes;
 
   /** Whether addresses rise with indexes, as they do unless entries were carried forward. */
@@ -37,8 +41,7 @@ final class SectionIndex {
   }
 
   long warm() {
-    int next = Math.min(start + 2 * size, words.length - 1);
-    return words[next] + words[Math.max(0, next - 2)];
+    return words[Math.min(start + 2 * size, words.length - 1)];
   }
 
   long address(int slot) {
@@ -65,7 +68,8 @@ final class SectionIndex {
     if (address < askedAddress) {
       askedAddress = -1;
     }
-    ascending &= size == 0 || address > address(size - 1);
+    ascending &= size == 0 || address > lastAddress;
+    lastAddress = address;
     words[start + 2 * size] = address;
     words[start + 2 * size + 1] = first << 32 | length;
     size++;
@@ -130,6 +134,7 @@ final class SectionIndex {
       bytes -= length(--size);
     }
     lastIndex = Math.min(lastIndex, index);
+    lastAddress = size == 0 ? 0 : address(size - 1);
   }
 
   /** The part after an index. It may be this object, changed, as a busy log is trimmed often. */
@@ -170,14 +175,20 @@ final class SectionIndex {
       size--;
     }
     words[start + 1] = (index + 1) << 32 | length(0);
-    if (8 * size < words.length) {
+    if (MOST_SLACK * 2 * (size + size / 2 + 2) < words.length) {
       repack();
     }
   }
 
   /** Moves the slots to the front of an array with room for half as many more. */
   private void repack() {
-    words = Arrays.copyOfRange(words, start, start + 2 * (size + size / 2 + 2));
+    int wanted = 2 * (size + size / 2 + 2);
+    if (wanted <= words.length && words.length <= MOST_SLACK * wanted) {
+      // A new array would live just long enough to be copied by the collector.
+      System.arraycopy(words, start, words, 0, 2 * size);
+    } else {
+      words = Arrays.copyOfRange(words, start, start + wanted);
+    }
     start = 0;
   }
 

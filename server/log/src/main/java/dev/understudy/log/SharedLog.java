@@ -39,7 +39,7 @@ public final class SharedLog implements NodeLog {
   final Trimmer trimmer;
   final Proofs proofs;
   final Sealer sealer;
-  final Warmer warmer = new Warmer();
+  final Walk walk = new Walk();
   final RunTable cachedRuns = new RunTable();
   Listener listener = new Deaf();
   Damage.Known knownDamage;

@@ -129,7 +129,7 @@ final class Trimmer {
   private List<Partition> those(List<Partition> partitions, Predicate<Partition> wanted) {
     List<Partition> found = new ArrayList<>();
     for (int i = 0; i < partitions.size(); i++) {
-      log.warmer.before(partitions, i, Partition::warmSections);
+      log.walk.before(partitions, i, Partition::warmSections);
       if (wanted.test(partitions.get(i))) {
         found.add(partitions.get(i));
       }

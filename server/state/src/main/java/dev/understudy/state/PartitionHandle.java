@@ -59,6 +59,14 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   }
 
   @Override
+  public void listParts(List<Object> found) {
+    found.add(this);
+    if (live != null) {
+      live.listParts(found);
+    }
+  }
+
+  @Override
   public boolean isBusy() {
     return exists() && (foreignCall != null || stopsAtUnreadEntries() || live().isBusy());
   }

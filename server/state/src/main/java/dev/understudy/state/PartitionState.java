@@ -24,6 +24,9 @@ public interface PartitionState {
   /** The index of the last entry given to {@link #apply}, or of the checkpoint or copy. */
   long appliedIndex();
 
+  /** What the loop uses of it. See {@link dev.understudy.env.Warmable#listParts}. */
+  void listParts(List<Object> found);
+
   /** Whether to wait for {@link NodeState.Listener#onReady} before giving more work. */
   boolean isBusy();
 
@@ -157,7 +160,12 @@ public interface PartitionState {
 
   /** Takes the entry of a write that has had its turn. */
   @FunctionalInterface
-  interface Completed extends Consumer<Entry>, Waiter {}
+  interface Completed extends Consumer<Entry>, Waiter {
+    /** Reads what taking an entry will use into the cache. The caller must keep the sum. */
+    default int warm() {
+      return 0;
+    }
+  }
 
   /** Takes the outcome of a write or read. */
   @FunctionalInterface

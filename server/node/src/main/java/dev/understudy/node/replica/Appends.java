@@ -1,5 +1,8 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.protocol.Entry;
+import dev.understudy.env.Slots;
+import java.util.List;
 import dev.understudy.env.Environment;
 import java.util.ArrayDeque;
 
@@ -9,19 +12,20 @@ import java.util.ArrayDeque;
 final class Appends {
   private static final int TOGETHER = 32;
 
-  private final Environment env;
-  private final Warmer warmer;
+  /** The entries that wait for it, in a list for each partition. */
+  final Slots<List<Entry>> ran = new Slots<>();
+
+  private final Replicas node;
   private final ArrayDeque<Primary> due = new ArrayDeque<>(0);
   private final Runnable logAll = this::logAll;
 
-  Appends(Environment env, Warmer warmer) {
-    this.env = env;
-    this.warmer = warmer;
+  Appends(Replicas node) {
+    this.node = node;
   }
 
   void add(Primary primary) {
     if (due.isEmpty()) {
-      env.atEndOfTurn(logAll);
+      node.parts.env().atEndOfTurn(logAll);
     }
     due.add(primary);
   }
@@ -34,7 +38,7 @@ final class Appends {
         primaries[i] = due.remove();
         replicas[i] = primaries[i].replica;
       }
-      warmer.warm(replicas, replicas.length);
+      node.warm(replicas, replicas.length);
       for (Primary primary : primaries) {
         primary.writes.logRan();
       }

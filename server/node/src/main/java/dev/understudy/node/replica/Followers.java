@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import java.util.Collections;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.Config;
@@ -25,6 +26,13 @@ final class Followers implements Iterable<Follower> {
   @Override
   public Iterator<Follower> iterator() {
     return Arrays.asList(all).iterator();
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, all);
+    for (Follower follower : all) {
+      Collections.addAll(found, follower, follower.member);
+    }
   }
 
   @Nullable Follower on(Link link) {

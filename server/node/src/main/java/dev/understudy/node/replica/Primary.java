@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import java.util.Collections;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.NodeParts;
@@ -116,6 +117,13 @@ final class Primary implements Role {
     }
     replica.announce(Activity.FENCING);
     noteApplied();
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, share, impasse, grace, readRight, proposer);
+    writes.listParts(found);
+    reads.listParts(found);
+    followers.listParts(found);
   }
 
   /** Whether the log is complete and new writes are logged. */

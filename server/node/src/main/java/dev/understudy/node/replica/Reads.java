@@ -1,5 +1,8 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.env.Slots;
+import java.util.Collections;
+import java.util.List;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Status;
@@ -21,14 +24,20 @@ final class Reads {
 
   private final Primary primary;
   private final Replica replica;
-  private final ArrayDeque<Taken> waiting = new ArrayDeque<>(0);
+  private final Slots<Taken>.Queue waiting;
 
   /** Those that the state has, oldest first. */
-  private final ArrayDeque<Taken> running = new ArrayDeque<>(0);
+  private final Slots<Taken>.Queue running;
 
   Reads(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
+    waiting = replica.node.takenReads.new Queue();
+    running = replica.node.takenReads.new Queue();
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, waiting, running);
   }
 
   boolean isEmpty() {
@@ -60,7 +69,7 @@ final class Reads {
    * A read that is slow gets sent again. If it runs out of time, so would each copy in its turn.
    */
   private boolean joinsSlowTwin(Taken read) {
-    Taken oldest = running.peek();
+    Taken oldest = running.isEmpty() ? null : running.oldest();
     if (oldest == null
         || read.takenNanos - oldest.takenNanos < SLOW_NANOS
         || !Arrays.equals(oldest.request.command(), read.request.command())) {
@@ -73,8 +82,8 @@ final class Reads {
 
   /** Lets through the waiting reads that have become safe. */
   void serve() {
-    while (!waiting.isEmpty() && tryServe(waiting.element(), replica.node.parts.env().nanos())) {
-      waiting.remove();
+    while (!waiting.isEmpty() && tryServe(waiting.oldest(), replica.node.parts.env().nanos())) {
+      waiting.removeOldest();
     }
   }
 
@@ -107,22 +116,23 @@ final class Reads {
    */
   void expire(long nowNanos) {
     while (!waiting.isEmpty()
-        && nowNanos - waiting.element().takenNanos > PATIENCE_NANOS
-        && !primary.followers.stillCarry(waiting.element().takenNanos)) {
-      Taken read = waiting.remove();
+        && nowNanos - waiting.oldest().takenNanos > PATIENCE_NANOS
+        && !primary.followers.stillCarry(waiting.oldest().takenNanos)) {
+      Taken read = waiting.removeOldest();
       primary.share.giveBack(read.weight);
       read.caller.refuseForNow(read.request.tag());
     }
   }
 
   void abandon() {
-    for (Taken read = waiting.poll(); read != null; read = waiting.poll()) {
+    while (!waiting.isEmpty()) {
+      Taken read = waiting.removeOldest();
       primary.share.giveBack(read.weight);
       read.caller.redirect(read.request.tag(), replica.partition, Status.NOT_PRIMARY);
     }
   }
 
-  private final class Taken implements PartitionState.Answer {
+  final class Taken implements PartitionState.Answer {
     private final Caller caller;
     private final ReadRequest request;
     private final int weight;

@@ -1,5 +1,7 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.env.Warmable;
+import java.util.Collections;
 import dev.understudy.env.Address;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.Timing;
@@ -22,7 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one partition, and whichever role the configuration gives it. */
-final class Replica {
+final class Replica extends Warmable {
   final Replicas node;
   final int partition;
   final PartitionLog log;
@@ -71,6 +73,16 @@ final class Replica {
     state = node.parts.state().partition(partition);
     applier = new Applier(this);
     commitIndex = Math.max(log.baseIndex(), state.exists() ? state.appliedIndex() : 0);
+  }
+
+  @Override
+  protected void listParts(List<Object> found) {
+    Collections.addAll(found, config, applier, role);
+    log.listParts(found);
+    state.listParts(found);
+    if (role instanceof Primary primary) {
+      primary.listParts(found);
+    }
   }
 
   Config config() {
@@ -142,6 +154,7 @@ final class Replica {
   }
 
   private void onConfigured(boolean newTerm) {
+    forgetParts();
     member = config.member(node.self.node()) != null;
     complete = config.isComplete(node.self.node());
     if (isNamed() && !node.divergences.holdsForgottenHistory(config)) {
@@ -272,6 +285,7 @@ final class Replica {
   private void become(Role next) {
     Role ended = role;
     role = next;
+    forgetParts();
     if (ended instanceof Backup backup) {
       graceEndNanos = Math.max(graceEndNanos, backup.link.graceEndNanos());
       backup.withdraw();

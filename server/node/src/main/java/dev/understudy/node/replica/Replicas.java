@@ -1,5 +1,7 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.env.Slots;
+import dev.understudy.env.Warmer;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.node.NodeStats;
@@ -48,7 +50,8 @@ public final class Replicas {
   final Divergences divergences = new Divergences(this);
   final Admission admission = new Admission();
   final LargeResults largeResults;
-  final Warmer warmer = new Warmer();
+  final Slots<Writes.Taken> takenWrites = new Slots<>();
+  final Slots<Reads.Taken> takenReads = new Slots<>();
   final Appends appends;
   final CatchUps catchUps;
   final HeldHistories heldHistories;
@@ -68,6 +71,7 @@ public final class Replicas {
   private final List<Primary> recentlyCalled = new ArrayList<>();
   private final Map<Replica, Long> damagedSinceNanos = new LinkedHashMap<>();
   private final IdWindows idWindows = new IdWindows(this);
+  private final Warmer warmer = new Warmer();
   private final Waiting waiting = new Waiting();
   private Encoder scratch = new Encoder(256);
   private long lastTicket;
@@ -95,7 +99,7 @@ public final class Replicas {
     this.deliveries = new Deliveries(this, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
     this.catchUps = new CatchUps(parts.env());
-    this.appends = new Appends(parts.env(), warmer);
+    this.appends = new Appends(this);
     this.links = new Links(parts, new PeerRouter(this));
     this.loadSinceNanos = parts.env().nanos();
   }
@@ -223,7 +227,16 @@ public final class Replicas {
         replicas[found++] = replica;
       }
     }
-    warmer.warm(replicas, found);
+    warm(replicas, found);
+  }
+
+  void warm(Replica[] replicas, int count) {
+    warmer.warm(replicas, count);
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += replicas[i].log.warm();
+    }
+    warmer.keep(sum);
   }
 
   public void onDurable(int partition) {

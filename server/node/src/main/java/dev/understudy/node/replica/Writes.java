@@ -1,5 +1,7 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.env.Slots;
+import java.util.Collections;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
@@ -47,8 +49,8 @@ final class Writes {
    */
   private long lastNumberedIndex;
 
-  /** Entries that the state has completed and that are not yet logged, or null if there is none. */
-  private @Nullable List<Entry> ran;
+  /** The slot of the entries that the state has completed and that are not yet logged, if any. */
+  private int ran = Slots.NONE;
 
   private final SystemWork[] works;
 
@@ -67,10 +69,10 @@ final class Writes {
   /** The last entry that a caller's read may have to wait for. */
   private long lastReadIndex;
 
-  // One linked queue, whose numbered writes come before those that are not yet.
-  private @Nullable Taken oldest;
-  private @Nullable Taken firstUnnumbered;
-  private @Nullable Taken newest;
+  /** Oldest first. Those that are numbered come before those that are not yet. */
+  private final Slots<Taken>.Queue open;
+
+  private final ArrayDeque<Taken> unnumbered = new ArrayDeque<>(0);
 
   /**
    * A retry of one of these waits for its answer. Logging it too would add to the load on links or
@@ -88,15 +90,21 @@ final class Writes {
   Writes(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
+    open = replica.node.takenWrites.new Queue();
     works = replica.node.startWorks(primary);
     idWindowMillis = replica.node.parts.state().idWindowMillis();
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, open, unnumbered, works);
+    Collections.addAll(found, works);
   }
 
   void take(Caller caller, WriteRequest request) {
     long now = replica.node.parts.clock().turnNanos();
     byte[] command = request.write().command();
     int weight = Admission.weightOf(command);
-    long waitedNanos = oldest == null ? 0 : now - oldest.takenNanos;
+    long waitedNanos = open.isEmpty() ? 0 : now - open.oldest().takenNanos;
     Id id = waitedNanos >= SLOW_NANOS ? Id.of(request.write()) : null;
     Taken original = id == null ? null : takenWhileSlow.get(id);
     boolean stuck = waitedNanos > STUCK_PATIENCES * replica.node.links.patienceNanos();
@@ -124,16 +132,14 @@ final class Writes {
       taken.id = id;
       takenWhileSlow.put(id, taken);
     }
-    if (newest == null) {
-      oldest = taken;
+    open.add(taken);
+    if (unnumbered.isEmpty() && canRun()) {
+      upgrade();
+      number(taken);
     } else {
-      newest.next = taken;
+      unnumbered.add(taken);
+      runWaiting();
     }
-    newest = taken;
-    if (firstUnnumbered == null) {
-      firstUnnumbered = taken;
-    }
-    runWaiting();
   }
 
   private boolean isPrompt() {
@@ -141,12 +147,12 @@ final class Writes {
   }
 
   boolean isEmpty() {
-    return oldest == null;
+    return open.isEmpty();
   }
 
   /** Whether some write, logged or not, needs a commit beyond that index. */
   boolean anyAfter(long index) {
-    return newest != null && (newest.index == 0 || newest.index > index);
+    return !open.isEmpty() && (open.newest().index == 0 || open.newest().index > index);
   }
 
   void onLeading() {
@@ -156,15 +162,17 @@ final class Writes {
 
   /** Runs the writes that came while the term was starting, once earlier terms' are applied. */
   private void runWaiting() {
-    if (firstUnnumbered == null || !canRun()) {
+    if (unnumbered.isEmpty() || !canRun()) {
       return;
     }
     upgrade();
-    while (firstUnnumbered != null) {
-      Taken taken = firstUnnumbered;
-      firstUnnumbered = taken.next;
-      run(taken.numbered(lastNumberedIndex + 1), taken);
+    while (!unnumbered.isEmpty()) {
+      number(unnumbered.remove());
     }
+  }
+
+  private void number(Taken taken) {
+    run(taken.numbered(lastNumberedIndex + 1), taken);
   }
 
   /** Until the term has committed, a further entry would keep reads waiting. */
@@ -239,11 +247,12 @@ final class Writes {
   }
 
   private void onRan(Entry entry) {
-    if (ran == null) {
-      ran = new ArrayList<>(2);
-      replica.node.appends.add(primary);
+    Appends appends = replica.node.appends;
+    if (ran == Slots.NONE) {
+      ran = appends.ran.add(new ArrayList<>(2));
+      appends.add(primary);
     }
-    ran.add(entry);
+    appends.ran.get(ran).add(entry);
     for (SystemWork work : works) {
       work.onRan(entry);
     }
@@ -274,8 +283,8 @@ final class Writes {
 
   /** A turn's writes share a run, so that every later step visits the partition once for all. */
   void logRan() {
-    List<Entry> entries = Objects.requireNonNull(ran);
-    ran = null;
+    List<Entry> entries = replica.node.appends.ran.remove(ran);
+    ran = Slots.NONE;
     for (int next = 0; next < entries.size() && primary.isLeading(); ) {
       long first = entries.get(next).index();
       if (first != replica.log.lastIndex() + 1) {
@@ -295,13 +304,13 @@ final class Writes {
 
   /** When the oldest numbered write was taken, or 0 if there is none. */
   long oldestNanos() {
-    return oldest == null || oldest.index == 0 ? 0 : oldest.takenNanos;
+    return open.isEmpty() || open.oldest().index == 0 ? 0 : open.oldest().takenNanos;
   }
 
   /** Answers the writes, as far as the state has been given. */
   void onApplied(long index) {
-    while (oldest != null && oldest.result != null && oldest.index <= index) {
-      Taken taken = remove(oldest);
+    while (!open.isEmpty() && open.oldest().result != null && open.oldest().index <= index) {
+      Taken taken = removeOldest();
       taken.accept(taken.status, Objects.requireNonNull(taken.result));
       // A restored state may have been saved by another version.
       askedVersion = taken.isRestoreStep ? Versions.UNNAMED : askedVersion;
@@ -318,7 +327,7 @@ final class Writes {
 
   /** Logs the parts of a released heap state's conversion that are due. No write runs meanwhile. */
   private void convert() {
-    long next = replica.log.lastIndex() + (ran == null ? 0 : ran.size()) + 1;
+    long next = replica.log.lastIndex() + (ran == Slots.NONE ? 0 : replica.node.appends.ran.get(ran).size()) + 1;
     for (; next <= replica.commitIndex() + UNCOMMITTED_PARTS; next++) {
       long wallMillis = replica.node.parts.clock().wallMillis();
       Entry part = replica.state.convert(new Entry(primary.term, next, wallMillis, 0, null));
@@ -332,32 +341,27 @@ final class Writes {
 
   /** Sends everyone elsewhere. The next primary may still commit a write that was logged. */
   void abandon() {
-    firstUnnumbered = null;
+    unnumbered.clear();
     for (SystemWork work : works) {
       work.abandon();
     }
     replica.state.endTerm();
-    while (oldest != null) {
-      Taken taken = remove(oldest);
+    while (!open.isEmpty()) {
+      Taken taken = removeOldest();
       boolean logged = taken.index != 0 && taken.index <= lastLoggedIndex;
       taken.redirect(logged ? Status.UNCERTAIN : Status.NOT_PRIMARY);
     }
   }
 
-  private Taken remove(Taken first) {
+  private Taken removeOldest() {
+    Taken first = open.removeOldest();
     if (first.id != null) {
       takenWhileSlow.remove(first.id);
-    }
-    oldest = first.next;
-    // A promoted link would keep all later ones alive through the next young collection.
-    first.next = null;
-    if (oldest == null) {
-      newest = null;
     }
     return first;
   }
 
-  private final class Taken implements PartitionState.Answer, PartitionState.Completed {
+  final class Taken implements PartitionState.Answer, PartitionState.Completed {
     private final Caller caller;
     private final long tag;
     private final int weight;
@@ -367,7 +371,6 @@ final class Writes {
     private int expectedBytes;
     private boolean spare;
     private @Nullable Write write;
-    private @Nullable Taken next;
     private @Nullable Id id;
     private @Nullable List<Taken> retries;
 
@@ -391,6 +394,11 @@ final class Writes {
     @Override
     public long deadlineNanos() {
       return Admission.deadlineAtWorker(caller, replica.node.parts.clock().turnNanos());
+    }
+
+    @Override
+    public int warm() {
+      return ran + works.length;
     }
 
     void addRetry(Taken retry) {

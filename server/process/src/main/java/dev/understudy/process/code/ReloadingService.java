@@ -1,5 +1,6 @@
 package dev.understudy.process.code;
 
+import java.util.List;
 import dev.understudy.api.Store;
 import dev.understudy.runtime.Leash;
 import dev.understudy.service.BoundService;
@@ -135,6 +136,12 @@ public final class ReloadingService implements Service {
         loaded.onError(error);
         throw error;
       }
+    }
+
+    @Override
+    public void listParts(List<Object> found) {
+      found.add(this);
+      machine.listParts(found);
     }
 
     /** A service may leave its thread's flag set, and the next call there is anybody's. */

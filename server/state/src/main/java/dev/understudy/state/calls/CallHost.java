@@ -1,5 +1,7 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.protocol.Entry;
+import dev.understudy.env.Slots;
 import dev.understudy.env.Environment;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.work.Turns;
@@ -42,6 +44,12 @@ public final class CallHost {
 
   /** The partitions that may have an instance of the service. It is for the loop. */
   final Set<StoreCalls> running = new LinkedHashSet<>();
+
+  /** For the loop only. */
+  final Slots<StoreCalls.Read> heldReads = new Slots<>();
+
+  /** Only the worker changes it. */
+  final Slots<Entry> pendingEntries = new Slots<>();
 
   /** For the worker only. */
   final Chains chains = new Chains();

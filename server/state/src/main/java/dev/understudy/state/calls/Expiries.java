@@ -24,6 +24,9 @@ final class Expiries {
   /** By key, the latest that may not have been applied yet, in the order of their entries. */
   private final Map<Long, Logged> unapplied = new LinkedHashMap<>();
 
+  /** Spares most writes a look at that. */
+  private boolean hasLogged;
+
   private record Logged(long index, long throughMillis) {}
 
   /** Whether a chain may go on behind a write: it has taken effect, or has closed its key. */
@@ -53,6 +56,7 @@ final class Expiries {
       through = Math.max(through, latestMade);
       horizon = Math.max(horizon, ByteBuffer.wrap(known.result()).getLong());
     }
+    hasLogged = true;
     unapplied.remove(place.key());
     unapplied.put(place.key(), new Logged(request.entry().index(), through));
     return new Closing(place.key(), through).toEffect(horizon);
@@ -67,7 +71,7 @@ final class Expiries {
 
   /** The outcomes of all writes through that index have been applied. */
   void onApplied(long index) {
-    if (!unapplied.isEmpty()) {
+    if (hasLogged) {
       Iterator<Logged> oldestFirst = unapplied.values().iterator();
       while (oldestFirst.hasNext() && oldestFirst.next().index() <= index) {
         oldestFirst.remove();

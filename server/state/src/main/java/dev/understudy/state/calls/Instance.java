@@ -1,5 +1,7 @@
 package dev.understudy.state.calls;
 
+import java.util.List;
+import java.util.Collections;
 import dev.understudy.api.Rows;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
@@ -38,6 +40,13 @@ final class Instance {
     this.shared = shared;
     service = shared.host.service();
     rows = new Uncommitted(applied, pending, shared.tableSeed, () -> call().changes());
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, rows, store);
+    if (machine != null) {
+      machine.listParts(found);
+    }
   }
 
   byte[] run(Request request) {

@@ -1,5 +1,8 @@
 package dev.understudy.state.calls;
 
+import java.util.List;
+import java.util.Collections;
+import dev.understudy.env.Slots;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.machine.SystemCommand;
@@ -18,22 +21,32 @@ final class Pending {
   private static final int GROUPS = 1;
   private static final int BYTES = 2;
   private static final int ID_HASH = 3;
+  private static final int ENTRY = 4;
 
   /** The number of the newest earlier write in the same bucket. */
-  private static final int EARLIER = 4;
+  private static final int EARLIER = 5;
 
   /** The number of the newest write whose id hashes to this slot. */
-  private static final int BUCKET = 5;
+  private static final int BUCKET = 6;
 
-  private static final int FACTS = 6;
+  private static final int FACTS = 7;
 
-  private @Nullable Entry[] entries = new Entry[SMALL];
+  private final Slots<Entry> entries;
+  private int slots = SMALL;
   private long[] facts = new long[SMALL * FACTS];
 
   /** Writes are numbered from 1, so a link to one that has left needs no clearing. */
   private long first = 1;
 
   private int size;
+
+  Pending(Slots<Entry> entries) {
+    this.entries = entries;
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, facts);
+  }
 
   int size() {
     return size;
@@ -44,7 +57,7 @@ final class Pending {
   }
 
   Entry entry(int place) {
-    return Objects.requireNonNull(entries[slot(first + place)]);
+    return entries.get((int) fact(first + place, ENTRY));
   }
 
   long index(int place) {
@@ -80,12 +93,12 @@ final class Pending {
   }
 
   void add(Entry entry, long groups, int bytes) {
-    if (size == entries.length) {
+    if (size == slots) {
       resize(2 * size);
     }
     long number = first + size++;
     int at = slot(number) * FACTS;
-    entries[slot(number)] = entry;
+    facts[at + ENTRY] = entries.add(entry);
     facts[at + INDEX] = entry.index();
     facts[at + GROUPS] = groups;
     facts[at + BYTES] = bytes;
@@ -95,8 +108,8 @@ final class Pending {
   }
 
   void removeOldest() {
-    entries[slot(first++)] = null;
-    if (--size == 0 && entries.length > WORTH_SHRINKING) {
+    entries.remove((int) fact(first++, ENTRY));
+    if (--size == 0 && slots > WORTH_SHRINKING) {
       resize(SMALL);
     }
   }
@@ -107,14 +120,13 @@ final class Pending {
     facts[bucket] = number;
   }
 
-  private void resize(int slots) {
-    @Nullable Entry[] oldEntries = entries;
+  private void resize(int newSlots) {
+    int oldSlots = slots;
     long[] oldFacts = facts;
-    entries = new Entry[slots];
+    slots = newSlots;
     facts = new long[slots * FACTS];
     for (long number = first; number < first + size; number++) {
-      int old = (int) number & (oldEntries.length - 1);
-      entries[slot(number)] = oldEntries[old];
+      int old = (int) number & (oldSlots - 1);
       System.arraycopy(oldFacts, old * FACTS, facts, slot(number) * FACTS, EARLIER);
       link(number);
     }
@@ -125,7 +137,7 @@ final class Pending {
   }
 
   private int slot(long number) {
-    return (int) number & (entries.length - 1);
+    return (int) number & (slots - 1);
   }
 
   private static long hashOf(Write write) {

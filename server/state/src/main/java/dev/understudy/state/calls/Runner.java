@@ -1,5 +1,8 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.state.work.Track;
+import java.util.List;
+import java.util.Collections;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -29,7 +32,8 @@ final class Runner {
   /** The cluster's wall time when the read that runs now was taken. */
   long readMillis;
 
-  private final Pending pending = new Pending();
+  private final Pending pending;
+  private final Track track;
   private final Expiries expiries = new Expiries();
 
   /** This partition's part of the host's. The loop takes off the results that it sends. */
@@ -42,9 +46,19 @@ final class Runner {
   /** Whether the one pending write is a step of a restore. */
   private boolean stepIsPending;
 
-  Runner(CallHost shared, int partition) {
+  Runner(CallHost shared, int partition, Track track) {
     this.shared = shared;
     this.partition = partition;
+    this.track = track;
+    pending = new Pending(shared.pendingEntries);
+  }
+
+  void listParts(List<Object> found) {
+    Collections.addAll(found, this, expiries, openBytes);
+    pending.listParts(found);
+    if (instance != null) {
+      instance.listParts(found);
+    }
   }
 
   /** Says, from the loop, that the term is over. */
@@ -117,7 +131,7 @@ final class Runner {
   void onRestoreStep() {
     stepIsPending = true;
     // An instance may remember that the store was empty.
-    instance = null;
+    forgetInstance();
   }
 
   Instance instance(PartitionMachine machine) {
@@ -142,7 +156,7 @@ final class Runner {
 
   /** Keeps nothing of a call that has failed. */
   void discard(RowCall call) {
-    instance = null;
+    forgetInstance();
     if (!call.hasReturned()) {
       shared.strays.add(call);
     }
@@ -263,9 +277,10 @@ final class Runner {
   }
 
   void end() {
-    for (int place = 0; place < pending.size(); place++) {
-      close(pending.bytes(place));
+    for (; !pending.isEmpty(); pending.removeOldest()) {
+      close(pending.bytes(0));
     }
+    track.forgetParts();
     shared.uncommittedBytes.addAndGet(-uncommittedBytes);
     uncommittedBytes = 0;
   }
@@ -279,6 +294,7 @@ final class Runner {
 
   void forgetInstance() {
     instance = null;
+    track.forgetParts();
   }
 
   /** Counts a result or a change that stays in memory until {@link #close}. */

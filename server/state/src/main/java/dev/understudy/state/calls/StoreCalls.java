@@ -1,5 +1,7 @@
 package dev.understudy.state.calls;
 
+import java.util.Collections;
+import dev.understudy.env.Slots;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
@@ -29,7 +31,7 @@ public final class StoreCalls {
   final CallHost shared;
   final Backing backing;
   private final int partition;
-  private final ArrayDeque<Read> held = new ArrayDeque<>(0);
+  private final Slots<Read>.Queue held;
   private @Nullable Runner runner;
 
   /** Null unless a heap service has a runner. */
@@ -42,9 +44,17 @@ public final class StoreCalls {
   private boolean isRestoring;
   private volatile boolean closed;
 
+  /** The one that the worker used last. */
+  private @Nullable PartitionMachine machine;
+
   /** Where the rows are. All but {@link #onDamaged} is called on the worker. */
   public interface Backing {
     PartitionMachine machine();
+
+    /** See {@link dev.understudy.env.Warmable#listParts}. A call may be running aside. */
+    default void listParts(List<Object> found) {
+      found.add(this);
+    }
 
     default void beforeCall(Request request) {}
 
@@ -73,6 +83,35 @@ public final class StoreCalls {
     this.partition = partition;
     this.track = track;
     this.backing = backing;
+    held = shared.heldReads.new Queue();
+    track.workerParts = this::listWorkerParts;
+  }
+
+  /** See {@link dev.understudy.env.Warmable#listParts}. */
+  public void listLoopParts(List<Object> found) {
+    Collections.addAll(found, this, track, held);
+  }
+
+  private void listWorkerParts(List<Object> found) {
+    found.add(this);
+    backing.listParts(found);
+    if (machine != null) {
+      machine.listParts(found);
+    }
+    // The loop may be changing it, and either value will do.
+    Runner latest = runner;
+    if (latest != null) {
+      latest.listParts(found);
+    }
+  }
+
+  /** For the worker. */
+  PartitionMachine machine() {
+    PartitionMachine latest = backing.machine();
+    if (machine != latest) {
+      machine = latest;
+    }
+    return latest;
   }
 
   /** As {@link PartitionState#apply(Entry, Answer)}. */
@@ -103,8 +142,8 @@ public final class StoreCalls {
   }
 
   private void sendHeld() {
-    while (!held.isEmpty() && held.element().sawIndex <= appliedIndex) {
-      held.remove().send();
+    while (!held.isEmpty() && held.oldest().sawIndex <= appliedIndex) {
+      held.removeOldest().send();
     }
   }
 
@@ -150,8 +189,8 @@ public final class StoreCalls {
       runner.abandon();
     }
     dismissRunner();
-    for (Read read = held.poll(); read != null; read = held.poll()) {
-      read.send();
+    while (!held.isEmpty()) {
+      held.removeOldest().send();
     }
   }
 
@@ -176,7 +215,7 @@ public final class StoreCalls {
 
   private Runner runner() {
     if (runner == null) {
-      runner = new Runner(shared, partition);
+      runner = new Runner(shared, partition, track);
       shared.running.add(this);
     }
     return runner;
@@ -270,6 +309,7 @@ public final class StoreCalls {
     private final int weightBytes;
     private final @Nullable Runner ranBy = runner;
     private Entry @Nullable [] decoded;
+    private boolean foundRestoring;
     private boolean leftRestoring;
 
     ApplyRun(Entries run) {
@@ -303,6 +343,7 @@ public final class StoreCalls {
 
     @Override
     @Nullable Invocation begin(PartitionMachine machine) {
+      foundRestoring = machine.isRestoring();
       for (Entry entry : decoded == null ? run.decode() : decoded) {
         if (entry.write() != null && entry.effect() == null) {
           throw new IllegalStateException("entry " + entry.index() + " lacks its effect");
@@ -316,7 +357,10 @@ public final class StoreCalls {
 
     @Override
     void report() {
-      setRestoring(leftRestoring);
+      // Otherwise the partition need not be fetched into the processor's cache again.
+      if (foundRestoring || leftRestoring) {
+        setRestoring(leftRestoring);
+      }
     }
 
     @Override
@@ -361,6 +405,11 @@ public final class StoreCalls {
     @Override
     public final int cost() {
       return cost;
+    }
+
+    @Override
+    public int warmOutcome() {
+      return track().mark() + (by.isAbandoned() || closed ? 1 : 0);
     }
 
     @Override
@@ -468,7 +517,9 @@ public final class StoreCalls {
           : effect.result().length
               + warmBytes(effect.bytes(), effect.offset(), effect.length())
               + warmBytes(request.bytes(), request.offset(), request.length())
-              + request.write().length();
+              + request.write().length()
+              + then.warm()
+              + super.warmOutcome();
     }
 
     @Override
@@ -479,7 +530,7 @@ public final class StoreCalls {
     }
   }
 
-  private final class Read extends Call {
+  final class Read extends Call {
     private final Answer answer;
     private final int mark = track.mark();
     private final long wallMillis = shared.host.events().wallMillis();

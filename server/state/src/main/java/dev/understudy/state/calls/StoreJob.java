@@ -15,6 +15,7 @@ public abstract class StoreJob implements WorkQueue.Task {
   private static final int WARMED_BYTES = 4096;
 
   private final StoreCalls calls;
+  private final Track track;
   private @Nullable String damage;
 
   /** Hears what jobs will need. */
@@ -25,6 +26,7 @@ public abstract class StoreJob implements WorkQueue.Task {
 
   StoreJob(StoreCalls calls) {
     this.calls = calls;
+    track = calls.track;
   }
 
   public final Backing backing() {
@@ -33,7 +35,7 @@ public abstract class StoreJob implements WorkQueue.Task {
 
   /** Whether the worker may touch the state now. */
   public final boolean isAtHand() {
-    return !calls.isClosed() && !calls.track.isAside();
+    return !calls.isClosed() && !track.isAside();
   }
 
   /** Reads its bytes into the processor's cache. The caller must keep the sum. */
@@ -85,7 +87,7 @@ public abstract class StoreJob implements WorkQueue.Task {
 
   @Override
   public final Track track() {
-    return calls.track;
+    return track;
   }
 
   @Override
@@ -93,7 +95,7 @@ public abstract class StoreJob implements WorkQueue.Task {
     try {
       return calls.isClosed() || calls.backing.damage() != null
           ? null
-          : begin(calls.backing.machine());
+          : begin(calls.machine());
     } catch (DiskStore.Failure failure) {
       calls.backing.onFailure(failure);
       return null;

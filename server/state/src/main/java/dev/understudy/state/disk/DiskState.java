@@ -1,5 +1,6 @@
 package dev.understudy.state.disk;
 
+import java.util.List;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
@@ -52,6 +53,12 @@ final class DiskState implements LiveState {
   @Override
   public long appliedIndex() {
     return appliedIndex;
+  }
+
+  @Override
+  public void listParts(List<Object> found) {
+    found.add(this);
+    calls.listLoopParts(found);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.understudy.state.engine;
 
+import java.util.List;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
@@ -18,6 +19,10 @@ public interface LiveState {
   long appliedIndex();
 
   boolean isBusy();
+
+  default void listParts(List<Object> found) {
+    found.add(this);
+  }
 
   default boolean isBehind() {
     return false;

@@ -1,5 +1,6 @@
 package dev.understudy.state.ids;
 
+import java.util.List;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
@@ -42,6 +43,8 @@ public final class RequestIds {
 
   /** Has the closed keys, and then goes on as one of the other formats. */
   private static final int FORMAT_WITH_CLOSED_KEYS = 3;
+
+  private static final int FEW_SLOTS = 16;
 
   private int windowMillis;
   private byte[] @Nullable [] table = new byte[4][];
@@ -182,7 +185,7 @@ public final class RequestIds {
         return Verdict.EXPIRED;
       }
     }
-    if (write.issuedMillis() <= horizonFor(write, wallMillis)) {
+    if (write.issuedMillis() <= horizonMillis && write.issuedMillis() <= horizonFor(write, wallMillis)) {
       return Verdict.EXPIRED;
     }
     // Such an id cannot be evicted for a long time: that would lift the horizon over everyone else.
@@ -242,6 +245,17 @@ public final class RequestIds {
   /** The time of the latest {@link Closing} of the key with that hash. */
   public long closedThroughMillis(long key) {
     return closed == null ? Long.MIN_VALUE : closed.throughMillis(key);
+  }
+
+  /** See {@link dev.understudy.env.Warmable#listParts}. */
+  public void listParts(List<Object> found) {
+    found.add(this);
+    if (table.length <= FEW_SLOTS) {
+      found.add(table);
+    }
+    if (times != null) {
+      times.listParts(found);
+    }
   }
 
   /** Reads where the client's next write will look first. The caller must keep the sum. */

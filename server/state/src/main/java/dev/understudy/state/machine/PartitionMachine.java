@@ -1,5 +1,7 @@
 package dev.understudy.state.machine;
 
+import java.util.List;
+import java.util.Collections;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -220,6 +222,14 @@ public final class PartitionMachine {
   /** The rows as of the entry applied last. */
   public Groups rows() {
     return groups.get();
+  }
+
+  /** See {@link dev.understudy.env.Warmable#listParts}. */
+  public void listParts(List<Object> found) {
+    Collections.addAll(found, this, account);
+    if (ids != null) {
+      ids.listParts(found);
+    }
   }
 
   /** Reads what a client's write needs into the processor's cache. The caller must keep the sum. */

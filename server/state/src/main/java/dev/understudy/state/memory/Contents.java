@@ -1,5 +1,6 @@
 package dev.understudy.state.memory;
 
+import java.util.List;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.PartitionMachine;
@@ -33,6 +34,14 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
   @Override
   public PartitionMachine machine() {
     return machine;
+  }
+
+  @Override
+  public void listParts(List<Object> found) {
+    found.add(this);
+    if (table != null) {
+      found.add(table);
+    }
   }
 
   @Override

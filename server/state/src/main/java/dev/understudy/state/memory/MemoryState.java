@@ -1,5 +1,6 @@
 package dev.understudy.state.memory;
 
+import java.util.List;
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entries;
@@ -86,6 +87,14 @@ final class MemoryState implements LiveState {
   @Override
   public long appliedIndex() {
     return appliedIndex;
+  }
+
+  @Override
+  public void listParts(List<Object> found) {
+    found.add(this);
+    if (calls != null) {
+      calls.listLoopParts(found);
+    }
   }
 
   @Override

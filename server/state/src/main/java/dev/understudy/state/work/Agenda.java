@@ -1,5 +1,6 @@
 package dev.understudy.state.work;
 
+import dev.understudy.env.Warmer;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
 import dev.understudy.state.work.WorkQueue.Task;
@@ -14,7 +15,10 @@ import org.jspecify.annotations.Nullable;
  * thread in the middle of a batch.
  */
 final class Agenda {
+  private static final int WARMED_TOGETHER = 64;
+
   private final Environment env;
+  private final Warmer warmer = new Warmer();
   private final WorkQueue.Batches batches;
   private final List<Task> tasks = new ArrayList<>();
   private List<Task> done = new ArrayList<>();
@@ -53,7 +57,13 @@ final class Agenda {
     batches.begin(nanos);
     tasks.addAll(batch);
     List<Running> delayed = List.of();
-    while (next < tasks.size()) {
+    for (int warmed = next; next < tasks.size(); ) {
+      // An engine looks ahead too, through the partitions' objects.
+      while (warmed < Math.min(tasks.size(), next + WARMED_TOGETHER)) {
+        int from = warmed;
+        warmed = Math.min(tasks.size(), from + WARMED_TOGETHER);
+        warm(tasks.subList(from, warmed));
+      }
       batches.lookAhead(tasks, next);
       Task task = tasks.get(next++);
       Track track = task.track();
@@ -84,6 +94,19 @@ final class Agenda {
     tasks.clear();
     next = 0;
     return ended;
+  }
+
+  private void warm(List<Task> coming) {
+    warmer.touch(coming);
+    Track[] tracks = new Track[coming.size()];
+    int count = 0;
+    for (int i = 0; i < tracks.length; i++) {
+      Track track = coming.get(i).track();
+      if (track != null && (count == 0 || tracks[count - 1] != track)) {
+        tracks[count++] = track;
+      }
+    }
+    warmer.warm(tracks, count);
   }
 
   /** Returns whether this thread is still the worker. */

@@ -23,7 +23,18 @@ final class Gathering {
 
   private int cost;
 
-  private record Group(Track track, List<Task> tasks) {}
+  private static final class Group {
+    final List<Task> tasks = new ArrayList<>(2);
+
+    /** A track gains a surplus only by a call, before which its list is released. */
+    final boolean isBehindSurplus;
+
+    int cost;
+
+    Group(Track track) {
+      isBehindSurplus = track.hasSurplus();
+    }
+  }
 
   /** The sum of the tasks' costs. */
   int cost() {
@@ -31,16 +42,22 @@ final class Gathering {
   }
 
   void add(Track track, Task task) {
-    if (track.gatheredAt == 0) {
+    Group group = groupOf(track);
+    if (group == null) {
       if (end - first == ring.length) {
         grow();
       }
+      group = new Group(track);
       track.gatheredAt = end++;
-      ring[slot(track.gatheredAt)] = new Group(track, new ArrayList<>(2));
+      ring[slot(track.gatheredAt)] = group;
     }
-    Objects.requireNonNull(ring[slot(track.gatheredAt)]).tasks.add(task);
-    track.gatheredCost += task.cost();
+    group.tasks.add(task);
+    group.cost += task.cost();
     cost += task.cost();
+  }
+
+  private @Nullable Group groupOf(Track track) {
+    return track.gatheredAt < first ? null : ring[slot(track.gatheredAt)];
   }
 
   void ripenAll() {
@@ -51,19 +68,23 @@ final class Gathering {
     return first < ripeEnd;
   }
 
-  /** Gives up about so much of the tasks that have waited longest, which must be ripe. */
-  void releaseOldest(int wantedCost, Consumer<Task> taker) {
+  /**
+   * Gives up about so much of the tasks that have waited longest, which must be ripe. Their track
+   * has left the processor's cache by now, so those that need not ask it go to the second taker.
+   */
+  void releaseOldest(int wantedCost, Consumer<Task> ifHeld, Consumer<Task> ifFree) {
     Group group = Objects.requireNonNull(ring[slot(first)]);
-    int count = 0;
+    Consumer<Task> taker = group.isBehindSurplus ? ifHeld : ifFree;
+    int count = group.cost <= wantedCost ? group.tasks.size() : 0;
     int taken = 0;
     while (taken < wantedCost && count < group.tasks.size()) {
       taken += group.tasks.get(count++).cost();
     }
     if (count == group.tasks.size()) {
-      release(group.track, taker);
+      release(first, group, taker);
     } else {
       cost -= taken;
-      group.track.gatheredCost -= taken;
+      group.cost -= taken;
       group.tasks.subList(0, count).forEach(taker);
       group.tasks.subList(0, count).clear();
     }
@@ -71,14 +92,15 @@ final class Gathering {
 
   /** Gives up a track's tasks, if it has any. */
   void release(Track track, Consumer<Task> taker) {
-    if (track.gatheredAt == 0) {
-      return;
+    Group group = groupOf(track);
+    if (group != null) {
+      release(track.gatheredAt, group, taker);
     }
-    Group group = Objects.requireNonNull(ring[slot(track.gatheredAt)]);
-    ring[slot(track.gatheredAt)] = null;
-    cost -= track.gatheredCost;
-    track.gatheredAt = 0;
-    track.gatheredCost = 0;
+  }
+
+  private void release(long number, Group group, Consumer<Task> taker) {
+    ring[slot(number)] = null;
+    cost -= group.cost;
     while (first < end && ring[slot(first)] == null) {
       first++;
     }

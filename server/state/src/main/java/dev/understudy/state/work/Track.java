@@ -1,5 +1,7 @@
 package dev.understudy.state.work;
 
+import java.util.function.Consumer;
+import dev.understudy.env.Warmable;
 import dev.understudy.service.Glance;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
@@ -9,7 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The order of one partition's tasks, and its share of the worker. */
-public final class Track {
+public final class Track extends Warmable {
   /** For so many times the limit, a read that has run out of time is not run again. */
   private static final int BARRED_LIMITS = 2;
 
@@ -28,8 +30,11 @@ public final class Track {
   /** The tasks behind a call that runs aside, or null if none does. It belongs to the worker. */
   @Nullable List<WorkQueue.Task> parked;
 
+  /** Lists what the worker uses for its tasks. It is set before the first of those. */
+  public Consumer<List<Object>> workerParts = found -> {};
+
   /** How many of its calls have been revoked. Only the loop adds to it. */
-  private final AtomicInteger revocations = new AtomicInteger();
+  private volatile int revocations;
 
   /** Only the loop replaces it. */
   private volatile List<Bar> bars = List.of();
@@ -37,10 +42,9 @@ public final class Track {
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
 
-  /** The number of its list in the {@link Gathering}, or 0. */
+  /** The number of its list in the {@link Gathering}, which may be gone. */
   long gatheredAt;
 
-  int gatheredCost;
   int calls;
   private int callsOut;
   private int usualCost = 1;
@@ -60,8 +64,13 @@ public final class Track {
     return parked != null;
   }
 
+  @Override
+  protected void listParts(List<Object> found) {
+    workerParts.accept(found);
+  }
+
   void onRevoked() {
-    revocations.incrementAndGet();
+    revocations = mark() + 1;
   }
 
   void onOverrun(byte[] command, long nowNanos, long limitNanos) {
@@ -98,7 +107,7 @@ public final class Track {
 
   /** For {@link #isJammedSince}, when a read is queued. */
   public int mark() {
-    return revocations.get();
+    return revocations;
   }
 
   /**
@@ -106,7 +115,11 @@ public final class Track {
    * out of time would hold the partition's writes back for the sum of their times.
    */
   public boolean isJammedSince(int mark) {
-    return revocations.get() - mark >= 2;
+    return revocations - mark >= 2;
+  }
+
+  boolean hasSurplus() {
+    return surplus != null;
   }
 
   int surplusCalls() {

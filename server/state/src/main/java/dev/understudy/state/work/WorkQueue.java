@@ -1,5 +1,6 @@
 package dev.understudy.state.work;
 
+import dev.understudy.env.Warmer;
 import dev.understudy.env.Environment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -43,6 +44,7 @@ public final class WorkQueue {
   private final Runnable onGathered = this::onGathered;
   private final Gathering gathering = new Gathering();
   private final Consumer<Task> enqueue = this::enqueue;
+  private final Consumer<Task> letWait = waiting::add;
   private final Outflow outflow = new Outflow();
   private final CallPace pace = new CallPace();
   private final long fullBytes;
@@ -61,8 +63,7 @@ public final class WorkQueue {
   private boolean gatheringEnds;
   private boolean sendDue;
 
-  @SuppressWarnings("UnusedVariable") // Unless it is kept, the compiler drops the reads.
-  private int warmth;
+  private final Warmer warmer = new Warmer();
 
   /** Work with a half on each thread. */
   public interface Task {
@@ -306,7 +307,7 @@ public final class WorkQueue {
           Math.max(LEAST_SLICE_COST, yieldsToCalls() ? 0 : gathering.cost() / SLICE_SHARE);
       int leave = gathering.cost() - Math.min(BATCH_COST, sliceCost);
       while (gathering.hasRipe() && gathering.cost() > leave) {
-        gathering.releaseOldest(gathering.cost() - leave, enqueue);
+        gathering.releaseOldest(gathering.cost() - leave, enqueue, letWait);
       }
       if (!waiting.isEmpty()) {
         slicesOut++;
@@ -352,10 +353,13 @@ public final class WorkQueue {
 
   /** The first loop is short, so that it fetches many tasks from the worker's core at once. */
   private void finishAll(List<Task> tasks) {
+    warmer.touch(tasks);
+    int sum = 0;
     for (int i = 0; i < tasks.size(); i++) {
       bytes -= tasks.get(i).weightBytes();
-      warmth += tasks.get(i).warmOutcome();
+      sum += tasks.get(i).warmOutcome();
     }
+    warmer.keep(sum);
     for (int i = 0; i < tasks.size(); i++) {
       Task task = tasks.get(i);
       if (task.isCall()) {

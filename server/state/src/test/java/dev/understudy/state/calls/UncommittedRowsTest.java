@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.env.Slots;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import dev.understudy.api.Rows;
@@ -15,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UncommittedRowsTest {
   private final GroupTable applied = new GroupTable(1);
   private final GroupTable expected = new GroupTable(2);
-  private final Pending pending = new Pending();
+  private final Pending pending = new Pending(new Slots<>());
   private Changes changes = new Changes(new Write(0, 0, 0, 0, new byte[0]));
   private Uncommitted rows = new Uncommitted(applied, pending, 3, () -> changes);
 

@@ -7,7 +7,7 @@ import java.util.function.ToLongFunction;
  * Reads ahead in a walk over many partitions, and changes nothing. In a short loop their cache
  * misses overlap, where the walk itself would wait for each.
  */
-final class Warmer {
+final class Walk {
   private static final int TOGETHER = 64;
 
   @SuppressWarnings("UnusedVariable") // Unless the sum is kept, the compiler drops the reads.

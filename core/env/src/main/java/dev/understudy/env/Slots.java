@@ -1,0 +1,107 @@
+package dev.understudy.env;
+
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds short-lived objects for long-lived ones, which know them by number. The collector rescans
+ * every old object that gains a reference to a new one, and that costs far less for one dense array
+ * than for thousands of partitions' own fields. See journal/garbage-collector.md.
+ *
+ * <p>One thread changes it. Another may get an item that stays put meanwhile.
+ */
+public final class Slots<T> {
+  /** No item has this number. */
+  public static final int NONE = 0;
+
+  private volatile @Nullable Object[] items = new Object[4];
+
+  /** For a free slot the next free one, and for an item of a {@link Queue} the one behind it. */
+  private int[] links = new int[4];
+
+  private int firstFree = NONE;
+  private int used = 1;
+
+  public int add(T item) {
+    int number = firstFree;
+    if (number != NONE) {
+      firstFree = links[number];
+    } else {
+      number = used++;
+      if (number == links.length) {
+        links = Arrays.copyOf(links, 2 * number);
+        items = Arrays.copyOf(items, 2 * number);
+      }
+    }
+    items[number] = item;
+    return number;
+  }
+
+  @SuppressWarnings("unchecked")
+  public T get(int number) {
+    return (T) Objects.requireNonNull(items[number]);
+  }
+
+  public T remove(int number) {
+    T item = get(number);
+    items[number] = null;
+    links[number] = firstFree;
+    firstFree = number;
+    return item;
+  }
+
+  /** Items in the order of their coming. It must be emptied before it is let go. */
+  public final class Queue {
+    private int first = NONE;
+    private int last = NONE;
+
+    public boolean isEmpty() {
+      return first == NONE;
+    }
+
+    public void add(T item) {
+      int number = Slots.this.add(item);
+      links[number] = NONE;
+      if (first == NONE) {
+        first = number;
+      } else {
+        links[last] = number;
+      }
+      last = number;
+    }
+
+    public T oldest() {
+      return get(first);
+    }
+
+    public T newest() {
+      return get(last);
+    }
+
+    public T removeOldest() {
+      return removeAfter(NONE);
+    }
+
+    /** Takes out that very item, which must be here. It is quick for one near the front. */
+    @SuppressWarnings("ReferenceEquality")
+    public void remove(T item) {
+      int before = NONE;
+      for (int at = first; get(at) != item; at = links[at]) {
+        before = at;
+      }
+      removeAfter(before);
+    }
+
+    private T removeAfter(int before) {
+      int number = before == NONE ? first : links[before];
+      if (before == NONE) {
+        first = links[number];
+      } else {
+        links[before] = links[number];
+      }
+      last = number == last ? before : last;
+      return Slots.this.remove(number);
+    }
+  }
+}
