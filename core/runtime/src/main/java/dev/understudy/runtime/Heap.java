@@ -4,9 +4,17 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
+import java.util.List;
 
 /** Tells how full the heap is, and who fills it. */
 final class Heap {
+  /** Pools of young objects fill up all the time, which is why they support no threshold. */
+  private static final List<MemoryPoolMXBean> LONG_LIVED =
+      ManagementFactory.getMemoryPoolMXBeans().stream()
+          .filter(pool -> pool.getType() == MemoryType.HEAP)
+          .filter(MemoryPoolMXBean::isUsageThresholdSupported)
+          .toList();
+
   private Heap() {}
 
   @SuppressWarnings("deprecation") // Java 17 has no threadId.
@@ -15,14 +23,11 @@ final class Heap {
         .getThreadAllocatedBytes(thread.getId());
   }
 
-  /** Pools of young objects fill up all the time, which is why they support no threshold. */
   static double longLivedShare() {
-    long used =
-        ManagementFactory.getMemoryPoolMXBeans().stream()
-            .filter(pool -> pool.getType() == MemoryType.HEAP)
-            .filter(MemoryPoolMXBean::isUsageThresholdSupported)
-            .mapToLong(pool -> pool.getUsage().getUsed())
-            .sum();
+    long used = 0;
+    for (MemoryPoolMXBean pool : LONG_LIVED) {
+      used += pool.getUsage().getUsed();
+    }
     return (double) used / Runtime.getRuntime().maxMemory();
   }
 }

@@ -1,6 +1,5 @@
 package dev.understudy.service;
 
-import java.util.Collections;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.KeyState;
 import dev.understudy.api.SameParameterOrder;
@@ -9,6 +8,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;

@@ -1,7 +1,7 @@
 package dev.understudy.service;
 
-import java.util.List;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * One partition of a service, in bytes. Calls never overlap. An exception from the service is

@@ -1,8 +1,8 @@
 package dev.understudy.log;
 
+import dev.understudy.protocol.Entries;
 import java.util.Collections;
 import java.util.List;
-import dev.understudy.protocol.Entries;
 import org.jspecify.annotations.Nullable;
 
 /** The latest entries of one partition, in a ring of runs. */

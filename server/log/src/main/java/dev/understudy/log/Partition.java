@@ -1,11 +1,11 @@
 package dev.understudy.log;
 
-import java.util.Collections;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -203,7 +203,10 @@ final class Partition implements PartitionLog {
 
   @Override
   public long warm() {
-    return storedIndex + checkpointAskedNanos + (queued ? 1 : 0) + (cache == null ? 0 : 1);
+    return storedIndex
+        + checkpointAskedNanos
+        + (queued ? 1 : 0)
+        + (cache == null ? 0 : cache.count());
   }
 
   /** The same for its commit point. */

@@ -2,9 +2,6 @@ package dev.understudy.log;
 
 import dev.understudy.env.Slots;
 import dev.understudy.protocol.Entries;
-import java.util.Arrays;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /** All of a log's runs that are in memory, by number. */
 final class RunTable {

@@ -1,10 +1,9 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.protocol.Entry;
 import dev.understudy.env.Slots;
-import java.util.List;
-import dev.understudy.env.Environment;
+import dev.understudy.protocol.Entry;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * Logs, at the end of a turn, the writes that have run in it, some dozens of partitions at a time.

@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.IntConsumer;
-import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which configurations count, and creates, moves on and deletes replicas by them. */
@@ -30,7 +29,7 @@ final class Assignments {
   private final Member self;
   private final long registeredVersion;
   private final IntConsumer onRouteChanged;
-  private final Int2ObjectHashMap<Replica> byPartition = new Int2ObjectHashMap<>();
+  final ReplicaTable byPartition = new ReplicaTable();
 
   /** The last word on partitions that have left, which keeps a stale primary from reviving them. */
   private final Map<Integer, Config> departed = new HashMap<>();

@@ -1,12 +1,12 @@
 package dev.understudy.node.replica;
 
-import java.util.Collections;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -33,6 +33,14 @@ final class Followers implements Iterable<Follower> {
     for (Follower follower : all) {
       Collections.addAll(found, follower, follower.member);
     }
+  }
+
+  long warmEnds() {
+    long sum = 0;
+    for (Follower follower : all) {
+      sum += follower.ackedIndex() + follower.member.boot() + (follower.isLive() ? 1 : 0);
+    }
+    return sum;
   }
 
   @Nullable Follower on(Link link) {

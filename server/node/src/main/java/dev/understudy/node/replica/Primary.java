@@ -1,6 +1,5 @@
 package dev.understudy.node.replica;
 
-import java.util.Collections;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.NodeParts;
@@ -16,6 +15,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.operations.Span;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

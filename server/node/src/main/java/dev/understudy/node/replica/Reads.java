@@ -1,15 +1,14 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.env.Slots;
-import java.util.Collections;
-import java.util.List;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Slots;
 import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.service.Dropped;
 import dev.understudy.state.PartitionState;
-import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

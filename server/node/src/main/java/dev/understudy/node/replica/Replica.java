@@ -1,8 +1,7 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.env.Warmable;
-import java.util.Collections;
 import dev.understudy.env.Address;
+import dev.understudy.env.Warmable;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.Link;
@@ -18,6 +17,7 @@ import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.Position;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -83,6 +83,12 @@ final class Replica extends Warmable {
     if (role instanceof Primary primary) {
       primary.listParts(found);
     }
+  }
+
+  /** A larger part reaches into another cache line than its head's. The caller keeps the sum. */
+  long warmEnds() {
+    long sum = log.warm() + state.appliedIndex() + config.successor() + (config.alone() ? 1 : 0);
+    return sum + (role instanceof Primary primary ? primary.followers.warmEnds() : 0);
   }
 
   Config config() {

@@ -1,9 +1,9 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.env.Slots;
-import dev.understudy.env.Warmer;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Slots;
+import dev.understudy.env.Warmer;
 import dev.understudy.node.NodeStats;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.Links;
@@ -221,9 +221,8 @@ public final class Replicas {
     Replica[] replicas = new Replica[count];
     int found = 0;
     for (int i = 0; i < count; i++) {
-      Replica replica =
-          i > 0 && partitions[i] == partitions[i - 1] ? null : assignments.replica(partitions[i]);
-      if (replica != null) {
+      Replica replica = assignments.byPartition.guess(partitions[i]);
+      if (replica != null && (i == 0 || partitions[i] != partitions[i - 1])) {
         replicas[found++] = replica;
       }
     }
@@ -234,7 +233,7 @@ public final class Replicas {
     warmer.warm(replicas, count);
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += replicas[i].log.warm();
+      sum += replicas[i].warmEnds();
     }
     warmer.keep(sum);
   }

@@ -1,7 +1,6 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.env.Slots;
-import java.util.Collections;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
@@ -18,6 +17,7 @@ import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Upgrade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -327,7 +327,10 @@ final class Writes {
 
   /** Logs the parts of a released heap state's conversion that are due. No write runs meanwhile. */
   private void convert() {
-    long next = replica.log.lastIndex() + (ran == Slots.NONE ? 0 : replica.node.appends.ran.get(ran).size()) + 1;
+    long next =
+        replica.log.lastIndex()
+            + (ran == Slots.NONE ? 0 : replica.node.appends.ran.get(ran).size())
+            + 1;
     for (; next <= replica.commitIndex() + UNCOMMITTED_PARTS; next++) {
       long wallMillis = replica.node.parts.clock().wallMillis();
       Entry part = replica.state.convert(new Entry(primary.term, next, wallMillis, 0, null));

@@ -1,6 +1,5 @@
 package dev.understudy.process.code;
 
-import java.util.List;
 import dev.understudy.api.Store;
 import dev.understudy.runtime.Leash;
 import dev.understudy.service.BoundService;
@@ -10,6 +9,7 @@ import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.StateMachine;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 

@@ -1,8 +1,8 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.protocol.Entry;
-import dev.understudy.env.Slots;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Slots;
+import dev.understudy.protocol.Entry;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.work.Turns;
 import dev.understudy.state.work.WorkQueue;

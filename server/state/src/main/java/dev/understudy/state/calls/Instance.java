@@ -1,7 +1,5 @@
 package dev.understudy.state.calls;
 
-import java.util.List;
-import java.util.Collections;
 import dev.understudy.api.Rows;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
@@ -20,6 +18,8 @@ import dev.understudy.state.saved.KeyMachine;
 import dev.understudy.state.saved.UnreadableState;
 import dev.understudy.state.work.Invocation;
 import java.util.Objects;
+import java.util.Collections;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,11 +1,11 @@
 package dev.understudy.state.calls;
 
-import java.util.List;
-import java.util.Collections;
 import dev.understudy.env.Slots;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.machine.SystemCommand;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,5 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.state.work.Track;
-import java.util.List;
-import java.util.Collections;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -12,6 +9,9 @@ import dev.understudy.service.VersionGap;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.saved.UnreadableState;
 import dev.understudy.state.work.Invocation;
+import dev.understudy.state.work.Track;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.understudy.state.calls;
 
-import java.util.Collections;
 import dev.understudy.env.Slots;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
@@ -14,7 +13,7 @@ import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
-import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -93,9 +93,7 @@ public abstract class StoreJob implements WorkQueue.Task {
   @Override
   public final @Nullable Invocation run() {
     try {
-      return calls.isClosed() || calls.backing.damage() != null
-          ? null
-          : begin(calls.machine());
+      return calls.isClosed() || calls.backing.damage() != null ? null : begin(calls.machine());
     } catch (DiskStore.Failure failure) {
       calls.backing.onFailure(failure);
       return null;

@@ -1,6 +1,5 @@
 package dev.understudy.state.engine;
 
-import java.util.List;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
@@ -8,6 +7,7 @@ import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.snapshot.HeapImage;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,11 +1,10 @@
 package dev.understudy.state.ids;
 
-import java.util.Collections;
-import java.util.Arrays;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
-import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 
 /**

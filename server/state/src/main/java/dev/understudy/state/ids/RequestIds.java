@@ -1,6 +1,5 @@
 package dev.understudy.state.ids;
 
-import java.util.List;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
@@ -9,6 +8,7 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -185,7 +185,8 @@ public final class RequestIds {
         return Verdict.EXPIRED;
       }
     }
-    if (write.issuedMillis() <= horizonMillis && write.issuedMillis() <= horizonFor(write, wallMillis)) {
+    if (write.issuedMillis() <= horizonMillis
+        && write.issuedMillis() <= horizonFor(write, wallMillis)) {
       return Verdict.EXPIRED;
     }
     // Such an id cannot be evicted for a long time: that would lift the horizon over everyone else.

@@ -1,7 +1,5 @@
 package dev.understudy.state.machine;
 
-import java.util.List;
-import java.util.Collections;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -16,6 +14,8 @@ import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package dev.understudy.state.memory;
 
-import java.util.List;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.Slabs;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

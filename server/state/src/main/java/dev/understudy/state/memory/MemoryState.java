@@ -1,6 +1,5 @@
 package dev.understudy.state.memory;
 
-import java.util.List;
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entries;
@@ -17,6 +16,7 @@ import dev.understudy.state.work.Track;
 import dev.understudy.state.work.Turns;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

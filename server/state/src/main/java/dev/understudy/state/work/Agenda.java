@@ -1,7 +1,7 @@
 package dev.understudy.state.work;
 
-import dev.understudy.env.Warmer;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Warmer;
 import dev.understudy.env.Work;
 import dev.understudy.state.work.WorkQueue.Task;
 import java.util.ArrayList;

@@ -1,12 +1,11 @@
 package dev.understudy.state.work;
 
-import java.util.function.Consumer;
 import dev.understudy.env.Warmable;
 import dev.understudy.service.Glance;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

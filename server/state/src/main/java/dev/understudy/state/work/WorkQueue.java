@@ -1,7 +1,7 @@
 package dev.understudy.state.work;
 
-import dev.understudy.env.Warmer;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Warmer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,9 +1,9 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.env.Slots;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import dev.understudy.api.Rows;
+import dev.understudy.env.Slots;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.rows.Changes;
