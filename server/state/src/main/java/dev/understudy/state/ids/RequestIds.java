@@ -185,8 +185,7 @@ public final class RequestIds {
         return Verdict.EXPIRED;
       }
     }
-    if (write.issuedMillis() <= horizonMillis
-        && write.issuedMillis() <= horizonFor(write, wallMillis)) {
+    if (write.issuedMillis() <= horizonFor(write, wallMillis)) {
       return Verdict.EXPIRED;
     }
     // Such an id cannot be evicted for a long time: that would lift the horizon over everyone else.
