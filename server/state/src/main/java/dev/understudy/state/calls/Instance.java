@@ -17,9 +17,9 @@ import dev.understudy.state.saved.HeapMachine;
 import dev.understudy.state.saved.KeyMachine;
 import dev.understudy.state.saved.UnreadableState;
 import dev.understudy.state.work.Invocation;
-import java.util.Objects;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
