@@ -205,6 +205,7 @@ public final class LoadRun implements AutoCloseable {
   public Report finish(ClusterWatch watch, @Nullable Path history) throws IOException {
     System.err.println("Reading back what was saved");
     phase(lanes, LoadDriver::readBackInBulk).join();
+    phase(lanes, LoadDriver::check).join();
     ClusterCounts counts = watch.counts();
     close();
     if (history != null) {

@@ -81,6 +81,13 @@ final class Clients {
     }
   }
 
+  void killActors(int index) {
+    LoadDriver driver = drivers.get(index);
+    if (driver != null) {
+      driver.killActors();
+    }
+  }
+
   boolean areDone() {
     return busy == 0;
   }

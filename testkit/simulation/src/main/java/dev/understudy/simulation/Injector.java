@@ -47,6 +47,8 @@ final class Injector {
 
     void onSlowToStop(Host host);
 
+    void onClientStopped(Host host);
+
     /** A supervisor that has kept to the manual would have destroyed a last copy. */
     void onUnsafeToReplace(Host host);
   }
@@ -235,10 +237,12 @@ final class Injector {
 
   /**
    * A client keeps its open requests, so one that is stopped only freezes, and then retries them.
+   * Only an application's actors die.
    */
   private Runnable hitClient(Fault fault, Host host) {
     return switch (fault.kind()) {
       case KILL, POWER_LOSS, WIPE, ROLLBACK, RESTART, UPGRADE, DOWNGRADE -> {
+        listener.onClientStopped(host);
         Runnable thaw = mark(Fault.of(0, Kind.PAUSE, List.of(), 0), host);
         Runnable rejoin = mark(Fault.of(0, Kind.ISOLATE, List.of(), 0), host);
         yield () -> {

@@ -37,6 +37,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The course of one simulation: start-up, the workload under faults, the read-back, the report. */
@@ -89,6 +90,7 @@ final class Run implements Injector.Listener {
     load.rerunWith(watch.deployment);
     load.hint(watch.checkers.trueOrder());
     BoundService latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
+    load.callWith(latest.contract());
     timers = latest.description().hasDueWork() ? watch.checkers.expectTimers() : null;
     readers = latest.description().hasEvents() ? new EventReaders(watch, service, options) : null;
     messages =
@@ -125,12 +127,16 @@ final class Run implements Injector.Listener {
   }
 
   Result toEnd() throws IOException {
-    return options.subject.isInbox()
-        ? runAndReport()
-        : watch
-            .deployment
-            .watcher()
-            .await(this::runAndReport, endless -> brokenOff(Result.ENDLESS_CALL, endless));
+    try {
+      return options.subject.isInbox()
+          ? runAndReport()
+          : watch
+              .deployment
+              .watcher()
+              .await(this::runAndReport, endless -> brokenOff(Result.ENDLESS_CALL, endless));
+    } finally {
+      load.abandon();
+    }
   }
 
   private Result runAndReport() throws IOException {
@@ -278,6 +284,13 @@ final class Run implements Injector.Listener {
     if (readers != null) {
       awaitReaders(readers);
     }
+    if (load.isApplication() && !mustStop()) {
+      clients.begin(LoadDriver::check);
+      world.runUntil(() -> mustStop() || clients.areDone(), OVERTIME);
+      if (!couldSettle()) {
+        load.excuseFailedCheck();
+      }
+    }
     return !mustStop();
   }
 
@@ -331,6 +344,12 @@ final class Run implements Injector.Listener {
         && disturbedAt != 0
         && messages.hasBeenFull(partitionOf(request.key()))
         && service.description().method(request.op()).write();
+  }
+
+  /** A fault that lasts may keep an application's work from ever ending. */
+  private boolean couldSettle() {
+    return IntStream.range(0, scenario.fleet().partitions()).allMatch(circumstances::canCommit)
+        && (disturbedAt == 0 || circumstances.hasOwedAll());
   }
 
   private void watchForStorm() {
@@ -448,6 +467,11 @@ final class Run implements Injector.Listener {
           case CLOCK_JUMP -> " by " + fault.byNanos() / 1_000_000 + " ms";
           default -> "";
         };
+  }
+
+  @Override
+  public void onClientStopped(Host host) {
+    clients.killActors(cluster.clients.indexOf(host));
   }
 
   @Override

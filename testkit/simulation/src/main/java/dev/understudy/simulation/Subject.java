@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.workload.load.Application;
 import dev.understudy.workload.load.Workload;
 import dev.understudy.workload.load.Workloads;
 import dev.understudy.workload.scenario.Scenario;
@@ -55,6 +56,11 @@ public final class Subject {
 
   @Nullable BoundService nextVersion() {
     return nextVersion;
+  }
+
+  /** Whether the clients run code that can be killed half-way. */
+  public boolean hasActors() {
+    return workload instanceof Application;
   }
 
   public boolean isInbox() {

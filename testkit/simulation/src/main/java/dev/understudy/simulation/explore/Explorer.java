@@ -98,10 +98,11 @@ public final class Explorer {
 
   /** The scenario that a seed stands for. */
   public Scenario scenario(long seed) {
-    return adjustment.apply(
+    Scenario drawn =
         base == null && subject.isInbox() && OverloadDraw.isFor(seed)
             ? OverloadDraw.draw(seed)
-            : ScenarioDraw.draw(seed, base, subject.isInbox()));
+            : ScenarioDraw.draw(seed, base, subject.isInbox());
+    return adjustment.apply(subject.hasActors() ? ClientKills.addTo(drawn, seed) : drawn);
   }
 
   /** Changes each scenario once it is drawn. */
@@ -142,9 +143,12 @@ public final class Explorer {
     return Set.copyOf(seeds.stream().limit(maxShrunk).toList());
   }
 
-  /** The start of a violation without its numbers, which tends to be the same for the same bug. */
+  /**
+   * The start of a violation without its numbers and users, which tends to be the same for the same
+   * bug.
+   */
   public static String kind(String violation) {
-    String words = violation.replaceAll("\\b[0-9a-f]*[0-9][0-9a-f.]*\\b", "N");
+    String words = violation.replaceAll("\\b(u|[0-9a-f]*)[0-9][0-9a-f.]*\\b", "N");
     return words.substring(0, Math.min(words.length(), 90));
   }
 

@@ -46,13 +46,17 @@ public final class Trial {
    *     shrunk scenario, and says how to replay it.
    */
   public Report run(Scenario scenario) {
-    Result result = new Simulation(replay == null ? scenario : replay, subject, seed).run();
+    Result result =
+        new Simulation(replay == null ? scenario : replay, subject, seed)
+            .progress(text -> System.err.println("seed " + seed + ": " + text))
+            .run();
     if (result.report().ok()) {
       return result.report();
     }
     if (replay != null) {
       throw new AssertionError(String.join("\n", result.report().violations()));
     }
+    System.err.println("seed " + seed + " has failed, and is being shrunk: " + result.firstRule());
     Explorer.Failure failure = new Explorer(subject, null).shrunk(scenario, seed, result);
     try {
       throw new AssertionError(

@@ -169,7 +169,9 @@ public final class Checker {
     }
     // The model runs the service at each step, so its search may take minutes to give up.
     boolean hintsComeFirst = judge instanceof ModelJudge && requests.size() > BUSY_KEY_REQUESTS;
-    return hintsComeFirst && isOrderedWithHints(requests) ? null : judge.judge(requests);
+    return hintsComeFirst && (isExplainedInOnePass(requests) || isOrderedWithHints(requests))
+        ? null
+        : judge.judge(requests);
   }
 
   /** The model would fail in the same way, and so agree. */
@@ -183,6 +185,13 @@ public final class Checker {
       }
     }
     return null;
+  }
+
+  /** Which version ran a read is not known, so an upgrade needs the search. */
+  private boolean isExplainedInOnePass(List<Request> requests) {
+    return hints != null
+        && reruns.versions().size() == 1
+        && HintedOrder.explainsAll(requests, hints, reruns);
   }
 
   private boolean isOrderedWithHints(List<Request> requests) {

@@ -21,31 +21,87 @@ import org.jspecify.annotations.Nullable;
 final class HintedOrder {
   private HintedOrder() {}
 
+  /**
+   * Whether one pass in the hinted order explains every answer. A search saves and loads the state
+   * at each step, which for a busy key that grows takes quadratic time.
+   */
+  static boolean explainsAll(List<Request> requests, Hints hints, Reruns reruns) {
+    BoundService service = reruns.versions().get(0);
+    ModelStore store = new ModelStore(requests.get(0).key());
+    StateMachine model = new HostedMachine(service.open(store), reruns.watcher());
+    List<Request> openReads = new ArrayList<>();
+    for (Request request : inOrder(requests, hints)) {
+      Signature method = service.description().method(request.op());
+      if (!method.write()) {
+        if (request.answered()
+            && !ModelJudge.wasDropped(request)
+            && !isAnswerOf(model, store, method, request)) {
+          openReads.add(request);
+        }
+      } else if (tookEffect(request)) {
+        if (openReads.stream().anyMatch(read -> read.endNanos() < request.startNanos())
+            || !reruns.claim(request, store)) {
+          return false;
+        }
+        byte[] result = run(model, method, request, reruns);
+        if (result == null
+            || (request.answered() && !isSame(request, answered(request, method, result)))) {
+          return false;
+        }
+        openReads.removeIf(
+            read -> isAnswerOf(model, store, service.description().method(read.op()), read));
+      }
+    }
+    return openReads.isEmpty();
+  }
+
   static List<Request> narrow(List<Request> requests, Hints hints, Reruns reruns) {
     BoundService service = reruns.versions().get(0);
     StateMachine model =
         new HostedMachine(service.open(new ModelStore(requests.get(0).key())), reruns.watcher());
-    List<Request> narrowed = new ArrayList<>(requests.stream().map(hints::narrow).toList());
-    narrowed.sort(Comparator.comparingLong(Request::startNanos));
+    List<Request> narrowed = new ArrayList<>(inOrder(requests, hints));
     for (int i = 0; i < narrowed.size(); i++) {
       Request request = narrowed.get(i);
       Signature method = service.description().method(request.op());
-      if (method.write()
-          && request.outcome() != Outcome.REFUSED
-          && !ModelJudge.wasDropped(request)) {
-        Reruns.Inputs inputs =
-            Objects.requireNonNullElse(reruns.inputsOf(request), ModelJudge.GUESSED_INPUTS);
-        byte[] result =
-            ModelJudge.unlessDropped(
-                () ->
-                    model.write(
-                        ModelJudge.command(method, request), inputs.wallMillis(), inputs.seed()));
+      if (method.write() && tookEffect(request)) {
+        byte[] result = run(model, method, request, reruns);
         if (result != null && !request.answered()) {
           narrowed.set(i, answered(request, method, result));
         }
       }
     }
     return narrowed;
+  }
+
+  private static List<Request> inOrder(List<Request> requests, Hints hints) {
+    return requests.stream()
+        .map(hints::narrow)
+        .sorted(Comparator.comparingLong(Request::startNanos))
+        .toList();
+  }
+
+  private static boolean tookEffect(Request write) {
+    return write.outcome() != Outcome.REFUSED && !ModelJudge.wasDropped(write);
+  }
+
+  private static byte @Nullable [] run(
+      StateMachine model, Signature method, Request write, Reruns reruns) {
+    Reruns.Inputs inputs =
+        Objects.requireNonNullElse(reruns.inputsOf(write), ModelJudge.GUESSED_INPUTS);
+    return ModelJudge.unlessDropped(
+        () -> model.write(ModelJudge.command(method, write), inputs.wallMillis(), inputs.seed()));
+  }
+
+  private static boolean isAnswerOf(
+      StateMachine model, ModelStore store, Signature method, Request read) {
+    byte[] result = ModelJudge.unlessDropped(() -> model.read(ModelJudge.command(method, read)));
+    return store.takeAskedTheTime()
+        || (result != null && isSame(read, answered(read, method, result)));
+  }
+
+  private static boolean isSame(Request one, Request other) {
+    return Objects.equals(one.result(), other.result())
+        && Objects.equals(one.error(), other.error());
   }
 
   private static Request answered(Request write, Signature method, byte[] result) {

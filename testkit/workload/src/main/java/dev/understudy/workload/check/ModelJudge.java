@@ -117,7 +117,14 @@ final class ModelJudge implements Judge {
           finding,
           "the system's time or the service's own randomness, since the same calls come out differently when they run again. Take the given Clock or RandomGenerator, or return false from isOwnModel()");
     }
-    return finding;
+    return finding == null || !finding.certain()
+        ? finding
+        : new Finding(
+            finding.key(),
+            true,
+            finding.message()
+                + " (if it may depend on another key, have a Workload return false from isOwnModel())",
+            finding.requests());
   }
 
   private static Finding undecided(Finding finding, String cause) {

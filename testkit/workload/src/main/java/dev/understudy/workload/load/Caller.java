@@ -5,6 +5,7 @@ import dev.understudy.client.Callback;
 import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
+import dev.understudy.client.Watches;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -30,6 +31,10 @@ final class Caller {
   final RequestLog log = new RequestLog(this::unpack);
   Measurements measurements = new Measurements();
   final Draw draw;
+
+  /** Null unless the workload is an application. */
+  @Nullable Actors actors;
+
   long keysReadBack;
 
   /** Other threads read these three for progress. */
@@ -76,6 +81,11 @@ final class Caller {
 
     @Nullable Runnable onAnswered;
 
+    /** The actor that waits for it, which counts as open in its place. */
+    @Nullable Callback actor;
+
+    boolean outlastsPhases;
+
     @Nullable Open older;
     @Nullable Open newer;
     boolean ended;
@@ -94,7 +104,12 @@ final class Caller {
       if (!ended) {
         long now = clock.getAsLong();
         end(this, outcome, body, now);
-        listener.accept(outcome, now);
+        if (actor != null) {
+          actor.onDone(outcome, body);
+        }
+        if (!outlastsPhases) {
+          listener.accept(outcome, now);
+        }
       }
     }
   }
@@ -130,7 +145,19 @@ final class Caller {
   }
 
   int open() {
-    return open;
+    return actors == null ? open : open + actors.open();
+  }
+
+  Watches watches() {
+    return client.watches();
+  }
+
+  long now() {
+    return clock.getAsLong();
+  }
+
+  void onActionEnded() {
+    listener.accept(Outcome.OK, now());
   }
 
   long openBytes() {
@@ -138,6 +165,10 @@ final class Caller {
   }
 
   void send(String operation, int user, long intended) {
+    if (actors != null) {
+      actors.act(operation, user, intended);
+      return;
+    }
     send(
         load.workload.call(operation, draw.of(user)),
         user,
@@ -147,6 +178,13 @@ final class Caller {
 
   void send(Call call, int user, boolean fills, long intended) {
     send(call, new Open(call, user, fills, intended, clock.getAsLong()));
+  }
+
+  void sendFor(Callback actor, boolean outlastsPhases, Call call, int user, long intended) {
+    Open request = new Open(call, user, false, intended, now());
+    request.actor = actor;
+    request.outlastsPhases = outlastsPhases;
+    send(call, request);
   }
 
   private void send(Call call, Open request) {
@@ -181,7 +219,7 @@ final class Caller {
       newest.newer = request;
     }
     newest = request;
-    open++;
+    open += request.actor == null ? 1 : 0;
     openBytes += call.command.length;
     if (call.method.write()) {
       load.written.add(request.user);
@@ -194,23 +232,40 @@ final class Caller {
   /** Counts a request that was due, but for which there never was room. */
   void skip(String operation, int user, long intended, long now) {
     count(
-        load.workload.call(operation, draw.of(user)).method.write(),
+        actors != null || load.workload.call(operation, draw.of(user)).method.write(),
         Outcome.UNKNOWN,
         intended,
         now);
   }
 
-  /** Records the open requests as of unknown outcome, with their waits so far. */
+  /**
+   * Ends a phase. Its open requests are recorded as of unknown outcome, with their waits so far.
+   */
   void giveUp(long now) {
-    while (newest != null) {
-      end(newest, Outcome.UNKNOWN, NOTHING, Math.max(now, newest.start));
+    listener = (outcome, at) -> {};
+    if (actors != null) {
+      actors.giveUp();
     }
+    endOpen(now, false);
   }
 
   /** Ends what a client that died left open. Its waits end with its last request. */
   void abandon() {
+    if (actors != null) {
+      actors.close();
+    }
     if (newest != null) {
-      giveUp(newest.start);
+      endOpen(newest.start, true);
+    }
+  }
+
+  private void endOpen(long now, boolean all) {
+    for (Open request = newest; request != null; ) {
+      Open older = request.older;
+      if (all || !request.outlastsPhases) {
+        end(request, Outcome.UNKNOWN, NOTHING, Math.max(now, request.start));
+      }
+      request = older;
     }
   }
 
@@ -226,7 +281,7 @@ final class Caller {
     }
     request.older = null;
     request.newer = null;
-    open--;
+    open -= request.actor == null ? 1 : 0;
     openBytes -= request.commandBytes;
     count(request.method.write(), outcome, request.intended, now);
     if (request.fills && outcome == Outcome.OK) {

@@ -89,8 +89,7 @@ public final class Draw {
 
   /** A call of one of the service's methods, with Java values for all its parameters. */
   public Call call(String method, @Nullable Object... arguments) {
-    TypedMethod typed = load.method(method);
-    return new Call(typed.signature(), typed.key(arguments), typed.encode(arguments), 0);
+    return load.encode(load.method(method), arguments);
   }
 
   /**

@@ -3,6 +3,8 @@ package dev.understudy.workload.load;
 import dev.understudy.client.Client;
 import dev.understudy.env.Environment;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.Contract;
+import dev.understudy.service.Signature;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.workload.check.Checker;
 import dev.understudy.workload.check.Hints;
@@ -18,6 +20,7 @@ import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.ScenarioException;
 import dev.understudy.workload.scenario.Traffic;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +33,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +57,8 @@ public final class Load {
   private final double allWeight;
   private final long seed;
   private final Map<String, TypedMethod> methods = new HashMap<>();
+  private final Map<Method, TypedMethod> byJavaMethod = new HashMap<>();
+  private Contract callersContract;
 
   /** By client, then by life, so that the order does not depend on threads. */
   private final Map<Long, LoadDriver> drivers = new ConcurrentSkipListMap<>();
@@ -94,7 +100,31 @@ public final class Load {
             : scenario.origin().calls().stream()
                 .map(call -> RealCalls.encode(call, service.description()))
                 .toList();
-    service.contract().methods().forEach(method -> methods.put(method.signature().name(), method));
+    callersContract = service.contract();
+    callWith(callersContract);
+  }
+
+  /**
+   * For a workload that is built on a later version of the service, and so passes that version's
+   * records.
+   */
+  public void callWith(Contract later) {
+    callersContract = later;
+    methods.clear();
+    byJavaMethod.clear();
+    for (TypedMethod method : later.methods()) {
+      methods.put(method.signature().name(), method);
+      byJavaMethod.put(method.javaMethod(), method);
+    }
+  }
+
+  public boolean isApplication() {
+    return workload instanceof Application;
+  }
+
+  /** Counts an application's check as not made, if it has failed. */
+  public void excuseFailedCheck() {
+    actors().forEach(Actors::excuseFailedCheck);
   }
 
   /** How many clients this part has. */
@@ -122,9 +152,14 @@ public final class Load {
     return driver;
   }
 
+  /** Ends what is still open, which frees the threads of an application's actors. */
+  public void abandon() {
+    drivers.values().forEach(driver -> driver.caller.abandon());
+  }
+
   /** Every request. Those that are still open become unknown. */
   public History history() {
-    drivers.values().forEach(driver -> driver.caller.abandon());
+    abandon();
     Map<String, String> settings = new TreeMap<>();
     service.description().settings().stream()
         .filter(choice -> !choice.isDefault())
@@ -157,6 +192,7 @@ public final class Load {
     if (verdict == null) {
       Checker checker = new Checker(reruns, workload, hints);
       verdict = revision == null ? checker.check(history()) : checker.check(history(), revision);
+      verdict = verdict.plus(new Verdict(0, actors().flatMap(each -> each.findings()).toList()));
     }
     return verdict;
   }
@@ -178,11 +214,16 @@ public final class Load {
         .withViolations(checked.violations());
   }
 
-  /** Those whose read-back got no answer, or was never sent. */
+  /** Those whose read-back got no answer, or was never sent. An application's check is one too. */
   private long unreadKeys() {
     long realKeys = realCalls.stream().map(each -> each.call().key).distinct().count();
     long read = drivers.values().stream().mapToLong(driver -> driver.caller.keysReadBack).sum();
-    return Math.max(0, written.count() + realKeys - read);
+    boolean unchecked = isApplication() && actors().noneMatch(Actors::hasChecked);
+    return Math.max(unchecked ? 1 : 0, written.count() + realKeys - read);
+  }
+
+  private Stream<Actors> actors() {
+    return drivers.values().stream().flatMap(driver -> Stream.ofNullable(driver.caller.actors));
   }
 
   /** A round's figures, without a verdict. */
@@ -197,7 +238,34 @@ public final class Load {
 
   TypedMethod method(String name) {
     TypedMethod method = methods.get(name);
-    return method != null ? method : service.contract().method(name);
+    return method != null ? method : callersContract.method(name);
+  }
+
+  @Nullable TypedMethod callersMethod(Method method) {
+    return byJavaMethod.get(method);
+  }
+
+  Contract callersContract() {
+    return callersContract;
+  }
+
+  /** Makes a call that the cluster's first version can take. */
+  Call encode(TypedMethod typed, @Nullable Object[] arguments) {
+    byte[] command = typed.encode(arguments);
+    if (callersContract == service.contract()) {
+      return new Call(typed.signature(), typed.key(arguments), command, 0);
+    }
+    Signature first = service.description().method(typed.signature().name());
+    return new Call(
+        first, typed.key(arguments), first.encodePlain(first.plainArguments(command)), 0);
+  }
+
+  @SuppressWarnings(
+      "unchecked") // Its actors get the service's interface, which is what it asks for.
+  @Nullable Application<Object> application() {
+    return workload instanceof Application<?> application
+        ? (Application<Object>) application
+        : null;
   }
 
   /** What sets this load's keys apart from earlier ones, or 0. */

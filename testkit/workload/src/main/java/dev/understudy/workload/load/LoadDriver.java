@@ -52,6 +52,8 @@ public final class LoadDriver {
     this.random = random;
     caller = new Caller(load, load.part.global(index), client, clock, new Draw(load, random));
     logs.add(caller.log);
+    Application<Object> application = load.application();
+    caller.actors = application == null ? null : new Actors(application, load, caller, env);
     realCalls = new RealCalls(load, index, caller);
   }
 
@@ -92,13 +94,17 @@ public final class LoadDriver {
   }
 
   private void fill(int user) {
-    caller.send(load.filler, user, Long.MIN_VALUE);
+    if (caller.actors == null) {
+      caller.send(load.filler, user, Long.MIN_VALUE);
+    } else {
+      caller.actors.prepare(user);
+    }
   }
 
   /** Goes round this client's users, with so many messages to each in a round. */
   private void preload(FixedWork.Pace pace, int perRound, Filler filler, Runnable done) {
     long users = (load.users - index + load.clients() - 1L) / load.clients();
-    long rounds = (traffic.preload() + perRound - 1L) / perRound;
+    long rounds = caller.actors != null ? 1 : (traffic.preload() + perRound - 1L) / perRound;
     PrimitiveIterator.OfLong turns = LongStream.range(0, users * rounds).iterator();
     new FixedWork(
             env,
@@ -132,6 +138,9 @@ public final class LoadDriver {
     // A client that starts again after a fault does not make up for the time that it was down.
     long from = Math.max(warmupStartNanos, clock.getAsLong());
     caller.measure(zero, end);
+    if (caller.actors != null) {
+      caller.actors.serve(index % load.users);
+    }
     List<Arrivals> streams = new ArrayList<>();
     streams.add(
         new Arrivals(
@@ -201,6 +210,24 @@ public final class LoadDriver {
             },
             done)
         .start();
+  }
+
+  /** Has the first client make an application's check, after the read-back. */
+  public void check(Runnable done) {
+    Actors actors = caller.actors;
+    if (actors == null || index > 0) {
+      done.run();
+      return;
+    }
+    actors.check();
+    new FixedWork(env, caller, clock, FixedWork.Pace.GENTLE, () -> false, done).start();
+  }
+
+  /** Kills an application's actors, as the death of this client's process would. */
+  public void killActors() {
+    if (caller.actors != null) {
+      caller.actors.kill();
+    }
   }
 
   /** Adds what it has measured so far, and returns the sum. */
