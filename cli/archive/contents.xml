@@ -16,6 +16,7 @@
         <include>*.md</include>
         <include>LICENSE</include>
         <include>bin/*.options</include>
+        <include>deploy/**</include>
         <include>docs/**</include>
         <include>examples/wallet/pom.xml</include>
         <include>examples/wallet/src/**</include>
