@@ -155,6 +155,6 @@ final class NettyNetwork implements Network {
   }
 
   void close() {
-    names.close();
+    names.close(); obituaries.close();
   }
 }

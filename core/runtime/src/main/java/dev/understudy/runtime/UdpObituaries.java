@@ -1,16 +1,13 @@
 package dev.understudy.runtime;
 
+import java.util.concurrent.Semaphore;
+import java.net.SocketException;
+import java.net.DatagramSocket;
+import java.net.DatagramPacket;
+import java.io.IOException;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Obituaries;
-import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBufUtil;
-import io.netty.buffer.UnpooledByteBufAllocator;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.epoll.EpollDatagramChannel;
-import io.netty.channel.socket.DatagramPacket;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
@@ -19,9 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One loop's obituaries. They come as datagrams to the number of its TCP port. */
 final class UdpObituaries implements Obituaries {
-  private final Loop loop;
+  private static final int MOST_QUEUED = 64;
+
+private final Semaphore turns = new Semaphore(MOST_QUEUED);
+private final Loop loop;
   private final RuntimeOptions options;
-  volatile @Nullable Companion companion;
+  private volatile @Nullable DatagramSocket socket;
+volatile @Nullable Companion companion;
 
   UdpObituaries(Loop loop, RuntimeOptions options) {
     this.loop = loop;
@@ -42,35 +43,40 @@ final class UdpObituaries implements Obituaries {
     }
   }
 
+  /** A second kind of channel on the loop would throw away Netty's compiled code at a failover. */
   @Override
   public void listen(LongConsumer onEnded) {
-    InetSocketAddress address =
-        options.security().bindable(Objects.requireNonNull(options.listen()));
+    InetSocketAddress address = options.security().bindable(Objects.requireNonNull(options.listen()));
+    try {
+      DatagramSocket bound = new DatagramSocket(address);
+      socket = bound;
+      OwnThreads.factory(options.name() + "-obituaries").newThread(() -> receive(bound, onEnded)).start();
+    } catch (SocketException taken) {
+      loop.log(Environment.Level.WARN, "cannot listen on UDP port %d, so a peer's death will be noticed later: %s".formatted(address.getPort(), taken.getMessage()));
+    }
+  }
+
+  private void receive(DatagramSocket from, LongConsumer onEnded) {
+    byte[] secret = new byte[Companion.SECRET_BYTES];
     // Loads the code of the hash now, and not in a failover.
-    var unused = Companion.sealOf(new byte[0]);
-    new Bootstrap()
-        .group(loop.netty())
-        .channel(EpollDatagramChannel.class)
-        .option(ChannelOption.ALLOCATOR, UnpooledByteBufAllocator.DEFAULT)
-        .handler(
-            new SimpleChannelInboundHandler<DatagramPacket>() {
-              @Override
-              protected void channelRead0(ChannelHandlerContext context, DatagramPacket packet) {
-                if (packet.content().readableBytes() == Companion.SECRET_BYTES) {
-                  long seal = Companion.sealOf(ByteBufUtil.getBytes(packet.content()));
-                  loop.guard(() -> onEnded.accept(seal));
-                }
-              }
-            })
-        .bind(address)
-        .addListener(
-            bound -> {
-              if (!bound.isSuccess()) {
-                loop.log(
-                    Environment.Level.WARN,
-                    "cannot listen on UDP port %d, so a peer's death will be noticed later: %s"
-                        .formatted(address.getPort(), bound.cause().getMessage()));
-              }
-            });
+    var unused = Companion.sealOf(secret);
+    try {
+      while (true) {
+        from.receive(new DatagramPacket(secret, secret.length));
+        long seal = Companion.sealOf(secret);
+        // Anyone may send datagrams, so a flood of them must not pile up on the loop.
+        turns.acquireUninterruptibly();
+        loop.execute(() -> { turns.release(); onEnded.accept(seal); });
+      }
+    } catch (IOException closed) {
+      // Deaths are then noticed by their time-outs.
+    }
+  }
+
+  void close() {
+    DatagramSocket open = socket;
+    if (open != null) {
+      open.close();
+    }
   }
 }
