@@ -88,6 +88,15 @@ public interface Environment {
   /** For how long the loop, and then each worker that has started, has had work so far. */
   long[] busyNanos();
 
+  /**
+   * For how long some worker has been in one and the same wait for the disk, as far as calls of
+   * this have seen it. A wait for a lock, a core or a store's upkeep is none. Asking may cost
+   * system calls.
+   */
+  default long diskWaitNanos() {
+    return 0;
+  }
+
   Network network();
 
   Disk disk();

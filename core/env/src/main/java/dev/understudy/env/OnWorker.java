@@ -62,6 +62,11 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
+  public long diskWaitNanos() {
+    return loop.diskWaitNanos();
+  }
+
+  @Override
   public double heapShare() {
     return loop.heapShare();
   }

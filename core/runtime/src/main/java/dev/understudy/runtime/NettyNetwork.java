@@ -155,6 +155,7 @@ final class NettyNetwork implements Network {
   }
 
   void close() {
-    names.close(); obituaries.close();
+    names.close();
+    obituaries.close();
   }
 }

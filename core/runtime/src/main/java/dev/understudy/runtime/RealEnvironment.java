@@ -213,6 +213,12 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
+  public long diskWaitNanos() {
+    long now = nanos();
+    return workers.stream().mapToLong(worker -> worker.diskWaitNanos(now)).max().orElse(0);
+  }
+
+  @Override
   public double heapShare() {
     return Heap.longLivedShare();
   }

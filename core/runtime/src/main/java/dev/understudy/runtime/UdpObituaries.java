@@ -1,16 +1,16 @@
 package dev.understudy.runtime;
 
-import java.util.concurrent.Semaphore;
-import java.net.SocketException;
-import java.net.DatagramSocket;
-import java.net.DatagramPacket;
-import java.io.IOException;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Obituaries;
+import java.io.IOException;
+import java.net.DatagramPacket;
+import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
+import java.net.SocketException;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
 final class UdpObituaries implements Obituaries {
   private static final int MOST_QUEUED = 64;
 
-private final Semaphore turns = new Semaphore(MOST_QUEUED);
-private final Loop loop;
+  private final Semaphore turns = new Semaphore(MOST_QUEUED);
+  private final Loop loop;
   private final RuntimeOptions options;
   private volatile @Nullable DatagramSocket socket;
-volatile @Nullable Companion companion;
+  volatile @Nullable Companion companion;
 
   UdpObituaries(Loop loop, RuntimeOptions options) {
     this.loop = loop;
@@ -46,13 +46,19 @@ volatile @Nullable Companion companion;
   /** A second kind of channel on the loop would throw away Netty's compiled code at a failover. */
   @Override
   public void listen(LongConsumer onEnded) {
-    InetSocketAddress address = options.security().bindable(Objects.requireNonNull(options.listen()));
+    InetSocketAddress address =
+        options.security().bindable(Objects.requireNonNull(options.listen()));
     try {
       DatagramSocket bound = new DatagramSocket(address);
       socket = bound;
-      OwnThreads.factory(options.name() + "-obituaries").newThread(() -> receive(bound, onEnded)).start();
+      OwnThreads.factory(options.name() + "-obituaries")
+          .newThread(() -> receive(bound, onEnded))
+          .start();
     } catch (SocketException taken) {
-      loop.log(Environment.Level.WARN, "cannot listen on UDP port %d, so a peer's death will be noticed later: %s".formatted(address.getPort(), taken.getMessage()));
+      loop.log(
+          Environment.Level.WARN,
+          "cannot listen on UDP port %d, so a peer's death will be noticed later: %s"
+              .formatted(address.getPort(), taken.getMessage()));
     }
   }
 
@@ -66,7 +72,11 @@ volatile @Nullable Companion companion;
         long seal = Companion.sealOf(secret);
         // Anyone may send datagrams, so a flood of them must not pile up on the loop.
         turns.acquireUninterruptibly();
-        loop.execute(() -> { turns.release(); onEnded.accept(seal); });
+        loop.execute(
+            () -> {
+              turns.release();
+              onEnded.accept(seal);
+            });
       }
     } catch (IOException closed) {
       // Deaths are then noticed by their time-outs.

@@ -1,8 +1,10 @@
 package dev.understudy.runtime;
 
 import dev.understudy.env.Stopwatch;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +14,7 @@ final class Worker implements Executor {
   final Stopwatch busy = new Stopwatch();
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
+  private final List<DiskWait> waits = new CopyOnWriteArrayList<>();
   private final String name;
   private volatile @Nullable Leash current;
 
@@ -48,7 +51,22 @@ final class Worker implements Executor {
     }
   }
 
+  /** Threads that were left to a slow call count too. It is for the loop. */
+  long diskWaitNanos(long nowNanos) {
+    return waits.stream().mapToLong(wait -> wait.nanos(nowNanos)).max().orElse(0);
+  }
+
   private void serve() {
+    DiskWait wait = DiskWait.ofThisThread();
+    waits.add(wait);
+    try {
+      runTasks();
+    } finally {
+      waits.remove(wait);
+    }
+  }
+
+  private void runTasks() {
     while (Thread.currentThread().equals(current)) {
       try {
         if (tasks.isEmpty()) {

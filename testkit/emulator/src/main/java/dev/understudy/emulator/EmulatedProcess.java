@@ -226,6 +226,11 @@ final class EmulatedProcess implements Environment {
   }
 
   @Override
+  public long diskWaitNanos() {
+    return workers.diskWaitNanos();
+  }
+
+  @Override
   public Network network() {
     return sockets;
   }

@@ -17,6 +17,7 @@ public final class Machine {
   private static final int NO_ZONE = -1;
 
   private static final int PORT = 7000;
+  private static final long LONG_BLOCK_NANOS = 1_000_000_000;
   private static final int SEQUENCE_BITS = 43;
 
   final World world;
@@ -58,6 +59,7 @@ public final class Machine {
   private final Address address;
   private final Clock clock;
   private final Drive drive;
+  private boolean diskBlocksWorkers;
   private long nextOrder;
   private long nextLetter;
 
@@ -189,9 +191,20 @@ public final class Machine {
 
   /** Called from offloaded work: its result, and all work behind it, comes this much later. */
   public void blockWorker(long nanos) {
-    if (process != null) {
+    if (process == null) {
+      return;
+    }
+    if (diskBlocksWorkers
+        || (nanos >= LONG_BLOCK_NANOS && process.rarely("a worker's long wait is for the disk"))) {
+      process.workers.hang(nanos);
+    } else {
       process.workers.block(nanos);
     }
+  }
+
+  /** Makes the kernel show such waits to be for the disk, as when a read hangs. */
+  public void blameDiskForBlocks() {
+    diskBlocksWorkers = true;
   }
 
   /** Ends such a wait early. */

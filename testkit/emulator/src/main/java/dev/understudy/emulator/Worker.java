@@ -18,6 +18,8 @@ final class Worker {
   private final EmulatedProcess process;
   private long freeAt;
   private long blockedNanos;
+  private long hangsFromNanos;
+  private long hangsUntilNanos;
   private @Nullable Timer unblocking;
 
   /** The result of the work that is blocked, and then the work behind it. */
@@ -41,6 +43,20 @@ final class Worker {
 
   long blockedNanos() {
     return blockedNanos;
+  }
+
+  /** Of several waits in one piece of work, only the first is seen. */
+  void hang(long nanos) {
+    if (hangsUntilNanos == 0) {
+      hangsFromNanos = process.nanos() + blockedNanos;
+      hangsUntilNanos = hangsFromNanos + nanos;
+    }
+    block(nanos);
+  }
+
+  long diskWaitNanos() {
+    long now = process.nanos();
+    return now < hangsUntilNanos ? Math.max(0, now - hangsFromNanos) : 0;
   }
 
   void unblock() {
@@ -68,6 +84,7 @@ final class Worker {
 
   private void release() {
     List<Runnable> due = held;
+    hangsUntilNanos = 0;
     held = null;
     busy.stop(process.nanos());
     unblocking = null;

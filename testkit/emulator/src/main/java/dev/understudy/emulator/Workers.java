@@ -45,6 +45,15 @@ final class Workers {
     return workers.stream().mapToLong(worker -> worker.busy.totalNanos(process.nanos()));
   }
 
+  /** As {@link #block}, in one wait for the disk. */
+  void hang(long nanos) {
+    running.hang(nanos);
+  }
+
+  long diskWaitNanos() {
+    return workers.stream().mapToLong(Worker::diskWaitNanos).max().orElse(0);
+  }
+
   void unblock() {
     workers.forEach(Worker::unblock);
   }

@@ -71,6 +71,20 @@ class StoreFaultsTest {
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
+  void aReadThatHangsInTheKernelCostsHalfASecond(long seed) {
+    try (Story story = storyWithStoredMessages(seed)) {
+      int hung = story.primary();
+      story.node(hung).blameDiskForBlocks();
+      store(story, hung).slow(Duration.ofDays(1).toNanos());
+      long start = story.world.nanos();
+      assertEquals(messages(40), story.client.bodies());
+      long millis = (story.world.nanos() - start) / 1_000_000;
+      assertTrue(millis > 450 && millis < 600, millis + " ms");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
   void aPrimaryWhoseStoreHangsIsReplacedAndComesBackWithoutACopy(long seed) {
     try (Story story = storyWithStoredMessages(seed)) {
       int stalled = story.primary();

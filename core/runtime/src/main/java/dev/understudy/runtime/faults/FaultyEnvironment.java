@@ -138,6 +138,11 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
+  public long diskWaitNanos() {
+    return real.diskWaitNanos();
+  }
+
+  @Override
   public double heapShare() {
     return real.heapShare();
   }

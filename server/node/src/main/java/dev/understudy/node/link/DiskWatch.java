@@ -99,10 +99,11 @@ final class DiskWatch {
     // A wait that began before this node's own pause says nothing about its store.
     long stalledNanos = clock.justWoke() ? 0 : state.stalledNanos();
     storeNanos = Math.max(stalledNanos, storeNanos - tickNanos);
-    // A store stalls for its compactions under load, so it gets longer than the log unless it
-    // fails.
+    // Load makes a store slow, and makes it wait for its compactions. It does not make it fail, or
+    // keep one read from returning.
+    boolean broken = state.isFailing() ? stalledNanos > earliestNanos : hangs(stalledNanos);
     storeStopped =
-        stalledNanos > (state.isFailing() ? earliestNanos : STORE_STALLS * limitNanos)
+        (broken || stalledNanos > STORE_STALLS * limitNanos)
             && (storeStopped || isStoreOutdone(stalledNanos, peers));
     if (isStopped() && !wasStopped) {
       env.log(
@@ -112,6 +113,11 @@ final class DiskWatch {
                   logStopped ? "log" : "store",
                   (logStopped ? waitNanos : stalledNanos) / 1_000_000));
     }
+  }
+
+  /** The kernel is asked only from the second tick of a stall on. */
+  private boolean hangs(long stalledNanos) {
+    return stalledNanos > tickNanos && env.diskWaitNanos() > earliestNanos - 2 * tickNanos;
   }
 
   private void timeSyncs(long awake, List<Link> peers) {

@@ -53,6 +53,11 @@ public abstract class TapedEnvironment implements Environment {
   }
 
   @Override
+  public long diskWaitNanos() {
+    return tape.number(Item.BUSY_NANOS, () -> world().diskWaitNanos());
+  }
+
+  @Override
   public double heapShare() {
     return Double.longBitsToDouble(
         tape.number(Item.HEAP_SHARE, () -> Double.doubleToLongBits(world().heapShare())));
