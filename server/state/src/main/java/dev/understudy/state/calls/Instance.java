@@ -27,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * again: its fields may hold what was dropped, and its thread may still be running.
  */
 final class Instance {
+  private static final int DEAR_BYTES = 64 << 10;
+
   final Uncommitted rows;
   final Outgoing outgoing = new Outgoing();
   private final CallHost shared;
@@ -35,6 +37,11 @@ final class Instance {
   private @Nullable StateMachine machine;
   private @Nullable Schema schema;
   private Seat seat = new Seat();
+
+  /** Whether its first call read much, as one that fills the service's fields does. */
+  boolean isDear;
+
+  private boolean hasRun;
 
   Instance(CallHost shared, Groups applied, Pending pending) {
     this.shared = shared;
@@ -91,6 +98,14 @@ final class Instance {
       throw new VersionGap(thrown.detail());
     }
     throw new Invocation.Breach(Dropped.BY_EXCEPTION + thrown.getMessage());
+  }
+
+  /** A call has ended, after reading so many bytes of rows. */
+  void onRan(long readBytes) {
+    if (!hasRun) {
+      hasRun = true;
+      isDear = readBytes > DEAR_BYTES;
+    }
   }
 
   /** Says where its next call will be found. */
