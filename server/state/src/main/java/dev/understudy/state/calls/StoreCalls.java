@@ -59,6 +59,11 @@ public final class StoreCalls {
       found.add(this);
     }
 
+    /** The same, or null if that would have to read the disk. */
+    default @Nullable PartitionMachine machineAtHand() {
+      return machine();
+    }
+
     /** Says whether the call's rows may end it with a {@link Miss}. */
     default void beforeCall(boolean mayMiss) {}
 

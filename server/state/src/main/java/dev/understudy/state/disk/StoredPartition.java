@@ -2,11 +2,14 @@ package dev.understudy.state.disk;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.cache.RowCache;
+import dev.understudy.state.cache.Warming;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.work.Track;
 import java.io.IOException;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The worker's side of one partition's state. Its constructor runs on the loop. */
@@ -58,6 +61,29 @@ final class StoredPartition implements StoreCalls.Backing {
       machine = engine.host.machine(this::rows, written, ids);
     }
     return machine;
+  }
+
+  @Override
+  public void listParts(List<Object> found) {
+    found.add(this);
+    if (rows != null) {
+      found.add(rows);
+      rows.cache.listParts(found);
+    }
+  }
+
+  @Override
+  public @Nullable PartitionMachine machineAtHand() {
+    return machine;
+  }
+
+  /** A {@link dev.understudy.state.calls.Prefetch.GroupWarmer}. */
+  static int warm(StoreCalls.Backing[] backings, byte[][] names, int count) {
+    RowCache[] caches = new RowCache[count];
+    for (int i = 0; i < count; i++) {
+      caches[i] = ((StoredPartition) backings[i]).rows().cache;
+    }
+    return Warming.ofGroups(caches, names, count);
   }
 
   @Override
@@ -136,7 +162,8 @@ final class StoredPartition implements StoreCalls.Backing {
 
   CachedRows rows() {
     if (rows == null) {
-      rows = new CachedRows(engine, area, written.index() > 0);
+      boolean isStored = written.index() > 0;
+      rows = new CachedRows(new RowCache(engine.arena, engine.tableSeed, !isStored), new StoredRows(engine.store, area, isStored), engine.fetches);
     }
     return rows;
   }
