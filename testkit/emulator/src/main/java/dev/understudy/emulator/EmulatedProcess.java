@@ -221,6 +221,11 @@ final class EmulatedProcess implements Environment {
   }
 
   @Override
+  public <T> void offloadRead(Supplier<T> work, Consumer<T> then) {
+    workers.offloadRead(work, then);
+  }
+
+  @Override
   public long[] busyNanos() {
     return LongStream.concat(LongStream.of(loopNanos), workers.busyNanos()).toArray();
   }

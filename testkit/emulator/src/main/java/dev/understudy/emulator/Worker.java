@@ -41,6 +41,10 @@ final class Worker {
     blockedNanos += nanos;
   }
 
+  boolean isFree() {
+    return held == null && freeAt <= process.machine.shard.now;
+  }
+
   long blockedNanos() {
     return blockedNanos;
   }

@@ -8,6 +8,9 @@ import java.util.stream.LongStream;
 
 /** A process's workers. Each draws its own delays, so their work interleaves in every order. */
 final class Workers {
+  private static final int READERS = 16;
+
+  private final List<Worker> readers = new ArrayList<>(0);
   private final EmulatedProcess process;
   private final List<Worker> workers = new ArrayList<>(1);
   private Worker running;
@@ -22,7 +25,19 @@ final class Workers {
     while (workers.size() <= number) {
       workers.add(new Worker(process));
     }
-    Worker worker = workers.get(number);
+    offload(workers.get(number), work, then);
+  }
+
+  /** Takes a reader that is not blocked, if there is one. */
+  <T> void offloadRead(Supplier<T> work, Consumer<T> then) {
+    if (readers.size() < READERS) {
+      readers.add(new Worker(process));
+    }
+    Worker reader = readers.stream().filter(Worker::isFree).findFirst().orElse(readers.get(0));
+    offload(reader, work, then);
+  }
+
+  private <T> void offload(Worker worker, Supplier<T> work, Consumer<T> then) {
     worker.offload(
         () -> {
           running = worker;
@@ -56,5 +71,6 @@ final class Workers {
 
   void unblock() {
     workers.forEach(Worker::unblock);
+    readers.forEach(Worker::unblock);
   }
 }

@@ -126,7 +126,7 @@ class RecoverTest {
 
   /** Another partition's writes find the store damaged, just after the source has been asked. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3})
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void aSourceThatIsFoundDamagedAtTheLastMomentDoesNotStartEmpty(long seed) {
     try (Story story = Story.withSmallLog(seed, "disk", "2KB", "fleet.partitions", 2)) {
       int partition = story.config().partition();
@@ -157,7 +157,8 @@ class RecoverTest {
       story.world.after(
           Duration.ofMillis(100),
           () -> {
-            IntStream.range(0, 20)
+            // So many that the first compaction meets one, and that the partition has one.
+            IntStream.range(0, 400)
                 .forEach(
                     block -> story.cluster.nodes.get(source).stores.get(0).damageABlock(() -> {}));
             IntStream.range(0, 2000)

@@ -34,7 +34,7 @@ class StoreFaultsTest {
       long version = story.config().version();
       String other = userLedByAnother(story);
       store(story, stalled).slow(Duration.ofDays(1).toNanos());
-      StoryClient.Pending waiting = story.client.send("list", Story.USER, 5);
+      StoryClient.Pending waiting = story.client.send("list", Story.USER, 40);
       long heartbeats = story.count(sent(Heartbeat.class).on(story.node(stalled)));
       for (long id = 1; id <= 20; id++) {
         long start = story.world.nanos();
@@ -46,8 +46,39 @@ class StoreFaultsTest {
       assertNull(waiting.outcome);
       assertTrue(story.count(sent(Heartbeat.class).on(story.node(stalled))) >= heartbeats + 2 * 15);
       endStall(story, stalled);
-      assertEquals(5, ((List<?>) waiting.result()).size());
+      assertEquals(40, ((List<?>) waiting.result()).size());
       assertEquals(version, story.config().version());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "own", "key"})
+  void aCallThatWaitsForTheDiskHoldsUpOnlyItsOwnPartition(String inboxState) {
+    try (Story story =
+        Story.withSmallLog(1, "disk", "64KB", "fleet.partitions", 12, "settings.inbox_state", inboxState)) {
+      List<String> users = IntStream.range(0, 100).mapToObj(number -> "u" + number).toList();
+      for (int round = 0; round < 12; round++) {
+        users.forEach(user -> story.client.send("append", user, "x".repeat(900)).result());
+      }
+      IntStream.range(0, 3).forEach(each -> story.stop(each, Machine::kill));
+      IntStream.range(0, 3).forEach(story::start);
+      story.run(ofSeconds(20));
+      int node = story.primary();
+      List<String> led = users.stream().filter(user -> story.config(user).primary().node() == node).toList();
+      String cold = led.get(0);
+      String warm =
+          led.stream()
+              .filter(user -> story.config(user).partition() != story.config(cold).partition())
+              .findFirst()
+              .orElseThrow();
+      assertEquals(12, story.client.send("unread", warm).result());
+
+      store(story, node).slow(ofMillis(200).toNanos());
+      StoryClient.Pending waiting = story.client.send("list", cold, 12);
+      story.run(ofMillis(10));
+      assertEquals(12, story.client.send("unread", warm).result());
+      assertNull(waiting.outcome);
+      assertEquals(12, ((List<?>) waiting.result()).size());
     }
   }
 

@@ -29,7 +29,7 @@ class WorkersTest {
               .findFirst()
               .orElseThrow();
       story.cluster.nodes.get(node).stores.get(stalled).slow(ofDays(1).toNanos());
-      StoryClient.Pending waiting = story.client.send("list", Story.USER, 5);
+      StoryClient.Pending waiting = story.client.send("list", Story.USER, 40);
       story.run(ofSeconds(1).dividedBy(10));
       assertEquals(2L, story.client.send("append", other, "hi").result());
       assertEquals(node, story.config(other).primary().node());
