@@ -94,10 +94,7 @@ public final class NodeCommand implements Callable<Integer> {
         settings.text("logged_by", service.isInbox() ? Versions.name(Versions.UNNAMED) : "");
     MemoryBudget memory = MemoryBudget.ofThisProcess(loops, workers);
     memory.requireEnough(onDisk);
-    StateSettings state =
-        memory
-            .fit(Tuning.state(settings))
-            .withLoggedBy(loggedBy);
+    StateSettings state = memory.fit(Tuning.state(settings)).withLoggedBy(loggedBy);
     List<NodeOptions> options =
         IntStream.range(0, loops)
             .mapToObj(

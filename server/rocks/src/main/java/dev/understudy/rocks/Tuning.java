@@ -105,7 +105,9 @@ final class Tuning implements AutoCloseable {
   /** Takes what the store may use outside the heap. */
   Tuning(long memoryBytes) {
     cache = new LRUCache(memoryBytes / CACHE_SHARE, 2, false, INDEX_SHARE);
-    options.setTableFormatConfig(tables()).setWriteBufferSize(Math.min(LARGEST_MEMTABLE_BYTES, memoryBytes / MEMTABLE_SHARE));
+    options
+        .setTableFormatConfig(tables())
+        .setWriteBufferSize(Math.min(LARGEST_MEMTABLE_BYTES, memoryBytes / MEMTABLE_SHARE));
     checkedUnflushedBytes = options.writeBufferSize() * 4 / 3;
     countStores(1);
   }

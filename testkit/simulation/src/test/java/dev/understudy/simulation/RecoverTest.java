@@ -161,9 +161,13 @@ class RecoverTest {
             IntStream.range(0, 400)
                 .forEach(
                     block -> story.cluster.nodes.get(source).stores.get(0).damageABlock(() -> {}));
-            IntStream.range(0, 2000)
-                .forEach(i -> story.client.send("append", other, "x".repeat(500)));
           });
+      // Only a write that follows a flush meets the damage, so writes go on past the next flush.
+      for (int sent = 0; sent < 2000; sent++) {
+        story.world.after(
+            Duration.ofMillis(100 + sent / 6),
+            () -> story.client.send("append", other, "x".repeat(500)));
+      }
       operator.ask(new Recover(partition, offer.version()), Reply.class);
       assertTrue(
           story.count(

@@ -55,7 +55,8 @@ class StoreFaultsTest {
   @ValueSource(strings = {"store", "own", "key"})
   void aCallThatWaitsForTheDiskHoldsUpOnlyItsOwnPartition(String inboxState) {
     try (Story story =
-        Story.withSmallLog(1, "disk", "64KB", "fleet.partitions", 12, "settings.inbox_state", inboxState)) {
+        Story.withSmallLog(
+            1, "disk", "64KB", "fleet.partitions", 12, "settings.inbox_state", inboxState)) {
       List<String> users = IntStream.range(0, 100).mapToObj(number -> "u" + number).toList();
       for (int round = 0; round < 12; round++) {
         users.forEach(user -> story.client.send("append", user, "x".repeat(900)).result());
@@ -64,7 +65,8 @@ class StoreFaultsTest {
       IntStream.range(0, 3).forEach(story::start);
       story.run(ofSeconds(20));
       int node = story.primary();
-      List<String> led = users.stream().filter(user -> story.config(user).primary().node() == node).toList();
+      List<String> led =
+          users.stream().filter(user -> story.config(user).primary().node() == node).toList();
       String cold = led.get(0);
       String warm =
           led.stream()

@@ -241,7 +241,8 @@ final class Page {
     if (length == Long.BYTES) {
       Words.set(target, at, memory.getLong(slot(index)));
     } else {
-      memory.get(length < LONG_KEY ? slot(index) : dataAt(index) + Integer.BYTES, target, at, length);
+      memory.get(
+          length < LONG_KEY ? slot(index) : dataAt(index) + Integer.BYTES, target, at, length);
     }
   }
 

@@ -75,7 +75,12 @@ final class Pages {
     }
     Directory directory = spot.directory();
     int flags = directory == null && hasEveryGroup ? Page.ABSENT | Page.GAP_IS_EMPTY : 0;
-    Page page = newPage(group, spot.start(), flags, Math.min(roomBytes + 2 * LEAST_SLACK_BYTES, arena.pageBytes));
+    Page page =
+        newPage(
+            group,
+            spot.start(),
+            flags,
+            Math.min(roomBytes + 2 * LEAST_SLACK_BYTES, arena.pageBytes));
     if (directory == null) {
       index.add(group.hash(), page.address);
     } else {

@@ -234,7 +234,8 @@ public final class RowCache {
     synchronized (arena) {
       int leftBytes = 0;
       for (int row = 0; row < stored.keys().size(); row++) {
-        leftBytes += Page.entryBytes(stored.keys().get(row).length, stored.values().get(row).length);
+        leftBytes +=
+            Page.entryBytes(stored.keys().get(row).length, stored.values().get(row).length);
       }
       for (int row = 0; row < stored.keys().size(); row++) {
         byte[] key = stored.keys().get(row);
@@ -318,7 +319,8 @@ public final class RowCache {
     synchronized (arena) {
       warmth += Warming.ofHashes(arena, pages.index, dirtyHashes, dirtyCount);
       List<Changed> groups = new ArrayList<>(dirtyCount);
-      forEachDirtyGroup(dirty -> groups.add(new Changed(prefixOf.apply(dirty.get(0).name()), dirty)));
+      forEachDirtyGroup(
+          dirty -> groups.add(new Changed(prefixOf.apply(dirty.get(0).name()), dirty)));
       groups.sort(Comparator.comparing(Changed::prefix, Arrays::compareUnsigned));
       byte[] key = new byte[64];
       for (Changed group : groups) {

@@ -5,8 +5,8 @@ import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.cache.Arena;
 import dev.understudy.state.calls.CallHost;
-import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.calls.Prefetch;
+import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
@@ -216,7 +216,9 @@ public final class DiskEngine implements Engine {
 
   @Override
   public long stalledNanos() {
-    return full ? env.nanos() - fullSinceNanos : Math.max(queue.stalledNanos(), fetches.stalledNanos());
+    return full
+        ? env.nanos() - fullSinceNanos
+        : Math.max(queue.stalledNanos(), fetches.stalledNanos());
   }
 
   @Override

@@ -119,7 +119,9 @@ final class DiskState implements LiveState {
       onDurable(durable);
     } else {
       engine.queue.add(
-          stored.track, () -> engine.writeBack.writeBack(stored), unused -> engine.flusher.flushSoon());
+          stored.track,
+          () -> engine.writeBack.writeBack(stored),
+          unused -> engine.flusher.flushSoon());
     }
   }
 

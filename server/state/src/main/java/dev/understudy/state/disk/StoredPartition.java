@@ -163,7 +163,11 @@ final class StoredPartition implements StoreCalls.Backing {
   CachedRows rows() {
     if (rows == null) {
       boolean isStored = written.index() > 0;
-      rows = new CachedRows(new RowCache(engine.arena, engine.tableSeed, !isStored), new StoredRows(engine.store, area, isStored), engine.fetches);
+      rows =
+          new CachedRows(
+              new RowCache(engine.arena, engine.tableSeed, !isStored),
+              new StoredRows(engine.store, area, isStored),
+              engine.fetches);
     }
     return rows;
   }

@@ -7,14 +7,13 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The worker's side of the disk engine: it decides when changed rows go from the cache to the store,
- * and outlasts a store that takes no writes.
+ * The worker's side of the disk engine: it decides when changed rows go from the cache to the
+ * store, and outlasts a store that takes no writes.
  */
 final class WriteBack {
   /** One partition's changes are written in one go, while all other partitions wait. */

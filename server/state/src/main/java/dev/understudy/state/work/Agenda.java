@@ -43,7 +43,8 @@ final class Agenda {
   sealed interface Outcome {}
 
   /** Every task has run, or is parked. */
-  record Ended(List<Task> done, List<Running> delayed, List<Missed> missed, Runnable report) implements Outcome {}
+  record Ended(List<Task> done, List<Running> delayed, List<Missed> missed, Runnable report)
+      implements Outcome {}
 
   /** This call was set aside and has now returned. Another thread took over the batch. */
   record Late(Running returned) implements Outcome {}

@@ -256,7 +256,14 @@ public final class WorkQueue {
 
   /** Its tasks have waited their turn once, so this goes ahead of the others. */
   private void unpark(Track track) {
-    waiting.addFirst(new Errand<>(null, () -> { agenda.unpark(track); return track; }, unused -> {}));
+    waiting.addFirst(
+        new Errand<>(
+            null,
+            () -> {
+              agenda.unpark(track);
+              return track;
+            },
+            unused -> {}));
     sendSoon();
   }
 

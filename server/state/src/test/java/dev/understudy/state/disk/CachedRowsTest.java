@@ -66,7 +66,8 @@ class CachedRowsTest {
           random,
           partition,
           partition.rows(("group " + group).repeat(group % 5).concat("" + group).getBytes(UTF_8)),
-          model.computeIfAbsent(List.of(area, group), any -> new TreeMap<>(Arrays::compareUnsigned)),
+          model.computeIfAbsent(
+              List.of(area, group), any -> new TreeMap<>(Arrays::compareUnsigned)),
           key);
       if (random.nextInt(writeBackOdds) == 0) {
         writeBack(partition);
@@ -94,8 +95,7 @@ class CachedRowsTest {
       rows.put(Rows.key(newest), new byte[99]);
       rows.delete(Rows.key(newest - 20));
       assertEquals(
-          40,
-          call(partition, () -> scan(rows, Rows.key(0), Rows.key(newest), true, 99)).size());
+          40, call(partition, () -> scan(rows, Rows.key(0), Rows.key(newest), true, 99)).size());
       assertTrue(partition.dirtyBytes() < 5000, "rows that came and went left tombstones");
     }
     assertEquals(0, misses);
@@ -121,7 +121,9 @@ class CachedRowsTest {
 
   private CachedRows open(int area, boolean isStored) {
     return new CachedRows(
-        new RowCache(arena, 1, !isStored), new StoredRows(store, area, isStored), new Fetches(env, store));
+        new RowCache(arena, 1, !isStored),
+        new StoredRows(store, area, isStored),
+        new Fetches(env, store));
   }
 
   private void writeBack(CachedRows partition) {
@@ -181,12 +183,16 @@ class CachedRowsTest {
 
   private static NavigableMap<byte[], byte[]> between(
       TreeMap<byte[], byte[]> rows, byte[] from, byte[] to) {
-    return Arrays.compareUnsigned(from, to) > 0 ? new TreeMap<>() : rows.subMap(from, true, to, true);
+    return Arrays.compareUnsigned(from, to) > 0
+        ? new TreeMap<>()
+        : rows.subMap(from, true, to, true);
   }
 
-  private static List<byte[]> scan(Rows rows, byte[] from, byte[] to, boolean descending, int limit) {
+  private static List<byte[]> scan(
+      Rows rows, byte[] from, byte[] to, boolean descending, int limit) {
     List<byte[]> found = new ArrayList<>();
-    Rows.Visitor visitor = (key, value) -> found.addAll(List.of(key, value)) && found.size() < 2 * limit;
+    Rows.Visitor visitor =
+        (key, value) -> found.addAll(List.of(key, value)) && found.size() < 2 * limit;
     if (descending) {
       rows.descend(from, to, visitor);
     } else {
