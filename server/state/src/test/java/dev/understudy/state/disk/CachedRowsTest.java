@@ -184,7 +184,7 @@ class CachedRowsTest {
   private static NavigableMap<byte[], byte[]> between(
       TreeMap<byte[], byte[]> rows, byte[] from, byte[] to) {
     return Arrays.compareUnsigned(from, to) > 0
-        ? new TreeMap<>()
+        ? new TreeMap<>(Arrays::compareUnsigned)
         : rows.subMap(from, true, to, true);
   }
 
