@@ -12,6 +12,7 @@ import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.OperatorMessage.AskKey;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
+import dev.understudy.protocol.operations.OperatorMessage.DiskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
@@ -117,6 +118,8 @@ final class StatusCommand implements Callable<Integer> {
     fields.put("alone", status.alone());
     fields.put("nodes", status.nodes());
     fields.put("nodes_up", status.nodesUp());
+    fields.put("disk", status.disk());
+    fields.put("nodes_nearly_full", status.nearlyFull());
     fields.put("reconfigurations", status.reconfigurations());
     fields.put("requests_per_s", status.requestsPerSecond());
     fields.put("hot_keys", hotKeys(status));
@@ -143,6 +146,7 @@ final class StatusCommand implements Callable<Integer> {
         status.cluster(), status.leader(), status.featureLevel());
     System.out.println(
         Operations.summary(status) + ", " + status.requestsPerSecond() + " requests/s");
+    System.out.println("Disks: " + space(status.disk()));
     System.out.println("Address: " + addressOf(status));
     status.warnings().forEach(warning -> System.out.println("WARNING: " + warning));
     for (ManagerStatus manager : status.managers()) {
@@ -199,7 +203,7 @@ final class StatusCommand implements Callable<Integer> {
 
   private static void print(NodeStatus node) {
     System.out.printf(
-        "%-10s rack %-3d %-21s %-8s %5d replicas %5d primaries %8d requests/s  zone %d%n",
+        "%-10s rack %-3d %-21s %-8s %5d replicas %5d primaries %8d requests/s  zone %d  %s%n",
         name(node.node()),
         node.rack(),
         node.address(),
@@ -207,7 +211,16 @@ final class StatusCommand implements Callable<Integer> {
         node.replicas(),
         node.primaries(),
         node.requestsPerSecond(),
-        node.zone());
+        node.zone(),
+        node.disk() == null ? "" : space(node.disk()));
+  }
+
+  private static String space(DiskStatus disk) {
+    return "%,d MB used, %,d MB free, of which %,d MB are reserve"
+        .formatted(
+            disk.usedBytes() / 1_000_000,
+            disk.freeBytes() / 1_000_000,
+            Math.min(disk.freeBytes(), disk.reserveBytes()) / 1_000_000);
   }
 
   private static List<KeyLoad> hotKeys(Status status) {

@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
+import dev.understudy.protocol.operations.OperatorMessage.DiskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
@@ -68,11 +69,23 @@ public final class Fleets {
         List.of(),
         some(Math.min(1, down), first -> "rack " + lostRack + " is down"),
         1,
-        LaterCalls.NONE);
+        LaterCalls.NONE,
+        new DiskStatus(nodes * 4_000_000_000L, nodes * 6_000_000_000L, nodes * 256_000_000L),
+        0);
   }
 
   private static NodeStatus node(int id, int racks, String state) {
-    return new NodeStatus(id, 0, id % racks, new Address("n" + id, 7400), state, 225, 75, 500, 900);
+    return new NodeStatus(
+        id,
+        0,
+        id % racks,
+        new Address("n" + id, 7400),
+        state,
+        225,
+        75,
+        500,
+        900,
+        new DiskStatus(4_000_000_000L, 6_000_000_000L, 256_000_000));
   }
 
   private static <T> List<T> some(int count, IntFunction<T> make) {

@@ -4,6 +4,7 @@ const REFRESH_MS = 2000;
 const byId = (id) => document.getElementById(id);
 const count = (number) => number.toLocaleString("en-US");
 const megabytes = (bytes) => `${count(Math.round(bytes / 1e6))} MB`;
+const size = (bytes) => (bytes < 1e10 ? megabytes(bytes) : `${count(Math.round(bytes / 1e9))} GB`);
 const timeLeft = (seconds) => (seconds < 0 ? "unknown" : `${count(seconds)} s`);
 
 function element(tag, className, ...children) {
@@ -49,6 +50,8 @@ const NODE = {
   Replicas: (each) => count(each.replicas),
   Primaries: (each) => count(each.primaries),
   "Requests/s": (each) => count(each.requests_per_second),
+  Used: (each) => (each.disk ? size(each.disk.used_bytes) : ""),
+  Free: (each) => (each.disk ? size(each.disk.free_bytes) : ""),
   Sync: (each) => `${(each.sync_micros / 1000).toFixed(1)} ms`,
 };
 
@@ -115,6 +118,7 @@ function showFigures(status) {
     figure("Unavailable", count(status.unavailable), status.unavailable ? "bad" : "good"),
     figure("Under-replicated", count(status.under_replicated), status.under_replicated ? "warn" : "good"),
     share("Nodes up", status.nodes_up, status.nodes, "warn"),
+    figure("Disks used, free", `${size(status.disk.used_bytes)}, ${size(status.disk.free_bytes)}`, status.nearly_full ? "bad" : ""),
     figure("Requests/s", count(status.requests_per_second)),
     figure("Copies running, waiting", `${count(status.copies_running)}, ${count(status.copies_waiting)}`),
     figure("Repair time left", status.copies_running + status.copies_waiting ? timeLeft(status.repair_seconds) : "none"),

@@ -1,6 +1,7 @@
 package dev.understudy.env;
 
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One flat directory. Nothing survives a power loss until it is synced: a file's bytes by {@link
@@ -34,6 +35,12 @@ public interface Disk {
   void delete(String name, Lane lane, Completion done);
 
   void syncDirectory(Lane lane, Completion done);
+
+  /**
+   * The last reading, or null if there is none. It never waits, and has the next one taken in the
+   * background.
+   */
+  @Nullable Space space();
 
   /** Makes the emulator charge the disk for moving this many bytes of modelled state. */
   default void moveBallast(long bytes, Completion done) {

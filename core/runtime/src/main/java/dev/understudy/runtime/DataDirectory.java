@@ -4,13 +4,16 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryIteratorException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Arrays;
@@ -146,6 +149,34 @@ final class DataDirectory implements Storage {
   public void syncDirectory() throws IOException {
     requireInPlace();
     DurableFiles.sync(route);
+  }
+
+  @Override
+  public long freeBytes() {
+    // Both give 0 when they fail.
+    File directory = route.toFile();
+    return directory.getTotalSpace() == 0 ? -1 : directory.getUsableSpace();
+  }
+
+  @Override
+  public long usedBytes() throws IOException {
+    long[] total = {0};
+    Files.walkFileTree(
+        route.resolve("."),
+        new SimpleFileVisitor<>() {
+          @Override
+          public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            total[0] += attributes.size();
+            return FileVisitResult.CONTINUE;
+          }
+
+          /** Files come and go meanwhile. */
+          @Override
+          public FileVisitResult visitFileFailed(Path file, IOException gone) {
+            return FileVisitResult.CONTINUE;
+          }
+        });
+    return total[0];
   }
 
   @Override

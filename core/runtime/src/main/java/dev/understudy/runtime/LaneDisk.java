@@ -3,6 +3,7 @@ package dev.understudy.runtime;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
+import dev.understudy.env.Space;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.EnumMap;
@@ -25,6 +26,7 @@ final class LaneDisk implements Disk {
 
   private final Loop loop;
   private final Storage storage;
+  private final SpaceMeter meter;
   private final Map<Lane, ExecutorService> lanes = new EnumMap<>(Lane.class);
 
   private interface Operation {
@@ -34,6 +36,7 @@ final class LaneDisk implements Disk {
   LaneDisk(Loop loop, Storage storage) {
     this.loop = loop;
     this.storage = storage;
+    meter = new SpaceMeter(storage, loop.newHelper("space"));
     for (Lane lane : Lane.values()) {
       lanes.put(lane, loop.newHelper(lane.name().toLowerCase(Locale.ROOT)));
     }
@@ -69,6 +72,11 @@ final class LaneDisk implements Disk {
     submit(lane, storage::syncDirectory, done);
   }
 
+  @Override
+  public @Nullable Space space() {
+    return meter.space();
+  }
+
   private void submit(Lane lane, Operation operation, Completion done) {
     submit(lane, operation, loop::execute, done);
   }
@@ -92,6 +100,7 @@ final class LaneDisk implements Disk {
 
   void close() {
     lanes.values().forEach(ExecutorService::shutdown);
+    meter.close();
     try {
       storage.close();
     } catch (IOException failure) {

@@ -23,6 +23,12 @@ public interface Storage extends Closeable {
 
   void syncDirectory() throws IOException;
 
+  /** What its file system has left, or -1 if that does not say. */
+  long freeBytes();
+
+  /** The size of all its files, also of those in subdirectories. */
+  long usedBytes() throws IOException;
+
   /** An open file. */
   interface Handle extends Closeable {
     void write(long position, byte[] bytes, int length) throws IOException;

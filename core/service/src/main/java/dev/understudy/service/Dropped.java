@@ -2,6 +2,7 @@ package dev.understudy.service;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Write;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /** The results of calls that the framework ended. */
@@ -14,6 +15,10 @@ public final class Dropped {
 
   /** Starts the cause if a timer's or a message's call has thrown what a client would be told. */
   public static final String BY_EXCEPTION = "threw the exception ";
+
+  /** Why a write is dropped that would make its partition larger on a nearly full disk. */
+  public static final String NO_SPACE =
+      "would take more space, and a disk of its partition is nearly full";
 
   private static final byte[] ANY = result("");
 
@@ -28,6 +33,11 @@ public final class Dropped {
   public static boolean is(byte[] result) {
     int length = Results.lengthWithoutMessage(ANY);
     return result.length > length && Arrays.equals(result, 0, length, ANY, 0, length);
+  }
+
+  /** Whether it is one for {@link #NO_SPACE}. */
+  public static boolean isForSpace(byte[] result) {
+    return is(result) && new String(result, StandardCharsets.UTF_8).contains(NO_SPACE);
   }
 
   /** Whether what a {@link StateMachine} has just returned stands for too long a result. */

@@ -33,4 +33,17 @@ public record LogSettings(
           "the log's limit must be at least its tail size and its replay size");
     }
   }
+
+  /** These settings with a lower limit, though never one under four segments. */
+  LogSettings within(long bytes) {
+    long limit = Math.max(bytes, 4L * segmentBytes);
+    return limit >= limitBytes
+        ? this
+        : new LogSettings(
+            segmentBytes,
+            Math.min(tailBytes, limit / 4),
+            Math.min(replayBytes, limit / 2),
+            limit,
+            cacheBytes);
+  }
 }

@@ -104,6 +104,9 @@ public interface NodeLog {
   /** Bytes in all segments. */
   long sizeBytes();
 
+  /** Says how much the disk has left. The log keeps to about half as much, if it can. */
+  void fitBeside(long freeBytes);
+
   void listen(Listener listener);
 
   /** Hears from the log. */

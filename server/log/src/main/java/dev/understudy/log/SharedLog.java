@@ -288,6 +288,11 @@ public final class SharedLog implements NodeLog {
   }
 
   @Override
+  public void fitBeside(long freeBytes) {
+    trimmer.limitTo((freeBytes + segments.liveBytes()) / 3);
+  }
+
+  @Override
   public long sizeBytes() {
     return segments.sizeBytes();
   }

@@ -31,7 +31,11 @@ final class Trimmer {
   private static final int ASKS_BEFORE_CARRYING = 2;
 
   private final SharedLog log;
-  private final LogSettings settings;
+  private final LogSettings given;
+
+  /** Those that were given, or less where the disk is short of space. */
+  private LogSettings settings;
+
   private @Nullable Timer timer;
   private boolean soon;
 
@@ -43,6 +47,7 @@ final class Trimmer {
 
   Trimmer(SharedLog log, LogSettings settings) {
     this.log = log;
+    this.given = settings;
     this.settings = settings;
   }
 
@@ -59,6 +64,14 @@ final class Trimmer {
       log.segments.keepNoSurplus();
       // Writes are using up the room that the manifest needs.
       reviewAfter(0);
+    }
+  }
+
+  void limitTo(long bytes) {
+    settings = given.within(bytes);
+    if (settings.limitBytes() < given.limitBytes() && isOverLimit()) {
+      log.segments.keepNoSurplus();
+      reviewSoon();
     }
   }
 

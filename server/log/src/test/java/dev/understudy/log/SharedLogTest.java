@@ -13,7 +13,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SharedLogTest {
   private static final LogSettings SMALL =
@@ -156,9 +155,6 @@ class SharedLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the loop whose write fails learns that the disk is full",
-      withExceptions = AssertionError.class)
   void theyGoFromAnIdleLogWhoseDiskAnotherLoopHasFilled() {
     host.partition(0).retainAfter(0);
     load(0, 500);
@@ -166,6 +162,7 @@ class SharedLogTest {
     host.world.runFor(Duration.ofSeconds(5));
 
     host.drive.fill(true);
+    host.log().fitBeside(0);
     host.world.runFor(Duration.ofSeconds(15));
 
     assertTrue(host.partition(0).baseIndex() > 0);

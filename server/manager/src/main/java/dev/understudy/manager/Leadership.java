@@ -316,6 +316,9 @@ final class Leadership implements NodeLinks.Listener {
 
   private void onReport(NodeLink link, NodeView view, ReportMessage.Report report) {
     judges.vitals().onReport(view, report);
+    if (state.isLaidOut()) {
+      planner.onDisk(view, report.disk());
+    }
     pusher.onReport(view, report.syncedVersion());
     planner.forgetLoopsBeyond(link);
     operations.onReport(view, report);

@@ -23,6 +23,7 @@ import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Switchboard;
@@ -169,6 +170,11 @@ public final class Node {
   /** Null unless it is registered and the service has an outbox. */
   public @Nullable PostOffice postOffice() {
     return running == null ? null : running.mail;
+  }
+
+  /** Null until its disk is open and has told its space. */
+  public @Nullable DiskUse diskUse() {
+    return running == null ? null : running.state.space().use();
   }
 
   public NodeStats stats() {
@@ -396,6 +402,9 @@ public final class Node {
     private void onTick() {
       env.schedule(options.timing().tickNanos(), tick);
       parts.clock().onTick(options.timing().tickNanos());
+      if (state.space().onTick(parts.clock().turnNanos(), options.loops())) {
+        parts.managers().reportSoon();
+      }
       Objects.requireNonNull(replicas).onTick(health());
       Objects.requireNonNull(calls).onTick();
       if (mail != null) {

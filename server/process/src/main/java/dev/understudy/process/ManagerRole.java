@@ -66,6 +66,8 @@ public final class ManagerRole implements Role, Observer {
           .gauge("feature_level", "The feature level that is enabled.", status.featureLevel())
           .gauge("nodes", "Registered nodes.", status.nodes())
           .gauge("nodes_up", "Nodes that are up.", status.nodesUp())
+          .gauge(
+              "nodes_nearly_full", "Nodes with less free than their reserve.", status.nearlyFull())
           .gauge("copies_running", "Full copies in progress.", status.copiesRunning())
           .gauge("copies_waiting", "Full copies that are due.", status.copiesWaiting())
           .gauge("warnings", "Warnings that the status shows.", status.warnings().size())

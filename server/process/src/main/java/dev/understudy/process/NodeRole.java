@@ -11,6 +11,7 @@ import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
@@ -132,6 +133,17 @@ public final class NodeRole implements Role, Observer {
         .counter("node_copies", "Full copies received.", copies)
         .counter("node_copied_bytes", "Size of the full copies received.", copiedBytes);
     measureLaterCalls(metrics);
+    DiskUse disk = node.diskUse();
+    if (disk != null) {
+      metrics
+          .labelled("loop", loop)
+          .gauge("node_disk_used_bytes", "Size of the loop's directory.", disk.usedBytes())
+          .gauge("node_disk_free_bytes", "What its file system has left.", disk.freeBytes())
+          .gauge(
+              "node_disk_reserve_bytes",
+              "With less free, writes that add data are refused.",
+              disk.reserveBytes());
+    }
     for (KeyLoad hot : node.hotKeys()) {
       metrics
           .labelled("loop", loop, "partition", String.valueOf(hot.partition()), "key", hot.key())

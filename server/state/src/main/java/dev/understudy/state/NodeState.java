@@ -56,6 +56,8 @@ public interface NodeState {
   /** Reports how long a live write took to commit or sync, which sets the pace of copies. */
   void observeWriteLatency(long nanos);
 
+  SpaceGauge space();
+
   /** The copies that are being received. */
   List<CopyProgress> copies();
 

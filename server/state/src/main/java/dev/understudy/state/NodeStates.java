@@ -8,6 +8,7 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.StoredConfig;
+import dev.understudy.protocol.report.DiskUse.Size;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Schema;
@@ -40,6 +41,7 @@ public final class NodeStates implements NodeState {
   final Engine engine;
 
   final Copies copies;
+  final SpaceGauge space;
   final Environment env;
   final boolean usesStore;
   final Converter converter;
@@ -118,10 +120,33 @@ public final class NodeStates implements NodeState {
     Host host = new Host(env, service, settings, observer, new EngineEvents());
     engine = diskStores == null ? new MemoryEngine(host) : new SpreadEngine(host, diskStores);
 
+    space = new SpaceGauge(env, log, engine, () -> sizes(settings.ballastBytes()));
     converter = new Converter(host, engine);
     copies =
         new Copies(
             env, switchboard, new Transfers(), settings.copy(), settings.ballastBytes(), observer);
+  }
+
+  /** A copy counts as a usual replica from when it begins to take space. */
+  private List<Size> sizes(long ballastBytes) {
+    Map<Integer, Long> bytes = new TreeMap<>();
+    partitions.forEach(
+        (partition, handle) -> {
+          if (handle.takesSpace()) {
+            bytes.put(partition, handle.storedBytes() + ballastBytes);
+          }
+        });
+    for (CopyProgress copy : copies.progress()) {
+      if (copy.receivedBytes() > 0) {
+        bytes.putIfAbsent(copy.partition(), 0L);
+      }
+    }
+    return bytes.entrySet().stream().map(each -> new Size(each.getKey(), each.getValue())).toList();
+  }
+
+  @Override
+  public SpaceGauge space() {
+    return space;
   }
 
   /** A directory that has lost its log would otherwise take them into any cluster. */
@@ -377,6 +402,11 @@ public final class NodeStates implements NodeState {
       } else {
         handle.export(minIndex, then);
       }
+    }
+
+    @Override
+    public boolean hasRoomFor(long bytes) {
+      return space.hasRoomToLearn(bytes);
     }
 
     @Override

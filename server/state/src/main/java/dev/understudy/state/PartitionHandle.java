@@ -6,6 +6,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.released.Unconverted;
@@ -38,6 +39,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
 
   private boolean hasToldOfUnreadEntries;
   private int erasures;
+  private long checkpointBytes;
   private long lastCallIndex;
   private @Nullable Stop foreignCall;
 
@@ -307,6 +309,16 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
     return erasures > 0;
   }
 
+  /** Not so the empty state, which any partition that is asked about has. */
+  boolean takesSpace() {
+    return keptDamaged || (durable != null && (durable.index() > 0 || appliedIndex() > 0));
+  }
+
+  /** As {@link Engine#storedBytes}. An engine that writes whole states tells it with each. */
+  long storedBytes() {
+    return checkpointBytes > 0 ? checkpointBytes : node.engine.storedBytes(partition);
+  }
+
   boolean isShelved() {
     return shelved;
   }
@@ -370,8 +382,12 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
 
   /** Ends the state, if there is one. */
   void end() {
+    if (takesSpace()) {
+      node.space.onErased();
+    }
     if (durable != null || keptDamaged) {
       durable = null;
+      checkpointBytes = 0;
       close();
       node.engine.erase(partition);
     }
@@ -410,6 +426,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
     durable = position;
     PartitionLog log = ownLog();
     if (costBytes > 0) {
+      checkpointBytes = costBytes;
       log.checkpointCost(costBytes);
     }
     // A copy may be ahead of the log, which asks again when it wants to drop entries.

@@ -165,6 +165,11 @@ public interface PartitionState {
     default int warm() {
       return 0;
     }
+
+    /** Whether the write may leave more bytes than it found. It is asked when it is to run. */
+    default boolean mayGrow() {
+      return true;
+    }
   }
 
   /** Takes the outcome of a write or read. */

@@ -1,5 +1,6 @@
 package dev.understudy.emulator;
 
+import dev.understudy.env.Space;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -7,17 +8,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** A machine's disk, which outlives its processes: its faults, and a look at what it holds. */
 public final class Drive {
   final Bandwidth bandwidth;
   FileSystem files = new FileSystem();
-  boolean full;
+  private boolean full;
 
   private final Hardware hardware;
   private final SeededRandom random;
   private final List<Runnable> hung = new ArrayList<>();
   private final Map<String, Long> badSectors = new TreeMap<>();
+  private long sizeBytes;
+  private long ballastBytes;
+  private long foreignBytes;
+  private double fullest;
   private long syncNanos;
   private int syncsToFail;
   private boolean stalled;
@@ -59,6 +65,52 @@ public final class Drive {
   /** While full, a write that would make a file longer fails. */
   public void fill(boolean fill) {
     full = fill;
+  }
+
+  /** Gives it a size. One that has none, or 0, is endless and tells nothing of its space. */
+  public void resize(long bytes) {
+    sizeBytes = bytes;
+  }
+
+  /** Sets what modelled state takes beside the files. */
+  public void holdBallast(long bytes) {
+    ballastBytes = bytes;
+  }
+
+  /** Sets what other programs' files take. */
+  public void holdForeign(long bytes) {
+    foreignBytes = bytes;
+  }
+
+  /** Null if it has no size. */
+  public @Nullable Space space() {
+    if (sizeBytes == 0) {
+      return null;
+    }
+    long used = ballastBytes;
+    for (StoredFile file : files.files.values()) {
+      used += file.length();
+    }
+    return new Space(used, full ? 0 : Math.max(0, sizeBytes - foreignBytes - used));
+  }
+
+  /** The largest share of its room that it has used since this was last asked. */
+  public double takeFullest() {
+    mayGrowBy(0);
+    double highest = fullest;
+    fullest = 0;
+    return highest;
+  }
+
+  /** Whether there is room for a file to grow by so much. */
+  boolean mayGrowBy(long bytes) {
+    Space space = space();
+    if (space == null) {
+      return !full;
+    }
+    double room = Math.max(1, space.usedBytes() + space.freeBytes());
+    fullest = Math.max(fullest, Math.min(1, 1 - (space.freeBytes() - bytes) / room));
+    return bytes <= space.freeBytes();
   }
 
   /** Fails the next syncs of files, whose unsynced bytes are then lost or torn. */

@@ -3,6 +3,7 @@ package dev.understudy.emulator;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
+import dev.understudy.env.Space;
 import java.io.IOException;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -96,6 +97,11 @@ final class EmulatedDisk implements Disk {
   @Override
   public void moveBallast(long bytes, Completion done) {
     bulk.submit(new DiskLane.Operation(bytes, false, done) {});
+  }
+
+  @Override
+  public @Nullable Space space() {
+    return drive.space();
   }
 
   private DiskLane lane(Lane lane) {
@@ -200,7 +206,7 @@ final class EmulatedDisk implements Disk {
         StoredFile target = opened();
         machine.record(position << 24 ^ length);
         long room = Math.max(0, target.length() - position);
-        if (drive.full && length > room) {
+        if (length > room && !drive.mayGrowBy(length - room)) {
           target.write(position, source, (int) room);
           throw new IOException(name + ": no space left on device");
         }

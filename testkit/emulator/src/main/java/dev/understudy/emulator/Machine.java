@@ -160,6 +160,7 @@ public final class Machine {
   public void wipe() {
     powerLoss();
     drive.files = new FileSystem();
+    drive.holdBallast(0);
     world.monitor.onHarm(this, Monitor.Harm.EMPTIED);
   }
 

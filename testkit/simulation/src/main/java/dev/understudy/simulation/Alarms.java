@@ -9,6 +9,7 @@ import dev.understudy.node.replica.DueQueue;
 import dev.understudy.protocol.Config;
 import dev.understudy.simulation.check.Configurations;
 import dev.understudy.simulation.check.Prospects;
+import dev.understudy.state.SpaceGauge;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -63,6 +64,8 @@ final class Alarms {
     Host host = cluster.hostOf(machine);
     if (alarm.contains(GAP)) {
       return false;
+    } else if (alarm.startsWith(SpaceGauge.ALARM)) {
+      return machine.drive().space() != null;
     } else if (alarm.startsWith(DueQueue.JUMP_ALARM)) {
       return hasClockJumps;
     } else if (alarm.contains(DueQueue.DROP_ALARM)) {

@@ -63,6 +63,7 @@ final class Run implements Injector.Listener {
   private final Clients clients;
   private final Load load;
   private final Meter meter;
+  private final Fillings fillings;
   private final Harms harms;
   private final Circumstances circumstances;
   private final @Nullable TimersOnce timers;
@@ -111,6 +112,9 @@ final class Run implements Injector.Listener {
     harms = new Harms(world, cluster, watch.checkers, scenario.settings());
     circumstances = new Circumstances(world, cluster, watch.checkers, harms);
     meter = new Meter(world, cluster, watch);
+    fillings = new Fillings(world, cluster, watch.verdicts, scenario.fleet());
+    fillings.watch();
+    watch.checkers.onNoSpace(fillings::onRefused);
     Mishaps mishaps = new Mishaps(world, cluster, watch, harms, options.trace != null);
     world.monitor(mishaps);
     if (scenario.faults().stream().anyMatch(Upgrades::isStep)) {
@@ -165,6 +169,7 @@ final class Run implements Injector.Listener {
             .with("trace_hash", HexFormat.of().toHexDigits(world.traceHash()))
             .with("events", world.events())
             .with("wall_s", Duration.ofNanos(System.nanoTime() - startedAt).toMillis() / 1000.0);
+    report = fillings.addTo(report, zero);
     if (options.subject.nextVersion() != null) {
       report = report.with("upgraded_writes", watch.deployment.upgradedWrites());
     }

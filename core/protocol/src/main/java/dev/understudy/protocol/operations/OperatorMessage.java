@@ -142,6 +142,8 @@ public sealed interface OperatorMessage {
    * @param copiesWaiting full copies that are due and have not been admitted
    * @param repairSeconds an estimate for all running and waiting copies, or -1
    * @param awaitedMachines the absent machines that unavailable partitions wait for
+   * @param disk of the nodes that are heard
+   * @param nearlyFull how many of those machines have less than their reserve free
    */
   record Status(
       long cluster,
@@ -176,7 +178,9 @@ public sealed interface OperatorMessage {
       List<Integer> awaitedMachines,
       List<String> warnings,
       int featureLevel,
-      LaterCalls laterCalls)
+      LaterCalls laterCalls,
+      DiskStatus disk,
+      int nearlyFull)
       implements Reply {}
 
   record ManagerStatus(int id, Address address, boolean voter, boolean reachable, int zone) {}
@@ -193,7 +197,11 @@ public sealed interface OperatorMessage {
       int replicas,
       int primaries,
       long requestsPerSecond,
-      long syncMicros) {}
+      long syncMicros,
+      @Nullable DiskStatus disk) {}
+
+  /** What a loop, or the cluster, takes; and what its disks have left, of which they keep some. */
+  record DiskStatus(long usedBytes, long freeBytes, long reserveBytes) {}
 
   /** The primary and the stand-in may be {@link NodeIds#NONE}. The note says what is amiss. */
   record PartitionStatus(

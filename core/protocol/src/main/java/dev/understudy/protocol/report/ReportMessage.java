@@ -196,7 +196,8 @@ public sealed interface ReportMessage {
       long copiesReceived,
       long bytesReceived,
       List<Integer> damaged,
-      LaterCalls laterCalls)
+      LaterCalls laterCalls,
+      @Nullable DiskUse disk)
       implements ReportMessage {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */

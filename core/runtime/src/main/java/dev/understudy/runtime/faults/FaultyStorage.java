@@ -45,6 +45,16 @@ final class FaultyStorage implements Storage {
     unsynced.lose(random);
   }
 
+  @Override
+  public long freeBytes() {
+    return inner().freeBytes();
+  }
+
+  @Override
+  public long usedBytes() throws IOException {
+    return inner().usedBytes();
+  }
+
   private Storage inner() {
     return Objects.requireNonNull(inner);
   }

@@ -53,8 +53,13 @@ final class Balancer {
     Map<Integer, Boolean> calm = new HashMap<>();
     IntPredicate isCalm = node -> calm.computeIfAbsent(node, this::isCalm);
     int limit = Math.max(64, fleet.views().size() / 4);
+    // Repairs go to the emptiest nodes, and need the slots more.
+    boolean evenOut = !repairs.anyWaiting();
     List<Move> moves =
-        facts.state.placement().moves(limit, partition -> isMovable(partition, round, isCalm));
+        facts
+            .state
+            .placement()
+            .moves(limit, partition -> isMovable(partition, round, isCalm), isCalm, evenOut);
     for (Move move : moves) {
       if (isCalm.test(move.to())) {
         Draft draft = round.draft(move.partition());

@@ -90,6 +90,11 @@ public final class CopySlots {
     return waiting.size();
   }
 
+  /** Whether a partition waits that has fewer members than that. */
+  boolean anyWaitsWithFewerThan(int members) {
+    return waiting.values().stream().anyMatch(ticket -> (ticket.place() >> 32) < members);
+  }
+
   /** Replaces what is counted for a partition by the copies that its draft implies. */
   void track(Draft draft) {
     List<Copy> copies = new ArrayList<>();
@@ -134,6 +139,12 @@ public final class CopySlots {
         .filter(source -> gatesOf(source, target).stream().allMatch(gate -> gate.free() > 0))
         .max(Comparator.comparingInt(source -> gate(Limit.SENDER, source).free()))
         .orElse(NodeIds.NONE);
+  }
+
+  /** How many copies must end before one more can start to that node. */
+  int aheadAt(int target) {
+    Gate gate = gates.get(Backoff.key(Limit.RECEIVER.ordinal(), target));
+    return gate == null || gate.free() > 0 ? 0 : gate.queue.size() + 1;
   }
 
   /** Queues a partition for which {@link #freeSource} found none. Fewer members go first. */

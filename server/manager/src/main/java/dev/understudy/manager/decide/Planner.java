@@ -21,6 +21,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
 import dev.understudy.service.Admissions;
@@ -235,6 +236,18 @@ public final class Planner {
 
   public void onLeftovers(NodeView view, NodeLink link, ReportMessage.Leftovers question) {
     leftovers.onQuestion(view, link, question);
+  }
+
+  /** Takes what a node says of its space, once the partitions are laid out. */
+  public void onDisk(NodeView view, @Nullable DiskUse disk) {
+    state.placement().setDisk(view.node(), disk);
+    if (disk != null && !DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())) {
+      for (int partition : view.entry().partitions()) {
+        if (!state.config(partition).learners().isEmpty()) {
+          agenda.review(partition);
+        }
+      }
+    }
   }
 
   public void onStarting(int node) {

@@ -7,6 +7,7 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.DiskUse;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,6 +19,12 @@ final class Repairs {
 
   /** A node that is only set aside can still stand in, so it is waited for this much longer. */
   private static final long RECOVERY_NANOS = 120_000_000_000L;
+
+  /**
+   * About half a minute of copying. With more waiting for one node, others take the copies, so that
+   * terabytes are made good at the pace of all their senders.
+   */
+  private static final long LONGEST_QUEUE_BYTES = 10_000_000_000L;
 
   private final Facts facts;
   private final Fleet fleet;
@@ -74,6 +81,11 @@ final class Repairs {
     }
   }
 
+  /** Whether the copy of a missing replica is due and has no slot. */
+  boolean anyWaiting() {
+    return slots.anyWaitsWithFewerThan(facts.replicas());
+  }
+
   /** A copy keeps trying while no other node could take its place. */
   private void giveUpStuckCopies(Draft draft) {
     for (int node : draft.config().holderIds()) {
@@ -94,7 +106,20 @@ final class Repairs {
         && view.life().disk() == learner.disk()
         && !Siblings.isBesideABetterLoop(learner.node(), draft)
         && (!view.record().draining() || draft.isIntactFormer(learner.node()))
-        && !facts.isCutFromPrimary(draft, learner.node());
+        && !facts.isCutFromPrimary(draft, learner.node())
+        && mayLearnForSpace(view, draft);
+  }
+
+  /** A second machine for the log is worth a full disk. */
+  private boolean mayLearnForSpace(NodeView view, Draft draft) {
+    DiskUse disk = view.report() == null ? null : view.report().disk();
+    if (disk == null
+        || DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())
+        || StandIns.isNeeded(draft)) {
+      return true;
+    }
+    facts.agenda.reviewAt(draft.partition, facts.agenda.now() + RETRY_NANOS);
+    return false;
   }
 
   /** Members that have died together have no peer to report them, and look sound for a while. */
@@ -129,6 +154,7 @@ final class Repairs {
     return view.health() == Health.UP
         && !Siblings.isBesideABetterLoop(view.node(), draft)
         && !facts.isOutOfReach(draft, view)
+        && mayLearnForSpace(view, draft)
         && facts.hasPassed(facts.mayLearnAtNanos(draft, view), draft)
         && (fleet.isInTouch(view) || fleet.confirm(view, draft.partition));
   }
@@ -166,6 +192,10 @@ final class Repairs {
         boolean mayRecover =
             view.health() == Health.SLOW && !facts.hasPassed(dueNanos + RECOVERY_NANOS, draft);
         missing -= patient || mayRecover ? 1 : 0;
+      } else if (!facts.state.placement().hasRoom(view.node(), draft.partition, holders(draft))) {
+        facts.agenda.reached("manager: a node has no room for what it has lost");
+      } else if (backlogAt(view.node()) > 0) {
+        facts.agenda.reached("manager: others take what an emptied node has lost");
       } else if (isReady(view, draft)) {
         // Refilling the node that lost the data keeps the copyset, and so the number of peers.
         missing--;
@@ -197,11 +227,19 @@ final class Repairs {
         .state
         .placement()
         .chooseHolder(
+            draft.partition,
             staying,
             node ->
                 !draft.isHolder(node)
                     && !fleet.isMute(fleet.view(node))
-                    && now >= facts.mayLearnAtNanos(draft, fleet.view(node)));
+                    && now >= facts.mayLearnAtNanos(draft, fleet.view(node)),
+            this::backlogAt);
+  }
+
+  /** The copies that wait for a node, or 0 if they are worth waiting behind. */
+  private int backlogAt(int node) {
+    int ahead = slots.aheadAt(node);
+    return ahead * facts.state.placement().usualBytes() > LONGEST_QUEUE_BYTES ? ahead : 0;
   }
 
   private boolean copyToAnyone(Draft draft, int[] staying) {

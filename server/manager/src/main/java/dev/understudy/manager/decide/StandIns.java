@@ -289,7 +289,20 @@ final class StandIns {
       }
     }
     int[] staying = {draft.primary().node()};
-    int placed = facts.state.placement().chooseHolder(staying, node -> test.test(fleet.view(node)));
-    return placed == NodeIds.NONE ? null : fleet.view(placed);
+    int placed =
+        facts
+            .state
+            .placement()
+            .chooseHolder(draft.partition, staying, node -> test.test(fleet.view(node)));
+    // One without room for the state can still log the writes, which beats having a single copy.
+    return placed != NodeIds.NONE
+        ? fleet.view(placed)
+        : fleet.views().stream()
+            .filter(view -> view.record().isAccepting())
+            .filter(view -> !facts.state.placement().hasRoom(view.node(), draft.partition, staying))
+            .filter(view -> NodeIds.machine(view.node()) != NodeIds.machine(staying[0]))
+            .filter(test)
+            .findFirst()
+            .orElse(null);
   }
 }

@@ -3,9 +3,11 @@ package dev.understudy.manager.placement;
 import dev.understudy.manager.placement.Placement.Use;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.report.DiskUse;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A node, with what it holds and leads. */
 final class Holder {
@@ -36,6 +38,9 @@ final class Holder {
 
   /** As how many more primaries its being busy counts, when a successor is chosen. */
   int handicap;
+
+  /** From its last report, if that told its space. */
+  @Nullable DiskUse disk;
 
   int sortedReplicas;
   boolean unsorted;

@@ -14,6 +14,8 @@ final class HolderChoice {
   private static final int SAMPLED_RACKS = 8;
   private static final int SAMPLED_IN_RACK = 16;
 
+  private static final double[] FILLS = {Disks.ROOMY, Disks.FULL};
+
   private final Holdings holdings;
   private final int copysetsPerNode;
 
@@ -22,15 +24,23 @@ final class HolderChoice {
     this.copysetsPerNode = copysetsPerNode;
   }
 
-  /** A node with the least {@link Crowding} beside those staying, if that is within the limit. */
-  @Nullable Holder choose(List<Holder> staying, int mostCrowding, Predicate<Holder> allowed) {
+  /**
+   * A node with room for that many bytes, and with the least {@link Crowding} beside those staying,
+   * if that is within the limit. Among such, one that stays roomy comes first.
+   */
+  @Nullable Holder choose(
+      List<Holder> staying, int mostCrowding, long bytes, Predicate<Holder> allowed) {
     for (int inZone = fewestInAZone(staying); inZone <= staying.size(); inZone++) {
       for (int inRack = 0;
           inRack <= inZone && Crowding.of(inZone, inRack) <= mostCrowding;
           inRack++) {
-        Holder chosen = chooseWithin(Crowding.of(inZone, inRack), staying, allowed);
-        if (chosen != null) {
-          return chosen;
+        for (double fill : FILLS) {
+          Predicate<Holder> fits =
+              node -> holdings.disks.fits(node, bytes, fill) && allowed.test(node);
+          Holder chosen = chooseWithin(Crowding.of(inZone, inRack), staying, fits);
+          if (chosen != null) {
+            return chosen;
+          }
         }
       }
     }

@@ -21,6 +21,7 @@ final class Holdings {
 
   final int replicas;
   final Racks racks = new Racks();
+  final Disks disks = new Disks();
 
   private final NodeMap<Holder> nodes = new NodeMap<>();
   private final Map<List<Integer>, Copyset> copysets = new HashMap<>();
@@ -33,7 +34,6 @@ final class Holdings {
   private final int[] primaryOf;
   private final int[] next;
   private final int[] previous;
-  private int shortCopysets;
 
   /** A copyset's partitions mostly move one after another, and to the same place. */
   private @Nullable Copyset lastJoined;
@@ -109,6 +109,10 @@ final class Holdings {
     return Objects.requireNonNull(copysetOf[partition]);
   }
 
+  boolean isHeldBy(int partition, Holder node) {
+    return partition >= 0 && partition < partitions() && copyset(partition).holders.contains(node);
+  }
+
   void setHolders(int partition, List<Integer> ids) {
     setHolders(partition, ids.stream().mapToInt(Integer::intValue).toArray());
   }
@@ -146,11 +150,6 @@ final class Holdings {
     return copysetOf.length;
   }
 
-  /** Whether some partition has fewer holders than it should. */
-  boolean anyShort() {
-    return shortCopysets > 0;
-  }
-
   /** The copysets that share a zone or a rack although enough are up to span more. */
   List<Copyset> needlesslyCrowded() {
     return Stream.concat(
@@ -171,7 +170,6 @@ final class Holdings {
   private Copyset create(List<Integer> ids) {
     Copyset copyset = new Copyset(ids, ids.stream().map(this::node).toList());
     copyset.holders.forEach(holder -> holder.copysets.add(copyset));
-    shortCopysets += ids.size() < replicas ? 1 : 0;
     noteCrowding(copyset);
     return copyset;
   }
@@ -200,7 +198,6 @@ final class Holdings {
       copysets.remove(copyset.ids);
       copyset.holders.forEach(holder -> holder.copysets.remove(copyset));
       forgetCrowding(copyset);
-      shortCopysets -= copyset.ids.size() < replicas ? 1 : 0;
     }
   }
 

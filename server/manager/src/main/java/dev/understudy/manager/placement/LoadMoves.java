@@ -101,11 +101,14 @@ final class LoadMoves {
   private @Nullable Holder replacement(int partition, Holder leaver, Holder from) {
     Copyset copyset = holdings.copyset(partition);
     List<Holder> staying = copyset.without(leaver);
+    long bytes = holdings.disks.bytesOf(partition, staying);
     return choice.choose(
         staying,
         leaver.mostCrowdingInItsPlace(staying),
+        bytes,
         to ->
             couldTake(to, partition, from)
+                && holdings.disks.fits(to, bytes, Disks.ROOMY)
                 && !copyset.holders.contains(to)
                 && !receivers.containsValue(to));
   }

@@ -2,6 +2,7 @@ package dev.understudy.manager.placement;
 
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.report.DiskUse;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -10,6 +11,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An index of who holds what, and the choices that follow from it. It is soft state: a manager
@@ -93,6 +97,18 @@ public final class Placement {
                 + evenShare * beyondEasy / PERCENT_AN_EVEN_SHARE;
   }
 
+  /** Takes what a node last said of its disk, which is null if that does not tell its space. */
+  public void setDisk(int node, @Nullable DiskUse use) {
+    holdings.disks.onReport(holdings.node(node), use);
+  }
+
+  /** Whether a node's disk can take a copy of a partition that those nodes hold. */
+  public boolean hasRoom(int node, int partition, int[] holders) {
+    List<Holder> others = Arrays.stream(holders).mapToObj(holdings::node).toList();
+    long bytes = holdings.disks.bytesOf(partition, others);
+    return holdings.disks.fits(holdings.node(node), bytes, Disks.FULL);
+  }
+
   /** Moves a node's load towards a measurement, by a weight from 0 to 1. */
   public void blendNodeLoad(int node, long requestsPerSecond, double weight) {
     Holder holder = holdings.node(node);
@@ -139,14 +155,37 @@ public final class Placement {
   }
 
   /**
-   * A node that is up and allowed, to hold a replica or stand in beside those staying; or NONE. It
-   * is never on one of their machines, and in one of their zones or racks only if no other will do.
-   * A choice that is merely busy should be waited for: turning it down adds peers for good.
+   * A node that is up and allowed, and has room, to hold a replica or stand in beside those
+   * staying; or NONE. It is never on one of their machines, and in one of their zones or racks only
+   * if no other will do.
    */
-  public int chooseHolder(int[] staying, IntPredicate allowed) {
+  public int chooseHolder(int partition, int[] staying, IntPredicate allowed) {
+    return chooseHolder(partition, staying, allowed, node -> 0);
+  }
+
+  /**
+   * The same, but of places that are as safe it takes one with the least backlog. That adds peers
+   * for good, so a node that is merely busy should have a backlog of 0.
+   */
+  public int chooseHolder(
+      int partition, int[] staying, IntPredicate allowed, IntUnaryOperator backlog) {
     List<Holder> others = Arrays.stream(staying).mapToObj(holdings::node).toList();
-    Holder chosen = choice.choose(others, Crowding.ANY, node -> allowed.test(node.id));
-    return chosen == null ? NodeIds.NONE : chosen.id;
+    long bytes = holdings.disks.bytesOf(partition, others);
+    Holder best = null;
+    Holder next = choice.choose(others, Crowding.ANY, bytes, node -> allowed.test(node.id));
+    while (next != null) {
+      best = next;
+      int toBeat = backlog.applyAsInt(best.id);
+      Predicate<Holder> sooner =
+          node -> backlog.applyAsInt(node.id) < toBeat && allowed.test(node.id);
+      next = toBeat == 0 ? null : choice.choose(others, best.crowding(others), bytes, sooner);
+    }
+    return best == null ? NodeIds.NONE : best.id;
+  }
+
+  /** The size of a usual replica, or 0 if no node has told its space. */
+  public long usualBytes() {
+    return holdings.disks.usualBytes();
   }
 
   /**
@@ -154,6 +193,16 @@ public final class Placement {
    * first. Any of them may be ignored. A call looks at every node once.
    */
   public List<Move> moves(int limit, IntPredicate movable) {
+    return moves(limit, movable, node -> true, true);
+  }
+
+  /**
+   * The same, with more said of the fleet.
+   *
+   * @param calm the nodes that may be given a replica which could as well stay where it is
+   * @param evenOut whether replicas may be copied just to even out their numbers
+   */
+  public List<Move> moves(int limit, IntPredicate movable, IntPredicate calm, boolean evenOut) {
     for (Move move : proposed) {
       if (!started.contains(move.partition())) {
         leavers.remove(move.partition());
@@ -161,16 +210,22 @@ public final class Placement {
     }
     Plan plan =
         new Plan(
-            holdings, limit, partition -> !started.contains(partition) && movable.test(partition));
+            holdings,
+            limit,
+            partition -> !started.contains(partition) && movable.test(partition),
+            calm);
     Heat heat = Heat.of(holdings);
     PrimaryMoves primaries = new PrimaryMoves(holdings, plan, heat);
     ReplicaMoves replicas = new ReplicaMoves(holdings, choice, plan, heat);
     primaries.drain();
     replicas.drain();
+    new SpaceMoves(holdings, choice, plan).relieve();
     loadMoves.relieve(plan, heat);
     primaries.balance();
     replicas.spread();
-    replicas.balance();
+    if (evenOut) {
+      replicas.balance();
+    }
     proposed = plan.finish();
     proposed.stream()
         .filter(Move::copy)

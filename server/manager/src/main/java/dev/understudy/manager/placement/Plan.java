@@ -17,11 +17,13 @@ final class Plan {
   private final Holdings holdings;
   private final int limit;
   private final IntPredicate movable;
+  private final IntPredicate calm;
   private final Map<Integer, Move> moves = new LinkedHashMap<>();
   private final List<Runnable> undo = new ArrayList<>();
   private int probes;
 
-  Plan(Holdings holdings, int limit, IntPredicate movable) {
+  Plan(Holdings holdings, int limit, IntPredicate movable, IntPredicate calm) {
+    this.calm = calm;
     this.holdings = holdings;
     this.limit = limit;
     this.movable = movable;
@@ -43,17 +45,36 @@ final class Plan {
         && copyset.holders.stream().noneMatch(holder -> holder.use == Use.DOWN);
   }
 
-  /** Moves one of the copyset's partitions, if any may move that has no more than this load. */
-  boolean copy(Copyset copyset, Holder from, Holder to, double mostLoad) {
-    int partition = copyset.first;
-    while (partition != Holdings.END
-        && !(holdings.load(partition) <= mostLoad && mayMove(partition))) {
-      partition = holdings.next(partition);
-    }
+  /** Whether a node may be given a replica that could as well stay where it is. */
+  boolean takes(Holder node) {
+    return calm.test(node.id);
+  }
+
+  /**
+   * Moves one of the copyset's partitions, if any may move that has no more than this load, and
+   * leaves the receiver within that fill.
+   */
+  boolean copy(Copyset copyset, Holder from, Holder to, double mostLoad, double mostFill) {
+    Disks disks = holdings.disks;
+    int partition =
+        firstMovable(
+            copyset,
+            each ->
+                holdings.load(each) <= mostLoad
+                    && disks.fits(to, disks.bytesOf(each, copyset.holders), mostFill));
     if (partition != Holdings.END) {
       copy(partition, from, to);
     }
     return partition != Holdings.END;
+  }
+
+  /** Of the copyset's partitions that are wanted, or {@link Holdings#END}. */
+  int firstMovable(Copyset copyset, IntPredicate wanted) {
+    int partition = copyset.first;
+    while (partition != Holdings.END && !(wanted.test(partition) && mayMove(partition))) {
+      partition = holdings.next(partition);
+    }
+    return partition;
   }
 
   void copy(int partition, Holder from, Holder to) {

@@ -61,17 +61,11 @@ final class ReplicaMoves {
   }
 
   void balance() {
-    // A node that has just come back holds nothing, until its partitions take it in again.
-    if (holdings.anyShort() || holdings.racks.nodes() == 0) {
+    if (holdings.racks.nodes() == 0) {
       return;
     }
-    long total =
-        holdings.nodes().stream()
-            .filter(node -> node.use != Use.DOWN)
-            .mapToLong(node -> node.replicas)
-            .sum();
-    Band band = Band.around((double) total / holdings.racks.nodes());
     Set<Holder> stuck = new LinkedHashSet<>();
+    Band band = bandOfReceivers(stuck);
     for (boolean found = true; found && plan.isOpen(); ) {
       Holder empty =
           first(
@@ -92,6 +86,38 @@ final class ReplicaMoves {
     }
   }
 
+  /**
+   * Leaves out, and adds to the set, the nodes that hold little and can be given no more: those
+   * with small disks, and those that have just come back and are still owed their replicas.
+   */
+  private Band bandOfReceivers(Set<Holder> leftOut) {
+    long total =
+        holdings.nodes().stream()
+            .filter(node -> node.use != Use.DOWN)
+            .mapToLong(node -> node.replicas)
+            .sum();
+    while (true) {
+      Band band = Band.around((double) total / (holdings.racks.nodes() - leftOut.size()));
+      int before = leftOut.size();
+      for (Holder node : holdings.nodes()) {
+        if (node.isUp()
+            && node.replicas < band.low()
+            && leftOut.size() + 1 < holdings.racks.nodes()
+            && !takes(node)
+            && leftOut.add(node)) {
+          total -= node.replicas;
+        }
+      }
+      if (leftOut.size() == before) {
+        return band;
+      }
+    }
+  }
+
+  private boolean takes(Holder node) {
+    return holdings.disks.fits(node, holdings.disks.usualBytes(), Disks.ROOMY) && plan.takes(node);
+  }
+
   private static @Nullable Holder first(Collection<Holder> nodes, Predicate<Holder> wanted) {
     return nodes.stream().filter(wanted).findFirst().orElse(null);
   }
@@ -102,8 +128,11 @@ final class ReplicaMoves {
     }
     Holder to =
         choice.choose(
-            copyset.without(leaver), mostCrowding, node -> !copyset.holders.contains(node));
-    return to != null && plan.copy(copyset, leaver, to, Double.MAX_VALUE);
+            copyset.without(leaver),
+            mostCrowding,
+            holdings.disks.usualBytes(),
+            node -> !copyset.holders.contains(node));
+    return to != null && plan.copy(copyset, leaver, to, Double.MAX_VALUE, Disks.FULL);
   }
 
   /** Takes a partition that then joins a copyset which the receiver is already in. */
@@ -172,7 +201,11 @@ final class ReplicaMoves {
 
   private boolean relieve(Holder from, Band band) {
     Predicate<Holder> hasRoom =
-        node -> node.isUp() && node.replicas < band.high() && from.replicas - node.replicas >= 2;
+        node ->
+            node.isUp()
+                && node.replicas < band.high()
+                && from.replicas - node.replicas >= 2
+                && takes(node);
     for (Copyset source : from.copysets) {
       Holder to =
           choice.familiar(
@@ -187,7 +220,8 @@ final class ReplicaMoves {
           choice.choose(
               staying,
               from.mostCrowdingInItsPlace(staying),
-              node -> from.replicas - node.replicas >= 2);
+              holdings.disks.usualBytes(),
+              node -> from.replicas - node.replicas >= 2 && takes(node));
       if (to != null && tryCopy(source, from, to)) {
         return true;
       }
@@ -201,6 +235,6 @@ final class ReplicaMoves {
     return from.replicas - to.replicas >= 2
         && to.crowding(staying) <= from.mostCrowdingInItsPlace(staying)
         && plan.isHealthy(source)
-        && plan.copy(source, from, to, heat.heavy());
+        && plan.copy(source, from, to, heat.heavy(), Disks.ROOMY);
   }
 }

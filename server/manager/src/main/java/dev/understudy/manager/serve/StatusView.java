@@ -82,6 +82,7 @@ public final class StatusView {
     int waiting = slots == null ? 0 : slots.waitingCount();
     Seat leader = raft.leader();
     int restoring = restoring();
+    DiskView disks = disks();
     return new OperatorMessage.Status(
         raft.cluster(),
         state.isLaidOut() ? state.plan().partitions() : 0,
@@ -120,7 +121,9 @@ public final class StatusView {
         machinesOf(waits.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
         warnings(waits, (int) unsettled.stream().filter(this::lacksSecondMachine).count(), alone),
         state.level(),
-        laterCalls());
+        laterCalls(),
+        disks.total(),
+        disks.nearlyFull());
   }
 
   private LaterCalls laterCalls() {
@@ -130,6 +133,17 @@ public final class StatusView {
         .filter(Objects::nonNull)
         .map(ReportMessage.Report::laterCalls)
         .reduce(LaterCalls.NONE, LaterCalls::plus);
+  }
+
+  private DiskView disks() {
+    DiskView disks = new DiskView();
+    for (NodeEntry entry : state.entries()) {
+      ReportMessage.Report report = reportOf(entry.record().node());
+      if (report != null && report.disk() != null) {
+        disks.add(entry.record().node(), report.disk());
+      }
+    }
+    return disks;
   }
 
   List<Config> unavailable() {
@@ -310,7 +324,8 @@ public final class StatusView {
         entry.partitionCount(),
         entry.primaries(),
         view == null || !record.health().isAlive() ? 0 : view.requestsPerSecond(),
-        report == null ? 0 : report.syncNanos() / 1000);
+        report == null ? 0 : report.syncNanos() / 1000,
+        report == null ? null : DiskView.statusOf(report.disk()));
   }
 
   private ManagerStatus manager(Seat seat) {
@@ -401,6 +416,7 @@ public final class StatusView {
               + " partitions are closed by a restore. If it has stopped, run `restore` again, or"
               + " `restore --give-up`");
     }
+    warnings.addAll(disks().warnings());
     warnings.addAll(Rollout.warnings(state));
     warnings.addAll(laterCalls().warnings());
     warnings.addAll(spreadWarnings());

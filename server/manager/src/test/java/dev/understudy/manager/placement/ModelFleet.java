@@ -86,7 +86,8 @@ final class ModelFleet {
             set(
                 partition,
                 plus(
-                    members[partition], placement.chooseHolder(members[partition], node -> true))));
+                    members[partition],
+                    placement.chooseHolder(partition, members[partition], node -> true))));
   }
 
   /** Makes moves, a batch at a time with the last batch still under way, until none is proposed. */

@@ -83,7 +83,7 @@ class PlacementTest {
     int[] members = fleet.members[0];
     int standIn =
         fleet.placement.chooseHolder(
-            new int[] {members[0]}, node -> node != members[1] && node != members[2]);
+            0, new int[] {members[0]}, node -> node != members[1] && node != members[2]);
     assertNotEquals(fleet.rack(members[0]), fleet.rack(standIn));
     assertTrue(
         Arrays.stream(fleet.members)
@@ -93,7 +93,7 @@ class PlacementTest {
                             .filter(node -> node == standIn || node == members[0])
                             .count()
                         == 2));
-    assertEquals(NodeIds.NONE, fleet.placement.chooseHolder(members, node -> false));
+    assertEquals(NodeIds.NONE, fleet.placement.chooseHolder(0, members, node -> false));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.understudy.node.link;
 
 import dev.understudy.node.link.PeerMessage.Heartbeat;
+import dev.understudy.protocol.Room;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +48,8 @@ final class Leases {
       PeerMessage.DiskNews disk,
       int idLimitMillis,
       long pieces,
-      boolean urgent) {
+      boolean urgent,
+      Room room) {
     Heartbeat echoed = lastReceived;
     long echoNanos = echoed == null ? 0 : echoed.sentNanos();
     long echoWallMillis = echoed == null ? 0 : echoed.sentWallMillis();
@@ -61,6 +63,7 @@ final class Leases {
         disk,
         idLimitMillis,
         pieces,
-        urgent);
+        urgent,
+        room);
   }
 }

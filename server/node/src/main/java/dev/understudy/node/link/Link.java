@@ -6,6 +6,7 @@ import dev.understudy.node.link.PeerMessage.DiskNews;
 import dev.understudy.node.link.PeerMessage.Health;
 import dev.understudy.node.link.PeerMessage.Heartbeat;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Room;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import java.util.ArrayList;
@@ -89,6 +90,12 @@ public final class Link implements Channel.Handler<PeerMessage> {
   public int idLimitMillis() {
     Heartbeat last = leases.lastReceived();
     return last == null ? IdPressure.NO_LIMIT : last.idLimitMillis();
+  }
+
+  /** What the peer says of its disk's space, while the link is up. */
+  public Room room() {
+    Heartbeat last = leases.lastReceived();
+    return last == null ? Room.ENOUGH : last.room();
   }
 
   public long backlogBytes() {
@@ -391,7 +398,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
             links.disk.news(),
             links.idLimitMillis(),
             congestion.piecesHere(),
-            urgent));
+            urgent,
+            links.space.room()));
   }
 
   private void wakeWaiters() {

@@ -13,6 +13,7 @@ import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.SpaceGauge;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -32,6 +33,7 @@ public final class Links {
   final Timing timing;
   final NodeClock clock;
   final NodeLog log;
+  final SpaceGauge space;
   final Managers managers;
   final Observer observer;
   final Listener listener;
@@ -91,6 +93,7 @@ public final class Links {
     this.timing = parts.timing();
     this.clock = parts.clock();
     this.log = parts.log();
+    this.space = parts.state().space();
     this.disk = new DiskWatch(parts);
     this.gauge = new StrainGauge(parts);
     this.ids = new IdPressure(env, parts.state());

@@ -6,6 +6,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Era;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.Room;
 import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
@@ -39,7 +40,8 @@ public sealed interface PeerMessage {
       DiskNews disk,
       int idLimitMillis,
       long pieces,
-      boolean urgent)
+      boolean urgent,
+      Room room)
       implements PeerMessage {}
 
   /**
@@ -225,6 +227,7 @@ public sealed interface PeerMessage {
     out.putVar(beat.disk.waitNanos).putVar(beat.disk.tookNanos);
     out.putVar(beat.disk.timings).putVar(beat.disk.storeNanos).putVar(beat.disk.usualNanos);
     out.putVar(beat.idLimitMillis).putVar(beat.pieces).putBoolean(beat.urgent);
+    out.putByte(beat.room.ordinal());
   }
 
   private static Heartbeat decodeHeartbeat(Decoder in) {
@@ -238,6 +241,7 @@ public sealed interface PeerMessage {
         new DiskNews(in.getVar(), in.getVar(), in.getVar(), in.getVar(), in.getVar()),
         in.getVarInt(),
         in.getVar(),
-        in.getBoolean());
+        in.getBoolean(),
+        Room.decode(in));
   }
 }

@@ -5,6 +5,7 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Room;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
@@ -188,6 +189,25 @@ final class Followers implements Iterable<Follower> {
       }
     }
     return false;
+  }
+
+  /**
+   * Whether the members' disks let the partition grow. One that is {@link Room#FULL} will fail and
+   * be dropped whatever is refused, so it holds nothing up while two others have room.
+   */
+  boolean haveRoom(Room own) {
+    int roomy = own == Room.ENOUGH ? 1 : 0;
+    int members = 1;
+    boolean nearlyFull = own == Room.NEARLY_FULL;
+    for (Follower follower : all) {
+      if (follower.role == Follower.Role.MEMBER) {
+        Room room = follower.link.room();
+        members++;
+        roomy += room == Room.ENOUGH ? 1 : 0;
+        nearlyFull |= room == Room.NEARLY_FULL;
+      }
+    }
+    return !nearlyFull && roomy >= Math.min(2, members);
   }
 
   /** See {@link Link#stillCarries}. */

@@ -54,7 +54,7 @@ final class Writes {
 
   private final SystemWork[] works;
 
-  private final PartitionState.Completed onCompleted = this::onCompleted;
+  private final PartitionState.Completed onCompleted = new OwnEntries();
   private long lastLoggedIndex;
 
   /** Writes that have run, and whose outcome the entry that carries them will bring. */
@@ -364,6 +364,22 @@ final class Writes {
     return first;
   }
 
+  private boolean mayGrow() {
+    return primary.followers.haveRoom(replica.node.parts.state().space().room());
+  }
+
+  private final class OwnEntries implements PartitionState.Completed {
+    @Override
+    public void accept(Entry entry) {
+      onCompleted(entry);
+    }
+
+    @Override
+    public boolean mayGrow() {
+      return Writes.this.mayGrow();
+    }
+  }
+
   final class Taken implements PartitionState.Answer, PartitionState.Completed {
     private final Caller caller;
     private final long tag;
@@ -402,6 +418,11 @@ final class Writes {
     @Override
     public int warm() {
       return ran + works.length;
+    }
+
+    @Override
+    public boolean mayGrow() {
+      return Writes.this.mayGrow();
     }
 
     void addRetry(Taken retry) {

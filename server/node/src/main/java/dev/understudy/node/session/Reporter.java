@@ -161,7 +161,8 @@ final class Reporter {
             state.copiesReceived(),
             state.bytesReceived(),
             List.copyOf(damaged.keySet()),
-            node.laterCalls());
+            node.laterCalls(),
+            state.space().use());
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

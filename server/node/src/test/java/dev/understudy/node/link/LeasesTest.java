@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.PeerMessage.DiskNews;
 import dev.understudy.node.link.PeerMessage.Health;
+import dev.understudy.protocol.Room;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -21,9 +22,11 @@ class LeasesTest {
   @BeforeEach
   void grant() {
     backup.onHeartbeat(
-        primary.next(1000 * MS, 1000, 0, Health.WELL, DiskNews.NONE, 0, 0, false), 9100 * MS);
+        primary.next(1000 * MS, 1000, 0, Health.WELL, DiskNews.NONE, 0, 0, false, Room.ENOUGH),
+        9100 * MS);
     primary.onHeartbeat(
-        backup.next(9200 * MS, 77, 500 * MS, Health.WELL, DiskNews.NONE, 0, 0, false), 1300 * MS);
+        backup.next(9200 * MS, 77, 500 * MS, Health.WELL, DiskNews.NONE, 0, 0, false, Room.ENOUGH),
+        1300 * MS);
   }
 
   @Test

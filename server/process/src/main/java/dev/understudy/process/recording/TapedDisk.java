@@ -3,8 +3,11 @@ package dev.understudy.process.recording;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
+import dev.understudy.env.Space;
+import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Records;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -14,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A disk that passes through a tape. All that is read is on it, so a replay needs no directory. */
 final class TapedDisk implements Disk {
+  private static final Codec<Space> SPACE = Records.codec(Space.class);
+
   private final Tape tape;
   private final Supplier<Disk> world;
 
@@ -65,6 +70,18 @@ final class TapedDisk implements Disk {
   @Override
   public void syncDirectory(Lane lane, Completion done) {
     begin(Item.DIRECTORY, 0, done, taped -> world.get().syncDirectory(lane, taped));
+  }
+
+  @Override
+  public @Nullable Space space() {
+    byte[] reading =
+        tape.bytes(
+            Item.DIRECTORY,
+            () -> {
+              Space space = world.get().space();
+              return space == null ? new byte[0] : SPACE.toBytes(space);
+            });
+    return reading.length == 0 ? null : SPACE.fromBytes(reading);
   }
 
   private void begin(Item item, long digest, Completion done, Consumer<Completion> operation) {

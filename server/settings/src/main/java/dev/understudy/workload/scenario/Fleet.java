@@ -1,5 +1,7 @@
 package dev.understudy.workload.scenario;
 
+import java.util.List;
+
 /**
  * The {@code [fleet]} table. From {@code networkMbit} on it describes the emulator's hardware.
  *
@@ -20,7 +22,13 @@ public record Fleet(
     long zoneLatencyNanos,
     long diskSyncNanos,
     long diskMbPerSecond,
-    long ballastBytes) {
+    long ballastBytes,
+    List<Long> diskSizes) {
+
+  /** The sizes are dealt to the nodes in turn. With 0, a disk is endless. */
+  public long diskSizeOf(int node) {
+    return diskSizes.get(node % diskSizes.size());
+  }
 
   public int rackOf(int node) {
     return node % racks;

@@ -122,6 +122,16 @@ record Form<T>(Function<JsonNode, T> reader, Function<T, String> writer) {
         List::toString);
   }
 
+  /** One value, or a list of them. */
+  static <T> Form<List<T>> oneOrMore(Form<T> item) {
+    return new Form<>(
+        node ->
+            items(require(node, !node.isArray() || !node.isEmpty(), "a value")).stream()
+                .map(item.reader)
+                .toList(),
+        values -> values.stream().map(item.writer).collect(Collectors.joining(", ", "[", "]")));
+  }
+
   static Form<Map<String, Double>> weights() {
     Form<Double> weight = real(0, 1e9);
     return new Form<>(

@@ -42,6 +42,8 @@ final class Keys {
   static final Key<Long> DISK_SYNC = new Key<>("disk_sync", TIME, MILLISECOND);
   static final Key<Long> DISK_RATE = new Key<>("disk_mb_s", whole(1, 1_000_000), 400L);
   static final Key<Long> BALLAST = new Key<>("ballast", size(0, 1_000_000_000_000L), 0L);
+  static final Key<List<Long>> DISK_SIZE =
+      new Key<>("disk_size", Form.oneOrMore(SIZE), List.of(0L));
   static final List<Key<?>> FLEET =
       List.of(
           NODES,
@@ -57,7 +59,8 @@ final class Keys {
           ZONE_LATENCY,
           DISK_SYNC,
           DISK_RATE,
-          BALLAST);
+          BALLAST,
+          DISK_SIZE);
 
   static final Key<Long> USERS = new Key<>("users", whole(1, 1_000_000_000), 10_000L);
   static final Key<Double> ZIPF = new Key<>("zipf", real(0, 10), 0.8);

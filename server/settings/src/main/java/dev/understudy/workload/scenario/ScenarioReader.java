@@ -155,7 +155,8 @@ final class ScenarioReader {
         table.get(Keys.ZONE_LATENCY),
         table.get(Keys.DISK_SYNC),
         table.get(Keys.DISK_RATE),
-        table.get(Keys.BALLAST));
+        table.get(Keys.BALLAST),
+        table.get(Keys.DISK_SIZE));
   }
 
   /** A default gives way to a small fleet, but a value that was written down must fit. */

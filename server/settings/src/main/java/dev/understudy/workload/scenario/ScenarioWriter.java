@@ -40,6 +40,7 @@ final class ScenarioWriter {
     put(Keys.DISK_SYNC, fleet.diskSyncNanos());
     put(Keys.DISK_RATE, fleet.diskMbPerSecond());
     put(Keys.BALLAST, fleet.ballastBytes());
+    put(Keys.DISK_SIZE, fleet.diskSizes());
   }
 
   private void traffic(Traffic traffic) {

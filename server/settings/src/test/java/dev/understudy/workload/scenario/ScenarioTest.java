@@ -58,7 +58,8 @@ class ScenarioTest {
             1_000_000,
             1_000_000,
             400,
-            60_000_000),
+            60_000_000,
+            List.of(0L)),
         scenario.fleet());
     assertEquals(1000, scenario.workload().keep());
     assertEquals(20, scenario.workload().mix().get("mark_read"));

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a message. One whose call does not run is taken all the same, and kept as a timer is. */
 record DeliverHandler(Deliver deliver) implements SystemHandler {
+  /** A nearly full partition leaves its messages with their senders, whose outboxes are bounded. */
   @Override
   public @Nullable Effect screen(Runner by, PartitionMachine machine, Request request) {
-    return null;
+    return request.mayGrow() ? null : Runner.NO_ROOM;
   }
 
   @Override

@@ -43,7 +43,11 @@ final class HeapCall extends RowCall {
 
   /** With no requests, it passes the state to the enabled version. */
   HeapCall(Runner runner, Instance instance, List<Request> requests, long enabledVersion) {
-    super(runner, instance, onlyReads(requests) ? null : new Changes());
+    super(
+        runner,
+        instance,
+        onlyReads(requests) ? null : new Changes(),
+        requests.isEmpty() || requests.get(0).mayGrow());
     heap = instance.heap();
     this.requests = requests;
     this.enabledVersion = enabledVersion;

@@ -13,27 +13,38 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bytes holds the command, from the offset on for that length. Of a system command it holds
  *     the service's call, if there is one.
+ * @param mayGrow see {@link dev.understudy.state.PartitionState.Completed#mayGrow}
  * @param handler null unless it is a system command
  */
 public record Request(
-    @Nullable Entry draft, byte[] bytes, int offset, int length, @Nullable SystemHandler handler) {
+    @Nullable Entry draft,
+    byte[] bytes,
+    int offset,
+    int length,
+    @Nullable SystemHandler handler,
+    boolean mayGrow) {
   static Request toWrite(Entry draft, Write write) {
     return of(draft, write.bytes(), write.offset(), write.length());
   }
 
   static Request toRead(byte[] command) {
     return EventQuery.isIn(command)
-        ? new Request(null, new byte[0], 0, 0, new EventQueryHandler(EventQuery.decode(command)))
+        ? new Request(
+            null, new byte[0], 0, 0, new EventQueryHandler(EventQuery.decode(command)), true)
         : of(null, command, 0, command.length);
   }
 
   private static Request of(@Nullable Entry draft, byte[] bytes, int offset, int length) {
     SystemCommand command = SystemCommand.in(bytes, offset, length);
     if (command == null) {
-      return new Request(draft, bytes, offset, length, null);
+      return new Request(draft, bytes, offset, length, null, true);
     }
     byte[] call = Objects.requireNonNullElse(command.call(), new byte[0]);
-    return new Request(draft, call, 0, call.length, SystemHandler.of(command));
+    return new Request(draft, call, 0, call.length, SystemHandler.of(command), true);
+  }
+
+  Request growingIf(boolean may) {
+    return may ? this : new Request(draft, bytes, offset, length, handler, false);
   }
 
   public boolean isWrite() {

@@ -11,7 +11,7 @@ record RestoreHandler(RestoreStep step) implements SystemHandler {
   public Effect screen(Runner by, PartitionMachine machine, Request request) {
     if (!request.isWrite()) {
       return Restoring.report(machine);
-    } else if (by.lastPendingIndex() != 0) {
+    } else if (by.lastPendingIndex() != 0 || !(request.mayGrow() || step.givesUp())) {
       return Runner.NO_ROOM;
     }
     Effect effect = Restoring.run(machine, step, request.write());

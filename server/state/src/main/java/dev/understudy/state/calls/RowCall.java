@@ -30,6 +30,7 @@ abstract class RowCall extends Invocation {
   final Instance instance;
   long changedBytes;
   private final @Nullable Changes changes;
+  private final @Nullable Growth growth;
   private long shortRangeBytes;
   private @Nullable Object thread;
   private volatile boolean returned;
@@ -40,7 +41,8 @@ abstract class RowCall extends Invocation {
   private record Keyed(Request request, byte[] key) {}
 
   /** The changes are null for a read. */
-  RowCall(Runner runner, Instance instance, @Nullable Changes changes) {
+  RowCall(Runner runner, Instance instance, @Nullable Changes changes, boolean mayGrow) {
+    growth = mayGrow ? null : new Growth();
     this.runner = runner;
     this.instance = instance;
     this.changes = changes;
@@ -69,6 +71,9 @@ abstract class RowCall extends Invocation {
     thread = CallingThread.identity();
     try {
       perform();
+      if (growth != null && failure == null) {
+        growth.requireNone();
+      }
     } finally {
       returned = true;
     }
@@ -171,6 +176,9 @@ abstract class RowCall extends Invocation {
   void change(CallRows group, byte[] key, byte @Nullable [] value) {
     try {
       enter();
+      if (growth != null) {
+        growth.onChange(key, group.latest(key), value);
+      }
       if (value == null) {
         record(group, key.length).delete(group.name, key);
       } else {
@@ -191,6 +199,10 @@ abstract class RowCall extends Invocation {
       group
           .latest()
           .ascend(from, to, (key, value) -> keys.add(key) && keys.size() <= SHORT_RANGE_ROWS);
+      if (growth != null) {
+        // Of a long range only the first rows count, since visiting all could take too long.
+        keys.forEach(key -> growth.onChange(key, group.latest(key), null));
+      }
       long rowByRowBytes = 0;
       for (byte[] key : keys) {
         rowByRowBytes += ROW_BYTES + key.length;

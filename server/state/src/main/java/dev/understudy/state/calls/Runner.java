@@ -173,7 +173,9 @@ final class Runner {
       return NO_ROOM;
     }
     return request.handler() != null
-            && (failure instanceof VersionGap || failure instanceof UnreadableState)
+            && (failure instanceof VersionGap
+                || failure instanceof UnreadableState
+                || failure instanceof Growth.Refused)
         ? BLAMELESS
         : dropped(request, Invocation.causeOf(failure));
   }

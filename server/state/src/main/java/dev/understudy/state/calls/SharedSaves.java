@@ -56,6 +56,8 @@ final class SharedSaves {
     /** Set when its group is formed, for the worker. */
     long deadlineNanos;
 
+    private boolean mayGrow;
+
     private Waiting(Entry draft, Completed then) {
       this.draft = draft;
       this.then = then;
@@ -63,7 +65,7 @@ final class SharedSaves {
     }
 
     Request request() {
-      return Request.toWrite(draft, Objects.requireNonNull(draft.write()));
+      return Request.toWrite(draft, Objects.requireNonNull(draft.write())).growingIf(mayGrow);
     }
 
     /** A system command whose call was dropped has changes of its own to log. */
@@ -161,6 +163,7 @@ final class SharedSaves {
         break;
       }
       each.deadlineNanos = each.verdict == null ? each.then.deadlineNanos() : Long.MAX_VALUE;
+      each.mayGrow = each.then.mayGrow();
       group.add(each);
     }
     return group;

@@ -35,7 +35,11 @@ final class StoreCall extends RowCall {
   }
 
   StoreCall(Runner runner, Instance instance, Request request) {
-    super(runner, instance, request.isWrite() ? new Changes(request.write()) : null);
+    super(
+        runner,
+        instance,
+        request.isWrite() ? new Changes(request.write()) : null,
+        request.mayGrow());
     this.request = request;
   }
 

@@ -169,7 +169,9 @@ public final class StoreCalls {
     if (write == null) {
       shared.queue.add(track, () -> draft, then);
     } else {
-      shared.queue.add(new Run(runner(), Request.toWrite(draft, write), verdict, then));
+      shared.queue.add(
+          new Run(
+              runner(), Request.toWrite(draft, write).growingIf(then.mayGrow()), verdict, then));
     }
   }
 

@@ -66,6 +66,8 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       copies.onOffered(offeredBytes());
       if (isBefore(transfer.minIndex)) {
         onFailed("its state is too old");
+      } else if (!copies.findSpace(transfer, offeredBytes())) {
+        onFailed("the disk has no room for it");
       } else {
         transfer.spool.open(copies.isBrief(offeredBytes()), () -> onSpoolOpen(offered));
       }

@@ -44,6 +44,9 @@ public final class Copies {
   /** How many attempts still await bytes. */
   int receiving;
 
+  /** The size of the states that are being received. */
+  long admittedBytes;
+
   private final CopySettings settings;
   private final Observer observer;
   private final Pace pace;
@@ -166,6 +169,20 @@ public final class Copies {
 
   Window.Path pathFrom(Address source) {
     return paths.computeIfAbsent(source, unused -> new Window.Path());
+  }
+
+  /** Whether the disk can take it beside the copies under way. */
+  boolean findSpace(Transfer transfer, long bytes) {
+    admittedBytes += bytes;
+    transfer.admittedBytes = bytes;
+    if (snapshots.hasRoomFor(admittedBytes)) {
+      return true;
+    }
+    env.reached("copy: the disk has no room for it");
+    if (admittedBytes == bytes) {
+      transfer.onTroubleHere();
+    }
+    return false;
   }
 
   /** A large state counts at once, and is forgotten gradually. */

@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A callback may run before the call returns. One call at a time is open on an export or import.
  */
 public interface Snapshots {
+  /** Whether the disk has the space to import so many bytes. */
+  default boolean hasRoomFor(long bytes) {
+    return true;
+  }
+
   /** The size that blocks should have, where the state allows. */
   int BLOCK_BYTES = 512 << 10;
 

@@ -31,6 +31,9 @@ final class Transfer {
   /** The bytes that crossed the network, in all attempts. */
   long transferredBytes;
 
+  /** The size of the state for which this attempt was found room, or 0. */
+  long admittedBytes;
+
   /** How far this attempt has come in the state. */
   long importedBytes;
 
@@ -87,6 +90,8 @@ final class Transfer {
   void stop() {
     Attempt running = attempt;
     attempt = null;
+    copies.admittedBytes -= admittedBytes;
+    admittedBytes = 0;
     bytesPerSecond = 0;
     if (running != null) {
       running.stop();

@@ -28,6 +28,20 @@ public interface Engine {
   /** Makes durable the deletion of every state and import so far. */
   void syncErasures(Completion done);
 
+  /**
+   * About how much a partition's state takes on the disk, or 0 if that is not known. Only the
+   * proportions count. It is asked of every partition every few seconds, and must not wait.
+   */
+  default long storedBytes(int partition) {
+    return 0;
+  }
+
+  /**
+   * Asks for the space that no state needs, even if that takes work. It is asked again and again
+   * while the disk is short of space, and for a while after an erasure.
+   */
+  default void giveBackSpace() {}
+
   /** As {@link NodeState#isSaturated}. */
   boolean isSaturated();
 

@@ -38,7 +38,7 @@ public record RestoreStep(long backup, long number, boolean last, byte[] ids, Li
     return new RestoreStep(backup, number, last, new byte[0], List.of());
   }
 
-  boolean givesUp() {
+  public boolean givesUp() {
     return backup == GIVING_UP;
   }
 }

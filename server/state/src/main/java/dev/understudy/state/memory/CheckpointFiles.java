@@ -151,6 +151,11 @@ final class CheckpointFiles {
     }
   }
 
+  void giveBackSpace() {
+    packs.beThrifty();
+    moveSparsest();
+  }
+
   /** Copies what is current in a nearly dead pack, byte for byte, which needs no state loaded. */
   private void moveSparsest() {
     Pack pack = moving > 0 ? null : packs.sparsest(SaveQueue.PACK_BYTES);

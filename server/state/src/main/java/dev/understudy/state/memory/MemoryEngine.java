@@ -78,6 +78,11 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
+  public void giveBackSpace() {
+    files.giveBackSpace();
+  }
+
+  @Override
   public long queueNanos() {
     return queue.lastingNanos();
   }

@@ -26,6 +26,7 @@ final class Packs {
   private static final long MAX_SPARE_BYTES = 256 << 20;
   private static final long SLACK_BYTES = 64 << 10;
   private static final long RETRY_NANOS = 1_000_000_000;
+  private static final long THRIFT_NANOS = 5_000_000_000L;
 
   /** Sparse packs may waste this much before their checkpoints are moved. */
   private static final long WASTE_BYTES = 16 << 20;
@@ -37,6 +38,7 @@ final class Packs {
   private List<Completion> awaitingSync = new ArrayList<>(0);
   private boolean syncing;
   private long nextNumber;
+  private long thriftyUntilNanos;
 
   /** The heads that still list a removed checkpoint, because rewriting them has failed. */
   private int staleHeads;
@@ -99,9 +101,23 @@ final class Packs {
         });
   }
 
+  /** For a while it keeps no spare, and moves what is current out of any pack with much waste. */
+  void beThrifty() {
+    thriftyUntilNanos = env.nanos() + THRIFT_NANOS;
+    trimSpares();
+  }
+
+  private boolean isThrifty() {
+    return thriftyUntilNanos != 0 && env.nanos() < thriftyUntilNanos;
+  }
+
   private void keepAsSpare(Pack pack) {
     spares.add(pack);
-    while (spares.size() > MAX_SPARES
+    trimSpares();
+  }
+
+  private void trimSpares() {
+    while (spares.size() > (isThrifty() ? 0 : MAX_SPARES)
         || spares.stream().mapToLong(spare -> spare.fileBytes).sum() > MAX_SPARE_BYTES) {
       deleteFile(spares.remove(0));
     }
@@ -212,13 +228,15 @@ final class Packs {
    */
   @Nullable Pack sparsest(long maxCurrentBytes) {
     boolean early = env.rarely("checkpoints are moved early");
+    boolean thrifty = isThrifty();
     Pack sparsest = null;
     long most = 0;
     long total = 0;
     for (Pack pack : inUse) {
       long current = pack.currentBytes;
-      boolean sparse =
-          early ? pack.currents < pack.listed.size() : pack.fileBytes > 4 * current + SLACK_BYTES;
+      long mostBytes =
+          thrifty ? current + current / 4 + 2 * Pack.HEAD_BYTES : 4 * current + SLACK_BYTES;
+      boolean sparse = early ? pack.currents < pack.listed.size() : pack.fileBytes > mostBytes;
       if (sparse && current <= maxCurrentBytes && pack.users == 0 && !pack.unreadable) {
         long waste = pack.fileBytes - current;
         total += waste;
@@ -228,6 +246,6 @@ final class Packs {
         }
       }
     }
-    return early || total > WASTE_BYTES ? sparsest : null;
+    return early || thrifty || total > WASTE_BYTES ? sparsest : null;
   }
 }

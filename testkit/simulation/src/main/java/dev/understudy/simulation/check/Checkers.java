@@ -51,6 +51,7 @@ public final class Checkers {
   private @Nullable TimersOnce timers;
   private @Nullable EventsInOrder events;
   private @Nullable MessagesOnce messages;
+  private Runnable onNoSpace = () -> {};
   private final LongSupplier clock;
   private final Verdicts verdicts;
 
@@ -221,6 +222,11 @@ public final class Checkers {
     }
   }
 
+  /** Sets who hears of each write that was refused for lack of space. */
+  public void onNoSpace(Runnable listener) {
+    onNoSpace = listener;
+  }
+
   private void onApplied(int node, int partition, Application applied) {
     Entry entry = applied.entry;
 
@@ -264,6 +270,8 @@ public final class Checkers {
       once.onExecuted(partition, entry, idDigestOf(each.write), each.resultDigest);
       if (!each.dropped) {
         order.onExecuted(partition, each.write, applied.nanos);
+      } else if (each.foundNoSpace) {
+        onNoSpace.run();
       }
     }
   }
@@ -290,7 +298,7 @@ public final class Checkers {
   private record Application(
       Entry entry, List<Execution> executed, int entryDigest, int resultDigest, long nanos) {}
 
-  private record Execution(Write write, boolean dropped, int resultDigest) {
+  private record Execution(Write write, boolean dropped, boolean foundNoSpace, int resultDigest) {
     AcceptedLosses.Executed named() {
       return new AcceptedLosses.Executed(
           AcceptedLosses.idOf(write), idDigestOf(write), resultDigest);
@@ -401,7 +409,9 @@ public final class Checkers {
         stamp = SeededRandom.mix(stamp, idDigestOf(write)) ^ digest(write.command());
         results = 31 * results + resultDigest;
         if (itsStatus == CallMessage.Status.OK) {
-          executed.add(new Execution(write, Dropped.is(itsResult), resultDigest));
+          executed.add(
+              new Execution(
+                  write, Dropped.is(itsResult), Dropped.isForSpace(itsResult), resultDigest));
         }
       }
       Application applied =

@@ -98,11 +98,18 @@ public final class Explorer {
 
   /** The scenario that a seed stands for. */
   public Scenario scenario(long seed) {
-    Scenario drawn =
-        base == null && subject.isInbox() && OverloadDraw.isFor(seed)
-            ? OverloadDraw.draw(seed)
-            : ScenarioDraw.draw(seed, base, subject.isInbox());
+    Scenario drawn = draw(seed);
     return adjustment.apply(subject.hasActors() ? ClientKills.addTo(drawn, seed) : drawn);
+  }
+
+  private Scenario draw(long seed) {
+    boolean mayBeSpecial = base == null && subject.isInbox();
+    if (mayBeSpecial && OverloadDraw.isFor(seed)) {
+      return OverloadDraw.draw(seed);
+    } else if (mayBeSpecial && SpaceDraw.isFor(seed)) {
+      return SpaceDraw.draw(seed);
+    }
+    return ScenarioDraw.draw(seed, base, subject.isInbox());
   }
 
   /** Changes each scenario once it is drawn. */

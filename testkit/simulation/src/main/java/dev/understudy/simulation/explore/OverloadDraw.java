@@ -61,7 +61,8 @@ final class OverloadDraw {
         : Scenario.parse(toml).withLimit("settled_s", 1).withLimit("reconfigurations", 0);
   }
 
-  private static String fault(Dice dice, int withinMillis) {
+  /** One that ends soon. */
+  static String fault(Dice dice, int withinMillis) {
     return """
         [[fault]]
         at = "%sms"

@@ -9,6 +9,7 @@ import dev.understudy.client.Watches;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.Dropped;
 import dev.understudy.service.Signature;
 import dev.understudy.workload.history.Bodies;
 import dev.understudy.workload.history.Request;
@@ -269,7 +270,9 @@ final class Caller {
     }
   }
 
-  private void end(Open request, Outcome outcome, byte[] body, long now) {
+  private void end(Open request, Outcome told, byte[] body, long now) {
+    // It changed nothing, and must not count as a write that was saved.
+    Outcome outcome = request.method.write() && Dropped.isForSpace(body) ? Outcome.REFUSED : told;
     request.ended = true;
     if (request.older != null) {
       request.older.newer = request.newer;

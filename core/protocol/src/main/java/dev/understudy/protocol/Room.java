@@ -1,0 +1,19 @@
+package dev.understudy.protocol;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Records;
+
+/** How a node's free space compares with the reserve that it keeps. */
+public enum Room {
+  ENOUGH,
+  /** It is into its reserve, so its partitions may not grow. */
+  NEARLY_FULL,
+  /** Something has used the reserve up as well. It counts as a disk that is failing. */
+  FULL;
+
+  private static final Room[] ALL = values();
+
+  public static Room decode(Decoder in) {
+    return Records.choose(ALL, in.getByte());
+  }
+}

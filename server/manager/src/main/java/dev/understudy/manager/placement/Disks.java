@@ -1,0 +1,68 @@
+package dev.understudy.manager.placement;
+
+import dev.understudy.protocol.Room;
+import dev.understudy.protocol.report.DiskUse;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says how full each node will be once it holds what the index says. Reports lag behind moves in
+ * both directions, so going by the free space alone would move far too much. A node is full, at 1,
+ * when only its reserve is left.
+ */
+final class Disks {
+  /** Replicas are evened out only into nodes that stay below this. */
+  static final double ROOMY = 0.7;
+
+  /** Above this a node gives replicas away. The gap keeps them from being given back. */
+  static final double TIGHT = 0.8;
+
+  static final double FULL = 1;
+
+  private long reportedBytes;
+  private long reportedStates;
+
+  void onReport(Holder node, @Nullable DiskUse use) {
+    count(node.disk, -1);
+    node.disk = use;
+    count(use, 1);
+  }
+
+  private void count(@Nullable DiskUse use, long sign) {
+    if (use != null && use.states() > 0) {
+      reportedBytes += sign * use.stateBytes();
+      reportedStates += sign * use.states();
+    }
+  }
+
+  /** The size of a replica of which no more is known. */
+  long usualBytes() {
+    return reportedStates == 0 ? 0 : reportedBytes / reportedStates;
+  }
+
+  /** As any of those nodes has it, if it is among their largest. */
+  long bytesOf(int partition, Iterable<Holder> holders) {
+    for (Holder node : holders) {
+      for (int i = 0; node.disk != null && i < node.disk.largest().size(); i++) {
+        if (node.disk.largest().get(i).partition() == partition) {
+          return node.disk.largest().get(i).bytes();
+        }
+      }
+    }
+    return usualBytes();
+  }
+
+  /** With so many more bytes. It is 0 for a node that does not tell its space. */
+  double fill(Holder node, long moreBytes) {
+    DiskUse use = node.disk;
+    if (use == null) {
+      return 0;
+    }
+    long comingBytes = (node.replicas - use.states()) * usualBytes();
+    return (double) (use.stateBytes() + comingBytes + moreBytes) / use.capacityBytes();
+  }
+
+  /** Whether it has room now, and would stay within that fill. */
+  boolean fits(Holder node, long bytes, double mostFill) {
+    return node.disk == null || (node.disk.room() == Room.ENOUGH && fill(node, bytes) <= mostFill);
+  }
+}

@@ -1,0 +1,151 @@
+package dev.understudy.state;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Space;
+import dev.understudy.log.NodeLog;
+import dev.understudy.protocol.Room;
+import dev.understudy.protocol.report.DiskUse;
+import dev.understudy.protocol.report.DiskUse.Size;
+import dev.understudy.state.engine.Engine;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Follows one loop's disk space, and works out what its replicas take. */
+public final class SpaceGauge {
+  /** Begins the alarm of a node that has no {@link Room#ENOUGH}. */
+  public static final String ALARM = "the disk is nearly full";
+
+  private static final long SECOND_NANOS = 1_000_000_000L;
+
+  /** Room for a log that only takes deletes, and for what the store has yet to write. */
+  private static final long LEAST_RESERVE_BYTES = 256 << 20;
+
+  /**
+   * Rewriting files takes room in proportion to the node's own data. A share of the disk's size
+   * would make a small node refuse writes on a large disk that others use.
+   */
+  private static final int DATA_PER_RESERVE = 20;
+
+  private static final int RESERVES_PER_SMALL_DISK = 3;
+  private static final int FULL_PART_OF_RESERVE = 8;
+
+  /** The space is read so often that writing at this rate could not use it up unseen. */
+  private static final long FASTEST_BYTES_PER_NANO = 10;
+
+  /** The stores give a replica's space back within this time of its leaving. */
+  private static final long RECLAIM_NANOS = 60 * SECOND_NANOS;
+
+  private static final long ALARM_GAP_NANOS = 60 * SECOND_NANOS;
+  private static final int MOST_LISTED = 16;
+
+  private final Environment env;
+  private final NodeLog log;
+  private final Engine engine;
+  private final Supplier<List<Size>> sizes;
+  private Room room = Room.ENOUGH;
+  private @Nullable Space space;
+  private long reserveBytes;
+  private int loops = 1;
+  private long readAtNanos;
+  private long alarmAtNanos;
+  private long reclaimedAtNanos;
+
+  /** What a replica took on the disk for each byte that the engine counted, when last known. */
+  private double scale;
+
+  /** The sizes are the engine's. One of 0 is unknown, and counts as usual. */
+  SpaceGauge(Environment env, NodeLog log, Engine engine, Supplier<List<Size>> sizes) {
+    this.env = env;
+    this.log = log;
+    this.engine = engine;
+    this.sizes = sizes;
+  }
+
+  /** Takes a reading if one is due, and returns whether the managers should hear of it. */
+  public boolean onTick(long nowNanos, int loopsOnDisk) {
+    if (nowNanos < readAtNanos) {
+      return false;
+    }
+    loops = loopsOnDisk;
+    boolean couldLearn = hasRoomToLearn(0);
+    Space now = env.disk().space();
+    space = now;
+    Room before = room;
+    if (now == null) {
+      readAtNanos = nowNanos + SECOND_NANOS / 10;
+      room = Room.ENOUGH;
+      return room != before;
+    }
+    long free = now.freeBytes();
+    long pauseNanos = Math.min(SECOND_NANOS, free / FASTEST_BYTES_PER_NANO);
+    readAtNanos = nowNanos + Math.max(SECOND_NANOS / 10, pauseNanos);
+    log.fitBeside(free / loops);
+    reserveBytes = reserveOf(now.usedBytes() * loops, free);
+    if (free < 2 * reserveBytes || nowNanos < reclaimedAtNanos) {
+      engine.giveBackSpace();
+    }
+    room =
+        free >= reserveBytes
+            ? Room.ENOUGH
+            : free > reserveBytes / FULL_PART_OF_RESERVE ? Room.NEARLY_FULL : Room.FULL;
+    if (room != Room.ENOUGH && before == Room.ENOUGH && nowNanos >= alarmAtNanos) {
+      alarmAtNanos = nowNanos + ALARM_GAP_NANOS;
+      env.log(
+          Environment.Level.ALARM,
+          "%s: less than its reserve of %d MB is free. Add nodes, delete data or enlarge it"
+              .formatted(ALARM, reserveBytes / 1_000_000));
+    }
+    return room != before || couldLearn != hasRoomToLearn(0);
+  }
+
+  private static long reserveOf(long usedBytes, long freeBytes) {
+    long least = Math.min(LEAST_RESERVE_BYTES, (usedBytes + freeBytes) / RESERVES_PER_SMALL_DISK);
+    return Math.max(least, usedBytes / DATA_PER_RESERVE);
+  }
+
+  public Room room() {
+    return room;
+  }
+
+  boolean hasRoomToLearn(long bytes) {
+    return space == null || DiskUse.allowsLearning(space.freeBytes() - bytes, reserveBytes);
+  }
+
+  void onErased() {
+    reclaimedAtNanos = env.nanos() + RECLAIM_NANOS;
+  }
+
+  /** Null unless the disk tells its space. */
+  public @Nullable DiskUse use() {
+    if (space == null) {
+      return null;
+    }
+    List<Size> counted = sizes.get();
+    long besideLog = Math.max(0, space.usedBytes() - log.sizeBytes());
+    double usual =
+        counted.stream().mapToLong(Size::bytes).filter(bytes -> bytes > 0).average().orElse(1);
+    double weight = usual * counted.size();
+    boolean holdsLeftovers = env.nanos() < reclaimedAtNanos;
+    if (weight > 0 && (!holdsLeftovers || scale == 0 || scale * weight > besideLog)) {
+      scale = besideLog / weight;
+    }
+    List<Size> largest =
+        counted.stream()
+            .filter(each -> each.bytes() > 2 * usual)
+            .sorted(Comparator.comparingLong(each -> -each.bytes()))
+            .limit(MOST_LISTED)
+            .map(each -> new Size(each.partition(), (long) (scale * each.bytes())))
+            .toList();
+    return new DiskUse(
+        room,
+        space.usedBytes(),
+        space.freeBytes(),
+        reserveBytes,
+        Math.max(1, besideLog + (space.freeBytes() - reserveBytes) / loops),
+        (long) (scale * weight),
+        counted.size(),
+        largest);
+  }
+}

@@ -1,0 +1,159 @@
+package dev.understudy.simulation;
+
+import static dev.understudy.simulation.Story.USER;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import dev.understudy.env.Space;
+import dev.understudy.protocol.operations.OperatorMessage.Drain;
+import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.protocol.operations.OperatorMessage.Undrain;
+import dev.understudy.service.Dropped;
+import dev.understudy.workload.scenario.Scenario;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Disks have a size. */
+class DiskSpaceTest {
+  private static final long DISK_BYTES = 100_000_000;
+
+  /** Lets another program take all but that share of what the node uses. */
+  private static void leave(Story story, int node, double share) {
+    Drive drive = story.node(node).drive();
+    drive.resize(DISK_BYTES);
+    long used = space(story, node).usedBytes();
+    drive.holdForeign(DISK_BYTES - used - (long) (share * used));
+    story.run(Duration.ofSeconds(2));
+  }
+
+  private static Space space(Story story, int node) {
+    return Objects.requireNonNull(story.node(node).drive().space());
+  }
+
+  /** Modelled state makes the reserve far larger than anything that a story writes. */
+  private static Story withData(Object... keysAndValues) {
+    Story story = new Story(1, keysAndValues);
+    story.nodes().forEach(node -> node.drive().holdBallast(DISK_BYTES / 2));
+    return story;
+  }
+
+  private static void assertRefused(Story story, String body) {
+    ServiceException refusal =
+        assertThrows(ServiceException.class, () -> story.client.append(body));
+    assertTrue(refusal.wasDropped() && refusal.detail().contains(Dropped.NO_SPACE));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "own", "key", "heap"})
+  void aNearlyFullBackupRefusesGrowthAndNothingElse(String kind) {
+    try (Story story = withData("settings.inbox_state", kind, "settings.store", "disk")) {
+      story.client.append("first");
+      story.client.append("second");
+      int backup = story.backups().get(0);
+      leave(story, backup, 0.3);
+
+      assertRefused(story, "third");
+      assertEquals(true, story.client.send("delete", USER, 1L).result());
+      assertEquals(0, story.client.send("markRead", USER, 2L).result());
+      assertEquals(List.of("second"), story.client.bodies());
+      Status status = new StoryOperator(story).status();
+      assertEquals(1, status.nearlyFull());
+      assertTrue(
+          status.warnings().get(0).startsWith("the disks of node:" + backup + " are nearly"));
+
+      leave(story, backup, 0.9);
+      assertEquals(3, story.client.append("third"));
+    }
+  }
+
+  @Test
+  void oneDiskThatSomethingElseHasFilledStopsNoWrite() {
+    try (Story story = withData()) {
+      story.client.append("first");
+      story.cluster.nodes.forEach(node -> node.mayHalt = true);
+      leave(story, story.backups().get(0), 0);
+      assertEquals(2, story.client.append("x".repeat(200_000)));
+    }
+  }
+
+  @Test
+  void aNodeThatJoinsTakesTheReplicaOfANearlyFullOne() {
+    try (Story story = withData("fleet.nodes", 4, "fleet.racks", 4)) {
+      story.client.append("first");
+      int backup = story.backups().get(0);
+      leave(story, backup, 0.3);
+
+      story.await(() -> !story.config().nodes().contains(backup));
+      assertEquals(2, story.client.append("second"));
+    }
+  }
+
+  @Test
+  void anIdleLogGivesUpWhatItKeepsForAnAbsentNodeWhenSomethingElseFillsTheDisk() {
+    try (Story story = Story.withSmallLog(1, "memory", "32KB", "workload.keep", 1)) {
+      story.client.append("first");
+      story.stop(story.backups().get(0), Machine::kill);
+      for (int i = 0; i < 300; i++) {
+        story.client.append("x".repeat(10_000));
+      }
+      story.node(story.primary()).drive().resize(DISK_BYTES);
+      story.run(Duration.ofSeconds(5));
+      long kept = space(story, story.primary()).usedBytes();
+      assertTrue(kept > 3_000_000);
+
+      leave(story, story.primary(), 0.1);
+      story.run(Duration.ofSeconds(5));
+      assertTrue(space(story, story.primary()).usedBytes() < kept / 2);
+    }
+  }
+
+  @Test
+  void aDeadNewcomerDoesNotKeepAnotherFromItsShare() {
+    try (Story story = new Story(1, "fleet.nodes", 6, "fleet.racks", 1, "fleet.partitions", 60)) {
+      StoryOperator operator = new StoryOperator(story);
+      operator.finish(new Drain(5));
+      story.stop(4, Machine::kill);
+      operator.awaitStatus(status -> status.underReplicated() > 0);
+      operator.finish(new Undrain(5));
+
+      story.run(Duration.ofSeconds(20));
+      List<NodeStatus> nodes = operator.nodes();
+      assertTrue(operator.status().underReplicated() > 0);
+      assertTrue(nodes.get(5).replicas() >= 15, nodes.toString());
+    }
+  }
+
+  @Test
+  void aLostNodeOfLargeReplicasIsMadeGoodOnManyAtOnce() {
+    // One node takes 290 MB/s, so by itself it would need 330 s for its twelve.
+    String toml =
+        """
+        [fleet]
+        nodes = 12
+        partitions = 48
+        ballast = "8GB"
+        disk_size = "1TB"
+        [workload]
+        rate = 5
+        duration = "200s"
+        [[fault]]
+        do = "wipe"
+        target = "node:1"
+        for = "1s"
+        [expect]
+        under_replicated_s = 190
+        """;
+    assertEquals(
+        List.of(),
+        new Simulation(Scenario.parse(toml), Subject.inbox(), 1).run().report().violations());
+  }
+}
