@@ -21,6 +21,10 @@ public interface Groups {
   @Write
   void post(@Key String group, String body);
 
+  /** Appends to one other inbox. */
+  @Write
+  void tell(@Key String user, String other, String body);
+
   /** Sets so many timers, each of which then notes how late it is. */
   @Write
   void remind(@Key String user, int firstName, int count, long delayMillis);

@@ -2,6 +2,7 @@ import dev.understudy.protocol.Partitioning;
 import dev.understudy.remote.Cluster;
 import dev.understudy.remote.Remote;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -35,6 +36,7 @@ public final class MessagesBench {
 
   private final SplittableRandom random = new SplittableRandom();
   private final Remote<Groups> service;
+  private final int[][] members = new int[200][];
   private final int[] expected = new int[USERS];
 
   /** The members of a group that only the latency's probes use, in the order of their messages. */
@@ -54,8 +56,8 @@ public final class MessagesBench {
       for (String name : List.of(arguments).subList(2, arguments.length)) {
         switch (name) {
           case "appends" -> bench.appends();
-          case "groups" -> bench.peakPerSecond = bench.deliveries(LARGE, 200, 16);
-          case "pairs" -> bench.deliveries(1, 20_000, IN_FLIGHT);
+          case "groups" -> bench.groups();
+          case "pairs" -> bench.pairs();
           case "latency" -> bench.latency();
           case "kill" -> bench.kill(Long.parseLong(arguments[1]));
           case "timers" -> bench.timers();
@@ -86,54 +88,57 @@ public final class MessagesBench {
     return service.async(it -> it.append("u" + user, BODY));
   }
 
-  /** Groups of one size. */
-  private final class Crowd {
-    private final int[][] members;
-
-    Crowd(int size, int groups) {
-      members = new int[groups][];
-      SplittableRandom same = new SplittableRandom(size);
-      for (int group = 0; group < groups; group++) {
-        members[group] =
-            IntStream.generate(() -> draw(USERS, same)).distinct().limit(size).toArray();
-      }
-      callWhile(64, group -> group < groups, this::join);
-    }
-
-    private String nameOf(int group) {
-      return "g" + members[group].length + "-" + group;
-    }
-
-    private CompletableFuture<?> join(int group) {
-      List<String> names = IntStream.of(members[group]).mapToObj(user -> "u" + user).toList();
-      return service.asyncVoid(it -> it.join(nameOf(group), names));
-    }
-
-    /** With a wait, it ends when one member, drawn at random, has as many as have been sent. */
-    CompletableFuture<?> post(boolean waits) {
-      int group = draw(members.length);
-      IntStream.of(members[group]).forEach(user -> expected[user]++);
-      int witness = members[group][random.nextInt(members[group].length)];
-      int count = expected[witness];
-      CompletableFuture<?> posted = service.asyncVoid(it -> it.post(nameOf(group), BODY));
-      return waits ? posted.thenCompose(sent -> arrival("u" + witness, count)) : posted;
-    }
+  private void groups() {
+    SplittableRandom same = new SplittableRandom(1);
+    Arrays.setAll(
+        members,
+        group -> IntStream.generate(() -> draw(USERS, same)).distinct().limit(LARGE).toArray());
+    callWhile(64, group -> group < members.length, this::join);
+    peakPerSecond = LARGE * sendsPerSecond(32, call -> post(true));
+    print("groups of %d: %.0f deliveries/s", LARGE, peakPerSecond);
   }
 
-  private double deliveries(int size, int groups, int inFlight) {
-    Crowd crowd = new Crowd(size, groups);
-    double perSecond = 0;
-    for (int round = 0; round < 2; round++) {
-      long began = System.nanoTime();
-      // Without waiting for some, the senders would only fill the backlogs.
-      int posts = callWhile(inFlight, lasting(SECONDS), at -> crowd.post(size > 1 || at % 64 == 0));
-      checkAll();
-      long ended = System.nanoTime();
-      checkAll();
-      perSecond = 1e9 * posts * size / (2 * ended - System.nanoTime() - began);
-    }
-    print("groups of %d: %.0f deliveries/s", size, perSecond);
-    return perSecond;
+  private CompletableFuture<?> join(int group) {
+    List<String> names = IntStream.of(members[group]).mapToObj(user -> "u" + user).toList();
+    return service.asyncVoid(it -> it.join("g" + group, names));
+  }
+
+  private CompletableFuture<?> post(boolean waits) {
+    int group = draw(members.length);
+    IntStream.of(members[group]).forEach(user -> expected[user]++);
+    CompletableFuture<?> posted = service.asyncVoid(it -> it.post("g" + group, BODY));
+    return waits ? thenArrival(posted, members[group][random.nextInt(LARGE)]) : posted;
+  }
+
+  private void pairs() {
+    print("pairs: %.0f deliveries/s", sendsPerSecond(IN_FLIGHT, call -> tell(call % 64 == 0)));
+  }
+
+  private CompletableFuture<?> tell(boolean waits) {
+    int from = draw(USERS);
+    int to = draw(USERS);
+    expected[to]++;
+    CompletableFuture<?> told = service.asyncVoid(it -> it.tell("u" + from, "u" + to, BODY));
+    return waits ? thenArrival(told, to) : told;
+  }
+
+  /** Senders that never waited for a message to arrive would only fill the backlogs. */
+  private CompletableFuture<?> thenArrival(CompletableFuture<?> sent, int user) {
+    int count = expected[user];
+    return sent.thenCompose(saved -> arrival("u" + user, count));
+  }
+
+  /** The time runs until all have arrived, less what checking that takes by itself. */
+  private double sendsPerSecond(int inFlight, IntFunction<CompletableFuture<?>> send) {
+    callWhile(inFlight, lasting(SECONDS), send);
+    checkAll();
+    long began = System.nanoTime();
+    int sends = callWhile(inFlight, lasting(SECONDS), send);
+    long sent = System.nanoTime();
+    checkAll();
+    long checked = System.nanoTime();
+    checkAll();
+    return 1e9 * sends / (Math.max(sent, 2 * checked - System.nanoTime()) - began);
   }
 
   /** Keeps half of the peak of deliveries going while a task runs. */
@@ -142,9 +147,8 @@ public final class MessagesBench {
       IntStream.range(0, LARGE).forEach(member -> probed.add("p" + member));
       service.asyncVoid(it -> it.join("probe", List.copyOf(probed))).join();
     }
-    Crowd crowd = new Crowd(LARGE, 200);
     CompletableFuture<?> ended = CompletableFuture.runAsync(task);
-    paced(peakPerSecond / 2 / LARGE, call -> !ended.isDone(), call -> crowd.post(false));
+    paced(peakPerSecond / 2 / LARGE, call -> !ended.isDone(), call -> post(false));
     ended.join();
   }
 

@@ -68,6 +68,11 @@ public final class StoredGroups implements Groups {
   }
 
   @Override
+  public void tell(String user, String other, String body) {
+    outbox.send(it -> it.append(other, body));
+  }
+
+  @Override
   public void remind(String user, int firstName, int count, long delayMillis) {
     Instant at = clock.instant().plusMillis(delayMillis);
     for (int next = firstName; next < firstName + count; next++) {

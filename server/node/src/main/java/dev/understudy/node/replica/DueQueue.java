@@ -25,8 +25,10 @@ public final class DueQueue {
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final int STARTS_IN_A_TURN = 4;
 
-  /** While callers queue for the worker, one partition starts in so long. */
-  private static final long CROWDED_PAUSE_MILLIS = 10;
+  /** While callers queue for the worker, fewer start, and each command makes the next ones wait. */
+  private static final int CROWDED_STARTS = 2;
+
+  private static final long CROWDED_COMMAND_NANOS = 50_000;
 
   /** The wall clock may be put right meanwhile. */
   private static final long LONGEST_SLEEP_MILLIS = 1000;
@@ -44,6 +46,7 @@ public final class DueQueue {
   private @Nullable Timer timer;
   private long wakeNanos;
   private long restsUntilNanos;
+private long owedNanos;
 
   DueQueue(NodeParts parts) {
     env = parts.env();
@@ -82,14 +85,13 @@ public final class DueQueue {
     long nowMillis = clock.steadyMillis();
     List<DueWork> due = new ArrayList<>();
     boolean isCrowded = false;
-    while (due.size() < STARTS_IN_A_TURN
-        && !isCrowded
-        && !waiting.isEmpty()
+    while (due.size() < (isCrowded ? CROWDED_STARTS : STARTS_IN_A_TURN) && !waiting.isEmpty()
         && waiting.first().dueMillis() <= nowMillis) {
       isCrowded = waiting.first().isCrowded();
       due.add(waiting.pollFirst());
     }
-    restsUntilNanos = clock.turnNanos() + (isCrowded ? CROWDED_PAUSE_MILLIS : 1) * NANOS_PER_MILLI;
+    restsUntilNanos = clock.turnNanos() + NANOS_PER_MILLI + owedNanos;
+owedNanos = 0;
     due.forEach(work -> work.start(nowMillis));
     if (!waiting.isEmpty() && clock.steady.jumpedMillis() > 0 && mayRaise(JUMP_ALARM)) {
       env.log(
@@ -100,7 +102,12 @@ public final class DueQueue {
     setTimer();
   }
 
-  void onListed(int partition, Setbacks found, boolean isPaused) {
+  /** So many commands have been logged while callers queue. */
+void onCrowding(int commands) {
+owedNanos += commands * CROWDED_COMMAND_NANOS;
+}
+
+void onListed(int partition, Setbacks found, boolean isPaused) {
     setbacks.compute(partition, (unused, old) -> found.equals(Setbacks.NONE) ? null : found);
     if (isPaused) {
       paused.add(partition);
