@@ -33,6 +33,7 @@
     <module>testkit/workload</module>
     <module>testkit/simulation</module>
     <module>examples/inbox</module>
+    <module>examples/chat</module>
     <module>cli</module>
     <module>checks/architecture</module>
   </modules>

@@ -1,0 +1,11 @@
+package chat;
+
+import dev.understudy.simulation.junit.Trial;
+import dev.understudy.simulation.junit.UnderFaults;
+
+class ChatTest {
+  @UnderFaults(service = StoredChat.class, workload = Chatters.class, seeds = 6)
+  void allMembersSeeOneConversation(Trial trial) {
+    trial.run();
+  }
+}
