@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import java.util.stream.IntStream;
 import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.emulator.Machine;
@@ -61,6 +62,13 @@ final class Clients {
     } else {
       begin(index, current);
     }
+  }
+
+  /** The first that has started stands in for those that have not. */
+  void preload() {
+    List<Integer> absent = IntStream.range(0, drivers.size()).filter(at -> drivers.get(at) == null).boxed().toList();
+    LoadDriver first = drivers.stream().filter(Objects::nonNull).findFirst().orElse(null);
+    begin((driver, done) -> driver.preloadAlsoFor(driver.equals(first) ? absent : List.of(), done));
   }
 
   /** Has each client begin a phase, which calls back at its end. */

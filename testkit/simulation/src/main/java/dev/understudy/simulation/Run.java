@@ -245,7 +245,7 @@ final class Run implements Injector.Listener {
       return false;
     }
     meter.onClientsStarted();
-    clients.begin(LoadDriver::preload);
+    clients.preload();
     return await(clients::areDone, PRELOAD_LIMIT, "the preload did not end");
   }
 

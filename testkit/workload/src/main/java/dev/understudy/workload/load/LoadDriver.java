@@ -71,7 +71,17 @@ public final class LoadDriver {
 
   /** Preloads with a few requests open, a message to each user in turn. */
   public void preload(Runnable done) {
-    preload(FixedWork.Pace.GENTLE, 1, (user, count) -> fill(user), done);
+    preload(index, FixedWork.Pace.GENTLE, 1, (user, count) -> fill(user), done);
+  }
+
+  /** The same, and then prepares an application's users for those clients, which start late. */
+  public void preloadAlsoFor(List<Integer> absent, Runnable done) {
+    if (absent.isEmpty() || caller.actors == null) {
+      preload(done);
+    } else {
+      Runnable next = () -> preloadAlsoFor(absent.subList(1, absent.size()), done);
+      preload(absent.get(0), FixedWork.Pace.GENTLE, 1, (user, count) -> fill(user), next);
+    }
   }
 
   /** Preloads as fast as the cluster allows. */
@@ -79,13 +89,11 @@ public final class LoadDriver {
     if (load.workload instanceof InboxWorkload) {
       FillRuns runs = new FillRuns(load, caller);
       logs.add(runs.log);
-      preload(
-          FixedWork.Pace.BULK,
-          FillRuns.LONGEST_RUN,
+      preload(index, FixedWork.Pace.BULK, FillRuns.LONGEST_RUN,
           (user, count) -> runs.send(user, count, clock.getAsLong()),
           done);
     } else {
-      preload(FixedWork.Pace.BULK, 1, (user, count) -> fill(user), done);
+      preload(index, FixedWork.Pace.BULK, 1, (user, count) -> fill(user), done);
     }
   }
 
@@ -101,10 +109,10 @@ public final class LoadDriver {
     }
   }
 
-  /** Goes round this client's users, with so many messages to each in a round. */
-  private void preload(FixedWork.Pace pace, int perRound, Filler filler, Runnable done) {
-    long users = (load.users - index + load.clients() - 1L) / load.clients();
-    long rounds = caller.actors != null ? 1 : (traffic.preload() + perRound - 1L) / perRound;
+  /** Goes round one client's users, with so many messages to each in a round. */
+private void preload(int client, FixedWork.Pace pace, int perRound, Filler filler, Runnable done) {
+    long users = (load.users - client + load.clients() - 1L) / load.clients();
+long rounds = caller.actors != null ? 1 : (traffic.preload() + perRound - 1L) / perRound;
     PrimitiveIterator.OfLong turns = LongStream.range(0, users * rounds).iterator();
     new FixedWork(
             env,
@@ -117,8 +125,8 @@ public final class LoadDriver {
               }
               long turn = turns.nextLong();
               filler.send(
-                  (int) (turn % users * load.clients() + index),
-                  (int) Math.min(perRound, traffic.preload() - turn / users * perRound));
+                  (int) (turn % users * load.clients() + client),
+(int) Math.min(perRound, traffic.preload() - turn / users * perRound));
               return true;
             },
             done)
