@@ -1,0 +1,62 @@
+# Messages between keys
+
+**Problem.** A write cannot span keys, so a sender had to fan a group's message out itself. In five kills that lost 613 deliveries, or with retries doubled 4,000.
+A relay of one's own works, but polls, and cannot run in the emulator.
+
+**Rule.** As for [timers](keyed-foundation.md): rows, and commands that the primary logs. The log, takeover and recovery are unchanged.
+
+Unless a figure is given, an option was weighed on paper and not built.
+
+## What the receiver remembers
+
+| Option | Why not |
+|---|---|
+| Request ids | They are forgotten after minutes, and an outage may last for days. |
+| A mark for each pair of keys | A cold row for every delivery, and a row for good for each pair that ever talked: about 240 GB for 60 million users with 100 contacts. |
+| **A mark for each pair of partitions** | Chosen. There are never more of them than pairs of keys, and short-lived keys leak none. |
+
+The objection to partitions' marks was that they would not survive a split. On paper they can: both halves of a target inherit its marks, and each half of a source starts from its parent's. Nothing splits yet. Each backlog's row says for how many partitions its target was numbered.
+
+A shared mark would let one key hold up its partition's other keys. So a message that cannot run is taken all the same, and becomes a timer of its key under a name that no service can give. Putting off, failing, listing and retrying are then the timers' own code.
+Later messages from that sender queue behind one that is put off, and take its due time. With a time of their own, a steady sender would keep the queue from ever emptying. A count in one hot row spares ordinary deliveries the look for such a queue.
+
+An exception now drops a later call, also a timer's. Keeping what it changed, as for a client, would make an operator's retry do that part twice.
+
+## Stamps
+
+A counter would be used again after `recover`, and its messages taken for repeats. Terms rise through that, so a stamp is a term, an index and an ordinal. But a restored cluster's terms start low.
+A generation in a row of the sender was the first plan. A partition that is recovered empty would lose that row, and every later message would be swallowed. So the restore instead marks each stored stamp as older, and new ones need no row.
+
+## The outbox
+
+One row holds what one write sends to one partition. The primary takes the rows from its own log as they are made, and reads the store only after a failover or behind a backlog.
+One log for all targets would cost a single row for each write. But a dead target would pin it, and a new primary would have to send all of it again.
+
+The limit is for each target, since a shared one would let a dead target refuse everyone's writes. It is counted in a row. Counting in the primary's memory saves a read and two writes, but a new primary would have to scan the whole backlog first.
+
+Settled messages are not kept to mend a `recover` of their target. That write was given up by consent like any other, and running it again would double whatever it had sent on.
+
+## The way between nodes
+
+| Option | Why not |
+|---|---|
+| A client in each node | 16 million connections among 4,000 nodes. |
+| A few couriers | Their connections grow with the fleet, they carry everything, and they are one more thing to run. |
+| The links between peers | Nothing makes that graph connected, and no node knows it. |
+| **A de Bruijn graph over the nodes, of degree 64** | Chosen. Direct up to 64 nodes, and two hops up to 4,096. The sender writes the path, so a node that passes mail on keeps nothing. |
+
+Batches may be lost, and only their ends retry. A silent target's members are asked who leads, as a client would. Such a probe also tries a random detour, which goes round a cut or a dead node on the path.
+
+## Backups
+
+Partitions are saved at different moments, so a message may be in both ends or in neither. Each delivery names the sender's commit point, and each settlement the target's. A restore moves cuts back until none is crossed.
+Any one instant satisfies that, so a backup with an outbox archives until a moment after its last partition was saved, and only then replaces the old one.
+
+`restore --at` pauses timers. Turning only the overdue ones into failed calls was the alternative. But one that is due a minute later deletes the same rows, and "overdue" would differ between two runs of a resumed restore.
+
+## What went wrong
+
+- Exploration shrinks the degree to 2 on some seeds. On one of 215, a paused node lay on every path and every detour. One round of probes in 16 now dials the primary itself.
+- A heap partition that had not yet passed to a new version answered a timer's unknown method as a dropped call, but after its claim. That timer was lost. It is now put off.
+- While callers queued, due work started one partition in 10 ms. With 75 partitions every timer could wait 750 ms, however few there were. The pause now follows the commands that were logged.
+- The checker's false alarm after a `recover` came from taking, of two runs of one request, that of the higher term. It now takes the one in the surviving history. Its three seeds pass on 041f1554 with that change alone.
