@@ -91,7 +91,8 @@ public final class Chatters implements Application<Chat> {
 
   private static void check(Chat chat, String group, List<String> members) {
     List<List<Message>> held = members.stream().map(each -> allOf(chat, each, group)).toList();
-    List<Message> longest = held.stream().reduce((a, b) -> a.size() < b.size() ? b : a).orElseThrow();
+    List<Message> longest =
+        held.stream().reduce((a, b) -> a.size() < b.size() ? b : a).orElseThrow();
     require(!longest.isEmpty(), group + " has no message");
     require(longest.stream().allMatch(each -> each.until().isEmpty()), "one has not disappeared");
     for (List<Message> own : held) {

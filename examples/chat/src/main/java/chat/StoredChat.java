@@ -93,7 +93,9 @@ public final class StoredChat implements Chat {
           .ifPresent(
               until ->
                   timers.set(
-                      group + " " + message.id(), until, it -> it.expire(user, group, message.id())));
+                      group + " " + message.id(),
+                      until,
+                      it -> it.expire(user, group, message.id())));
       var receipt = new Receipt(group, message.id(), user, false);
       outbox.send(chat -> chat.acknowledge(message.author(), receipt));
     }

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -124,6 +125,25 @@ class MessagesTest {
     } finally {
       run("cluster", "down", "--dir", directory);
     }
+  }
+
+  @Test
+  void aHistoryWithoutItsDeliveriesIsNotCalledWrong() throws Exception {
+    Path history = scratch.resolve("history.jsonl");
+    Files.writeString(
+        history,
+        "{'client':0,'id':'r','op':'coins','key':'0','args':[],'start_ns':1,'end_ns':2,'outcome':'ok','result':'1'}\n"
+            .replace('\'', '"'));
+    String verdict =
+        Run.start(
+                scratch,
+                "check",
+                history,
+                "--service=Impl",
+                "--classpath",
+                Run.compile(scratch, SOURCE))
+            .exits(1);
+    assertTrue(verdict.contains("undecided: this answer may depend on a message"), verdict);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import java.util.stream.IntStream;
 import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.emulator.Machine;
@@ -12,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The client machines, which go through the workload's phases together. */
@@ -66,7 +66,8 @@ final class Clients {
 
   /** The first that has started stands in for those that have not. */
   void preload() {
-    List<Integer> absent = IntStream.range(0, drivers.size()).filter(at -> drivers.get(at) == null).boxed().toList();
+    List<Integer> absent =
+        IntStream.range(0, drivers.size()).filter(at -> drivers.get(at) == null).boxed().toList();
     LoadDriver first = drivers.stream().filter(Objects::nonNull).findFirst().orElse(null);
     begin((driver, done) -> driver.preloadAlsoFor(driver.equals(first) ? absent : List.of(), done));
   }

@@ -46,7 +46,7 @@ public final class DueQueue {
   private @Nullable Timer timer;
   private long wakeNanos;
   private long restsUntilNanos;
-private long owedNanos;
+  private long owedNanos;
 
   DueQueue(NodeParts parts) {
     env = parts.env();
@@ -85,13 +85,14 @@ private long owedNanos;
     long nowMillis = clock.steadyMillis();
     List<DueWork> due = new ArrayList<>();
     boolean isCrowded = false;
-    while (due.size() < (isCrowded ? CROWDED_STARTS : STARTS_IN_A_TURN) && !waiting.isEmpty()
+    while (due.size() < (isCrowded ? CROWDED_STARTS : STARTS_IN_A_TURN)
+        && !waiting.isEmpty()
         && waiting.first().dueMillis() <= nowMillis) {
       isCrowded = waiting.first().isCrowded();
       due.add(waiting.pollFirst());
     }
     restsUntilNanos = clock.turnNanos() + NANOS_PER_MILLI + owedNanos;
-owedNanos = 0;
+    owedNanos = 0;
     due.forEach(work -> work.start(nowMillis));
     if (!waiting.isEmpty() && clock.steady.jumpedMillis() > 0 && mayRaise(JUMP_ALARM)) {
       env.log(
@@ -103,11 +104,11 @@ owedNanos = 0;
   }
 
   /** So many commands have been logged while callers queue. */
-void onCrowding(int commands) {
-owedNanos += commands * CROWDED_COMMAND_NANOS;
-}
+  void onCrowding(int commands) {
+    owedNanos += commands * CROWDED_COMMAND_NANOS;
+  }
 
-void onListed(int partition, Setbacks found, boolean isPaused) {
+  void onListed(int partition, Setbacks found, boolean isPaused) {
     setbacks.compute(partition, (unused, old) -> found.equals(Setbacks.NONE) ? null : found);
     if (isPaused) {
       paused.add(partition);

@@ -106,9 +106,9 @@ final class DueWork implements SystemWork {
       roundIndex = lead.log(command);
     }
     roundStart = roundIndex - found.commands().size();
-if (isCrowded()) {
-queue.onCrowding(found.commands().size());
-}
+    if (isCrowded()) {
+      queue.onCrowding(found.commands().size());
+    }
   }
 
   private void onRefused() {

@@ -108,7 +108,9 @@ final class ModelJudge implements Judge {
     OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
     Finding finding =
         Finding.of(search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
-    if (finding != null && trial.usedContext && !reruns.isComplete()) {
+    if (finding != null && service.description().hasOutbox() && !reruns.isComplete()) {
+      return undecided(finding, "a message, which only the emulator can give to the model");
+    } else if (finding != null && trial.usedContext && !reruns.isComplete()) {
       return undecided(
           finding,
           "a timer, or a write's time or randomness, which only the emulator can give to the model");

@@ -89,7 +89,10 @@ public final class LoadDriver {
     if (load.workload instanceof InboxWorkload) {
       FillRuns runs = new FillRuns(load, caller);
       logs.add(runs.log);
-      preload(index, FixedWork.Pace.BULK, FillRuns.LONGEST_RUN,
+      preload(
+          index,
+          FixedWork.Pace.BULK,
+          FillRuns.LONGEST_RUN,
           (user, count) -> runs.send(user, count, clock.getAsLong()),
           done);
     } else {
@@ -110,9 +113,10 @@ public final class LoadDriver {
   }
 
   /** Goes round one client's users, with so many messages to each in a round. */
-private void preload(int client, FixedWork.Pace pace, int perRound, Filler filler, Runnable done) {
+  private void preload(
+      int client, FixedWork.Pace pace, int perRound, Filler filler, Runnable done) {
     long users = (load.users - client + load.clients() - 1L) / load.clients();
-long rounds = caller.actors != null ? 1 : (traffic.preload() + perRound - 1L) / perRound;
+    long rounds = caller.actors != null ? 1 : (traffic.preload() + perRound - 1L) / perRound;
     PrimitiveIterator.OfLong turns = LongStream.range(0, users * rounds).iterator();
     new FixedWork(
             env,
@@ -126,7 +130,7 @@ long rounds = caller.actors != null ? 1 : (traffic.preload() + perRound - 1L) / 
               long turn = turns.nextLong();
               filler.send(
                   (int) (turn % users * load.clients() + client),
-(int) Math.min(perRound, traffic.preload() - turn / users * perRound));
+                  (int) Math.min(perRound, traffic.preload() - turn / users * perRound));
               return true;
             },
             done)
