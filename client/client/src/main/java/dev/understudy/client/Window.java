@@ -27,7 +27,8 @@ final class Window {
   private long quickestNanos = Long.MAX_VALUE;
   private long quickestBeforeNanos = Long.MAX_VALUE;
   private long periodEndNanos;
-  private long crowdedUntilNanos;
+  private long crowdedSinceNanos;
+private long crowdedUntilNanos;
   private int answers;
 
   /** What an answer took even with the least calls in flight, unless one has been quicker since. */
@@ -74,7 +75,9 @@ final class Window {
   /** Shrinks to what a node has kept, which refused a call because it has too many. */
   void onCrowded(int kept, long now) {
     resize(Math.min(calls - 1, kept));
-    crowdedUntilNanos = now + PERIOD_NANOS;
+    crowdedSinceNanos = now - crowdedUntilNanos > PERIOD_NANOS ? now : crowdedSinceNanos;
+// A queue that has only just formed, as after a failover, is likely to go as soon.
+crowdedUntilNanos = now + Math.min(PERIOD_NANOS, QUEUE_NANOS + now - crowdedSinceNanos);
   }
 
   private void resize(int wanted) {
