@@ -28,7 +28,7 @@ final class Window {
   private long quickestBeforeNanos = Long.MAX_VALUE;
   private long periodEndNanos;
   private long crowdedSinceNanos;
-private long crowdedUntilNanos;
+  private long crowdedUntilNanos;
   private int answers;
 
   /** What an answer took even with the least calls in flight, unless one has been quicker since. */
@@ -76,8 +76,8 @@ private long crowdedUntilNanos;
   void onCrowded(int kept, long now) {
     resize(Math.min(calls - 1, kept));
     crowdedSinceNanos = now - crowdedUntilNanos > PERIOD_NANOS ? now : crowdedSinceNanos;
-// A queue that has only just formed, as after a failover, is likely to go as soon.
-crowdedUntilNanos = now + Math.min(PERIOD_NANOS, QUEUE_NANOS + now - crowdedSinceNanos);
+    // A queue that has only just formed, as after a failover, is likely to go as soon.
+    crowdedUntilNanos = now + Math.min(PERIOD_NANOS, QUEUE_NANOS + now - crowdedSinceNanos);
   }
 
   private void resize(int wanted) {
