@@ -57,6 +57,8 @@ Any one instant satisfies that, so a backup with an outbox archives until a mome
 ## What went wrong
 
 - Exploration shrinks the degree to 2 on some seeds. On one of 215, a paused node lay on every path and every detour. One round of probes in 16 now dials the primary itself.
+- A full backlog at first always refused as overloaded. Three of some 450 explored runs then had reads that waited for over 15 s: a client retries its oldest calls first, so four such writes kept all others from that partition for the whole outage.
+  A refusal that concerns only its own call would need a new status, which released clients lack. Always dropping would turn a flood into errors where it should slow down. So it drops only once the backlog has stood still for 3 s.
 - A heap partition that had not yet passed to a new version answered a timer's unknown method as a dropped call, but after its claim. That timer was lost. It is now put off.
 - While callers queued, due work started one partition in 10 ms. With 75 partitions every timer could wait 750 ms, however few there were. The pause now follows the commands that were logged.
 - The checker's false alarm after a `recover` came from taking, of two runs of one request, that of the higher term. It now takes the one in the surviving history. Its three seeds pass on 041f1554 with that change alone.

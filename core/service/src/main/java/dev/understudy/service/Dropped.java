@@ -20,6 +20,9 @@ public final class Dropped {
   public static final String NO_SPACE =
       "would take more space, and a disk of its partition is nearly full";
 
+  /** Starts the cause if a write was not to blame, but the messages that were sent before it. */
+  public static final String BY_BACKLOG = "met a full backlog for partition ";
+
   private static final byte[] ANY = result("");
 
   private Dropped() {}

@@ -343,7 +343,7 @@ final class Run implements Injector.Listener {
     }
   }
 
-  /** A full backlog refuses writes for as long as its target is away. */
+  /** A full backlog puts writes off for as long as its target is slow. */
   private boolean mayHaveMetFullBacklog(Request request) {
     return messages != null
         && disturbedAt != 0

@@ -144,19 +144,34 @@ class OutboxTest {
       }
       rig.nodes.get(0).kill();
       rig.start(0, Services.bind(kind));
-      CompletableFuture<Object> refused = rig.send("send", from, List.of(alive, dead), "last");
-      rig.run(20);
+      List<CompletableFuture<Object>> refused =
+          Stream.generate(() -> rig.send("send", from, List.of(alive, dead), "no")).limit(50).toList();
       assertEquals(1, rig.call("send", from, List.of(alive), "21"));
+      refused.forEach(each -> assertSays("full backlog", rig.await(each)));
+      rig.run(60);
       rig.run(3);
       assertEquals(numbers(22), rig.call("taken", alive));
       assertEquals(21, rig.status().laterCalls().waitingMessages());
-      assertFalse(refused.isDone());
 
       rig.start(1, Services.bind(kind));
-      assertEquals(2, rig.await(refused));
+      rig.run(3);
+      assertEquals(1, rig.call("send", from, List.of(dead), "21"));
       rig.run(1);
-      assertEquals(
-          Stream.concat(numbers(21).stream(), Stream.of("last")).toList(), rig.call("taken", dead));
+      assertEquals(numbers(22), rig.call("taken", dead));
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("kinds")
+  void aFullBacklogThatMovesOnlySlowsItsSenders(Class<?> kind) {
+    try (HeapRig rig = rigOf(kind, 3)) {
+      List<String> flood = Collections.nCopies(25, "bob");
+      Stream.generate(() -> rig.send("send", "ann", flood, "word" + FILLER))
+          .limit(4)
+          .toList()
+          .forEach(each -> assertEquals(25, rig.await(each)));
+      rig.run(1);
+      assertEquals(Collections.nCopies(100, "word"), rig.call("taken", "bob"));
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.service.Dropped;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.SystemRows;
+import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.work.Invocation;
@@ -11,6 +13,12 @@ import java.util.List;
 /** The messages of the write that is running. They become rows when it returns. */
 final class Outgoing {
   private static final int MOST_BYTES = Effect.MAX_CHANGE_BYTES / 2;
+
+  /**
+   * A client retries a write that finds no room ahead of its other calls to the partition. That is
+   * right while the backlog moves, and must not last as long as an outage.
+   */
+  private static final long STUCK_MILLIS = 3000;
 
   private List<Parcel.Message> messages = List.of();
   private int bytes;
@@ -30,8 +38,12 @@ final class Outgoing {
     if (!messages.isEmpty()) {
       long fullBytes = sender.handler() == null ? shared.limits.backlogBytes() : Long.MAX_VALUE;
       int partitions = shared.host.events().partitions();
-      if (!new OutboxTable(store).tryAdd(sender.entry(), messages, partitions, fullBytes)) {
-        throw new StoreCall.Crowded("sent to a partition whose backlog is full");
+      Backlog full = new OutboxTable(store).addUnlessFull(sender.entry(), messages, partitions, fullBytes);
+      if (full != null) {
+        String what = Dropped.BY_BACKLOG + full.target();
+        throw Math.abs(sender.entry().wallMillis() - full.movedMillis()) < STUCK_MILLIS
+            ? new StoreCall.Crowded(what)
+            : new Invocation.Breach(what + ", which is not taking messages");
       }
       messages = List.of();
       bytes = 0;

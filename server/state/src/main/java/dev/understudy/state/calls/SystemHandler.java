@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import java.util.function.BiFunction;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.SystemRows;
@@ -55,7 +56,7 @@ interface SystemHandler {
     } else if (command instanceof Deliver deliver) {
       return new DeliverHandler(deliver);
     } else if (command instanceof Settle settle) {
-      return onRows(settle::runOn);
+      return onRowsAt(settle::runOn);
     } else if (command instanceof ListBacklogs list) {
       return onRows(list::runOn);
     } else if (command instanceof ListParcels list) {
@@ -65,9 +66,7 @@ interface SystemHandler {
     } else if (command instanceof ResumeTimers resume) {
       return onRows(resume::runOn);
     } else if (command instanceof ResolveFailed resolve) {
-      return (by, machine, request) ->
-          onRows(rows -> resolve.runOn(rows, request.entry().wallMillis()))
-              .screen(by, machine, request);
+      return onRowsAt(resolve::runOn);
     } else if (command instanceof PutOff putOff) {
       return (by, machine, request) ->
           by.isClosedByRestore(machine)
@@ -75,6 +74,12 @@ interface SystemHandler {
               : new FireHandler(putOff.fire()).afterDrop(by, machine, request, Runner.BLAMELESS);
     }
     throw new IllegalArgumentException(command + " is not run as a request");
+  }
+
+  /** For a write that needs its logged time. */
+  private static SystemHandler onRowsAt(BiFunction<SystemRows, Long, byte[]> work) {
+    return (by, machine, request) ->
+        onRows(rows -> work.apply(rows, request.entry().wallMillis())).screen(by, machine, request);
   }
 
   private static SystemHandler onRows(Function<SystemRows, byte[]> work) {

@@ -15,9 +15,9 @@ public record Settle(List<Taken> targets) implements SystemCommand {
    */
   public record Taken(int target, long targetIndex, List<Stamp> parcels) {}
 
-  public byte[] runOn(SystemRows store) {
+  public byte[] runOn(SystemRows store, long wallMillis) {
     OutboxTable outbox = new OutboxTable(store);
-    targets.forEach(taken -> outbox.remove(taken.target, taken.parcels));
+    targets.forEach(taken -> outbox.remove(taken.target, taken.parcels, wallMillis));
     return new byte[0];
   }
 }

@@ -7,11 +7,16 @@ import dev.understudy.protocol.wire.Records;
  * How much of an outbox is for one partition. It has no row while that is nothing.
  *
  * @param partitions how many the cluster has, which says what keys the target stands for
+ * @param movedMillis when it began, or last shrank, by the logged time
  */
-public record Backlog(int target, int partitions, long messages, long bytes) {
-  public static final Codec<Backlog> CODEC = Records.growing(Backlog.class);
+public record Backlog(int target, int partitions, long messages, long bytes, long movedMillis) {
+public static final Codec<Backlog> CODEC = Records.growing(Backlog.class);
 
   Backlog plus(long moreMessages, long moreBytes) {
-    return new Backlog(target, partitions, messages + moreMessages, bytes + moreBytes);
-  }
+    return new Backlog(target, partitions, messages + moreMessages, bytes + moreBytes, movedMillis);
+}
+
+Backlog movedAt(long millis) {
+return new Backlog(target, partitions, messages, bytes, millis);
+}
 }

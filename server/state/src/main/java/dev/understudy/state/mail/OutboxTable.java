@@ -69,10 +69,10 @@ public final class OutboxTable {
   }
 
   /**
-   * Adds the messages of one write, or returns false and adds none if one of their targets already
-   * has a backlog of so many bytes.
+   * Adds the messages of one write and returns null, unless one of their targets already has a
+   * backlog of so many bytes. Then it returns that.
    */
-  public boolean tryAdd(Entry write, List<Parcel.Message> sent, int partitions, long fullBytes) {
+  public @Nullable Backlog addUnlessFull(Entry write, List<Parcel.Message> sent, int partitions, long fullBytes) {
     Map<Integer, List<Parcel.Message>> byTarget = new TreeMap<>();
     for (Parcel.Message each : sent) {
       int target = Partitioning.partitionOf(each.to(), 0, each.to().length, partitions);
@@ -82,14 +82,14 @@ public final class OutboxTable {
     for (int target : byTarget.keySet()) {
       Backlog backlog = backlogOf(target);
       if (backlog != null && backlog.bytes() >= fullBytes) {
-        return false;
+return backlog;
       }
-      found.add(backlog == null ? new Backlog(target, partitions, 0, 0) : backlog);
+      found.add(backlog == null ? new Backlog(target, partitions, 0, 0, write.wallMillis()) : backlog);
     }
     Stamp first = new Stamp(0, write.term(), write.index(), 0);
     found.replaceAll(each -> add(each, first, Objects.requireNonNull(byTarget.get(each.target()))));
     found.forEach(this::put);
-    return true;
+return null;
   }
 
   private Backlog add(Backlog before, Stamp first, List<Parcel.Message> messages) {
@@ -107,7 +107,7 @@ public final class OutboxTable {
   }
 
   /** Removes those of the parcels that are still here. */
-  public void remove(int target, List<Stamp> stamps) {
+  public void remove(int target, List<Stamp> stamps, long wallMillis) {
     Backlog left = backlogOf(target);
     if (left == null) {
       return;
@@ -120,7 +120,7 @@ public final class OutboxTable {
         left = left.plus(-new Parcel(stamp, value).count(), -value.length);
       }
     }
-    put(left);
+    put(left.movedAt(wallMillis));
   }
 
   /** Shows a target's parcels after a stamp, in order, until the visitor says no. */

@@ -1,5 +1,6 @@
 package dev.understudy.workload.check;
 
+import dev.understudy.service.Dropped;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Misuse;
@@ -180,7 +181,7 @@ public final class Checker {
       String error = request.error();
       if (error != null && Misuse.isIn(error)) {
         return Finding.of("the service breaks a rule of the framework (" + error + ")", request);
-      } else if (ModelJudge.wasDropped(request) && !invariants.allowsDroppedCalls()) {
+      } else if (ModelJudge.wasDropped(request) && !invariants.allowsDroppedCalls() && !String.valueOf(error).contains(Dropped.BY_BACKLOG)) {
         return Finding.of("a call of the service was dropped (" + error + ")", request);
       }
     }
