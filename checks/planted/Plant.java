@@ -36,7 +36,7 @@ final class Plant {
   private static Path find(String checkout, String name) throws IOException {
     String module = name.substring(0, name.indexOf('/'));
     Path source = Path.of(module, "src/main/java/dev/understudy", name + ".java");
-    return Stream.of("core", "client", "server")
+    return Stream.of("core", "client", "server", ".")
         .map(group -> Path.of(checkout, group).resolve(source))
         .filter(Files::exists)
         .findFirst()

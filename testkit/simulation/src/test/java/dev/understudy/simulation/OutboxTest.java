@@ -1,7 +1,6 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -145,7 +144,9 @@ class OutboxTest {
       rig.nodes.get(0).kill();
       rig.start(0, Services.bind(kind));
       List<CompletableFuture<Object>> refused =
-          Stream.generate(() -> rig.send("send", from, List.of(alive, dead), "no")).limit(50).toList();
+          Stream.generate(() -> rig.send("send", from, List.of(alive, dead), "no"))
+              .limit(50)
+              .toList();
       assertEquals(1, rig.call("send", from, List.of(alive), "21"));
       refused.forEach(each -> assertSays("full backlog", rig.await(each)));
       rig.run(60);

@@ -1,7 +1,7 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.service.Dropped;
 import dev.understudy.protocol.Effect;
+import dev.understudy.service.Dropped;
 import dev.understudy.service.SystemRows;
 import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;
@@ -38,7 +38,8 @@ final class Outgoing {
     if (!messages.isEmpty()) {
       long fullBytes = sender.handler() == null ? shared.limits.backlogBytes() : Long.MAX_VALUE;
       int partitions = shared.host.events().partitions();
-      Backlog full = new OutboxTable(store).addUnlessFull(sender.entry(), messages, partitions, fullBytes);
+      Backlog full =
+          new OutboxTable(store).addUnlessFull(sender.entry(), messages, partitions, fullBytes);
       if (full != null) {
         String what = Dropped.BY_BACKLOG + full.target();
         throw Math.abs(sender.entry().wallMillis() - full.movedMillis()) < STUCK_MILLIS

@@ -1,6 +1,5 @@
 package dev.understudy.state.calls;
 
-import java.util.function.BiFunction;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.SystemRows;
@@ -18,6 +17,7 @@ import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

@@ -10,13 +10,13 @@ import dev.understudy.protocol.wire.Records;
  * @param movedMillis when it began, or last shrank, by the logged time
  */
 public record Backlog(int target, int partitions, long messages, long bytes, long movedMillis) {
-public static final Codec<Backlog> CODEC = Records.growing(Backlog.class);
+  public static final Codec<Backlog> CODEC = Records.growing(Backlog.class);
 
   Backlog plus(long moreMessages, long moreBytes) {
     return new Backlog(target, partitions, messages + moreMessages, bytes + moreBytes, movedMillis);
-}
+  }
 
-Backlog movedAt(long millis) {
-return new Backlog(target, partitions, messages, bytes, millis);
-}
+  Backlog movedAt(long millis) {
+    return new Backlog(target, partitions, messages, bytes, millis);
+  }
 }

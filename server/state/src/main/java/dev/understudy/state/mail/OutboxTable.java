@@ -72,7 +72,8 @@ public final class OutboxTable {
    * Adds the messages of one write and returns null, unless one of their targets already has a
    * backlog of so many bytes. Then it returns that.
    */
-  public @Nullable Backlog addUnlessFull(Entry write, List<Parcel.Message> sent, int partitions, long fullBytes) {
+  public @Nullable Backlog addUnlessFull(
+      Entry write, List<Parcel.Message> sent, int partitions, long fullBytes) {
     Map<Integer, List<Parcel.Message>> byTarget = new TreeMap<>();
     for (Parcel.Message each : sent) {
       int target = Partitioning.partitionOf(each.to(), 0, each.to().length, partitions);
@@ -82,14 +83,15 @@ public final class OutboxTable {
     for (int target : byTarget.keySet()) {
       Backlog backlog = backlogOf(target);
       if (backlog != null && backlog.bytes() >= fullBytes) {
-return backlog;
+        return backlog;
       }
-      found.add(backlog == null ? new Backlog(target, partitions, 0, 0, write.wallMillis()) : backlog);
+      found.add(
+          backlog == null ? new Backlog(target, partitions, 0, 0, write.wallMillis()) : backlog);
     }
     Stamp first = new Stamp(0, write.term(), write.index(), 0);
     found.replaceAll(each -> add(each, first, Objects.requireNonNull(byTarget.get(each.target()))));
     found.forEach(this::put);
-return null;
+    return null;
   }
 
   private Backlog add(Backlog before, Stamp first, List<Parcel.Message> messages) {

@@ -1,8 +1,8 @@
 package dev.understudy.workload.check;
 
-import dev.understudy.service.Dropped;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.Dropped;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Services;
@@ -181,7 +181,9 @@ public final class Checker {
       String error = request.error();
       if (error != null && Misuse.isIn(error)) {
         return Finding.of("the service breaks a rule of the framework (" + error + ")", request);
-      } else if (ModelJudge.wasDropped(request) && !invariants.allowsDroppedCalls() && !String.valueOf(error).contains(Dropped.BY_BACKLOG)) {
+      } else if (ModelJudge.wasDropped(request)
+          && !invariants.allowsDroppedCalls()
+          && !String.valueOf(error).contains(Dropped.BY_BACKLOG)) {
         return Finding.of("a call of the service was dropped (" + error + ")", request);
       }
     }
