@@ -11,6 +11,7 @@ import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
@@ -191,7 +192,7 @@ public final class StandInFleet {
               empty(NodeState.class),
               schema,
               1,
-              node % RACKS,
+              Rack.of(node % RACKS),
               new Address("127.0.0.1", 1 + node),
               addresses,
               this);

@@ -11,9 +11,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Failures from exploration, as drawn. A change of timing can hide one without mending it. */
 class OpenSeedsTest {
   @Test
-  @ExpectedToFail(
-      value = "the model reruns a write with the clock of the run that was given up",
-      withExceptions = AssertionError.class)
+  
   void aTimerSetByARunThatARecoveryBringsBackIsNotBlamed() {
     assertHold(1_200_019_262, 1_200_035_530, 1_300_000_317);
   }
