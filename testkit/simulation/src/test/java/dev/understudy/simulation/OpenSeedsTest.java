@@ -11,7 +11,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Failures from exploration, as drawn. A change of timing can hide one without mending it. */
 class OpenSeedsTest {
   @Test
-  
   void aTimerSetByARunThatARecoveryBringsBackIsNotBlamed() {
     assertHold(1_200_019_262, 1_200_035_530, 1_300_000_317);
   }
