@@ -2,6 +2,8 @@ package dev.understudy.rocks;
 
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.DiskStore;
+import java.util.ArrayList;
+import java.util.List;
 import org.rocksdb.WriteBatch;
 
 /**
@@ -21,11 +23,15 @@ final class RocksBatch implements DiskStore.Batch {
   private Encoder out = new Encoder(0);
   private int count;
 
+  /** Those of the last batch. */
+  final List<DiskStore.Range> deletedRanges = new ArrayList<>();
+
   /** Forgets the last batch's changes. */
   void begin() {
     out.clear();
     out.putLong(0).putInt(0);
     count = 0;
+    deletedRanges.clear();
   }
 
   @Override
@@ -41,6 +47,7 @@ final class RocksBatch implements DiskStore.Batch {
   @Override
   public void deleteRange(byte[] from, byte[] to) {
     add(DELETE_RANGE, from, from.length).putBytes(to);
+    deletedRanges.add(new DiskStore.Range(from.clone(), to.clone()));
   }
 
   private Encoder add(int kind, byte[] key, int keyLength) {

@@ -42,6 +42,7 @@ public final class RocksStore implements DiskStore {
   private @Nullable Environment env;
   private @Nullable Tuning tuning;
   private volatile @Nullable RocksDB db;
+  private @Nullable Sweeper sweeper;
   private Unflushed unflushed = new Unflushed(null);
   private final DiskReads diskReads = new DiskReads();
   private final Throttle throttle =
@@ -118,7 +119,7 @@ public final class RocksStore implements DiskStore {
   /** Returns what was wrong with a store that had to be set aside. */
   private @Nullable String openOrSetAside() {
     RocksDB.loadLibrary();
-    tuning = new Tuning(memoryBytes);
+    tuning = new Tuning(memoryBytes, directory.toAbsolutePath().resolveSibling(".").toFile().getTotalSpace());
     try {
       openDatabase();
       return null;
@@ -142,16 +143,22 @@ public final class RocksStore implements DiskStore {
       if (hasUnlistedTables()) {
         asFound = Directories.linkAside(directory);
       }
-      db = RocksDB.open(tuning().options, directory.toString());
-      requireEveryTable(db);
+      requireEveryTable(start());
       unflushed.close();
-      unflushed = new Unflushed(db.get(Unflushed.STAMP));
+      unflushed = new Unflushed(db().get(Unflushed.STAMP));
       Directories.sync(directory.resolve(".."));
     } catch (RocksDBException e) {
       throw Failures.of(e);
     } catch (IOException e) {
       throw new Failure(false, e);
     }
+  }
+
+  private RocksDB start() throws RocksDBException {
+    RocksDB opened = RocksDB.open(tuning().options, directory.toString());
+    sweeper = new Sweeper(opened, tuning().stepBytes, sweeper);
+    db = opened;
+    return opened;
   }
 
   /**
@@ -273,9 +280,9 @@ public final class RocksStore implements DiskStore {
 
   private void reopen() throws RocksDBException {
     closeDatabase();
-    db = RocksDB.open(tuning().options, directory.toString());
+    RocksDB opened = start();
     try {
-      unflushed.writeAgain(db, tuning().write);
+      unflushed.writeAgain(opened, tuning().write);
     } catch (RocksDBException | Failure e) {
       // It is older than the states that run on it, so nothing may be read from it.
       closeDatabase();
@@ -398,6 +405,7 @@ public final class RocksStore implements DiskStore {
       }
       long before = unflushed.bytes();
       unflushed.write(db(), tuning().write, changes);
+      Objects.requireNonNull(sweeper).onDeleted(unflushed.deletedRanges());
       throttle.onWritten(System.nanoTime(), unflushed.bytes() - before);
     } catch (RocksDBException e) {
       throw Failures.of(e);
@@ -443,6 +451,7 @@ public final class RocksStore implements DiskStore {
 
   private void closeDatabase() {
     if (db != null) {
+      Objects.requireNonNull(sweeper).close();
       synchronized (closing) {
         closings.incrementAndGet();
         db.close();

@@ -4,12 +4,9 @@ import dev.understudy.api.Rows;
 import dev.understudy.state.DiskStore;
 import java.io.IOException;
 import java.util.List;
-import org.rocksdb.Range;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SizeApproximationFlag;
-import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 
 /** A range of a RocksDB snapshot. It holds no iterator between calls, as that would pin files. */
@@ -30,13 +27,7 @@ final class RocksView implements DiskStore.View {
 
   @Override
   public long estimatedBytes() {
-    try (Slice lower = new Slice(next);
-        Slice upper = new Slice(end)) {
-      return db.getApproximateSizes(
-              List.of(new Range(lower, upper)),
-              SizeApproximationFlag.INCLUDE_FILES,
-              SizeApproximationFlag.INCLUDE_MEMTABLES)[0];
-    }
+    return Sizes.withMemtables(db, List.of(new DiskStore.Range(next, end)))[0];
   }
 
   @Override

@@ -52,7 +52,20 @@ final class Tuning implements AutoCloseable {
   /** RocksDB slows the writes themselves at 64 GB, but space and reads suffer long before. */
   private static final long MOST_OWED_BYTES = 4L << 30;
 
+  private static final int LEVEL_RATIO = 5;
+
+  /** As a divisor of the disk. */
+  private static final int STEP_SHARE = 64;
+
+  private static final long SMALLEST_STEP_BYTES = 32 << 20;
+
+  /** Beyond it, a second level costs less than merging new tables into so large a first. */
+  private static final long LARGEST_STEP_BYTES = 2L << 30;
+
   private static int openStores;
+
+  /** The size of the first sorted level, and so about the room that a compaction needs. */
+  final long stepBytes;
 
   /** More than a memtable holds, so RocksDB has probably flushed some of it unasked. */
   final long checkedUnflushedBytes;
@@ -74,7 +87,7 @@ final class Tuning implements AutoCloseable {
           .setLevel0FileNumCompactionTrigger(TABLES_TO_COMPACT)
           .setLevel0SlowdownWritesTrigger(32)
           .setLevel0StopWritesTrigger(64)
-          .setMaxBytesForLevelBase(512 << 20)
+          .setMaxBytesForLevelMultiplier(LEVEL_RATIO)
           .setMaxBackgroundJobs(1 + COMPACTIONS)
           .setMaxFileOpeningThreads(2)
           .setMaxOpenFiles(2048)
@@ -102,8 +115,11 @@ final class Tuning implements AutoCloseable {
   final FlushOptions startFlush =
       new FlushOptions().setWaitForFlush(false).setAllowWriteStall(true);
 
-  /** Takes what the store may use outside the heap. */
-  Tuning(long memoryBytes) {
+  /** Takes what the store may use outside the heap, and the size of its disk. */
+  Tuning(long memoryBytes, long diskBytes) {
+    stepBytes = Math.max(SMALLEST_STEP_BYTES, Math.min(LARGEST_STEP_BYTES, diskBytes / STEP_SHARE));
+    options.setMaxBytesForLevelBase(stepBytes).setMaxCompactionBytes(stepBytes);
+    options.setTargetFileSizeBase(Math.min(options.targetFileSizeBase(), stepBytes / 8));
     cache = new LRUCache(memoryBytes / CACHE_SHARE, 2, false, INDEX_SHARE);
     options
         .setTableFormatConfig(tables())

@@ -4,6 +4,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.state.DiskStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDB;
@@ -41,6 +42,11 @@ final class Unflushed implements AutoCloseable {
 
   long bytes() {
     return bytes;
+  }
+
+  /** The ranges that the last batch has deleted. */
+  List<DiskStore.Range> deletedRanges() {
+    return gathered.deletedRanges;
   }
 
   void write(RocksDB db, WriteOptions options, Consumer<DiskStore.Batch> changes)

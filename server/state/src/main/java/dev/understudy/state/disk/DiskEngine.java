@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskEngine implements Engine {
   private static final long RETRY_NANOS = 1_000_000_000;
+  private static final long SETTLING_NANOS = 20_000_000_000L;
 
   /** Changed rows may take one of so many shares of the cache, or two if the store fails. */
   private static final int CACHE_SHARES = 4;
@@ -64,6 +65,7 @@ public final class DiskEngine implements Engine {
   private long flushedErasures;
   private boolean recovering;
   private boolean failing;
+  private boolean isSettling;
 
   public DiskEngine(Host host, DiskStore store) {
     this.host = host;
@@ -256,8 +258,27 @@ public final class DiskEngine implements Engine {
     if (!flusher.isRunning() && (report.flushDue() || env.rarely("disk store flushes early"))) {
       flusher.onFilled();
     }
+    if (!report.isSettled() && !isSettling) {
+      isSettling = true;
+      long now = env.nanos();
+      env.schedule(SETTLING_NANOS, () -> settle(now));
+    }
     busy.wake();
     behind.wake();
+  }
+
+  /** Has the changes up to that time flushed, so that an idle node too frees what is deleted. */
+  private void settle(long throughNanos) {
+    queue.add(
+        () -> writeBack.writeBackThrough(throughNanos),
+        areLeft -> {
+          if (areLeft) {
+            settle(throughNanos);
+          } else {
+            isSettling = false;
+            flusher.flushSoon();
+          }
+        });
   }
 
   private void recover(DiskStore.Failure failure) {

@@ -39,6 +39,10 @@ final class WriteBack {
   private long dirtyBytes;
   private long erasures;
   private long nowNanos;
+
+  /** Changes from this time and earlier are written however few they are. */
+  private long overdueNanos;
+
   private long appliedBytes;
   private long appliedBytesAtFlush;
   private long unflushedBytes;
@@ -49,9 +53,10 @@ final class WriteBack {
   /**
    * How things stand after a batch.
    *
+   * @param isSettled whether every change has been flushed, or is being
    * @param full whether changes have piled up because the store takes none
    */
-  record Report(boolean flushDue, boolean full, DiskStore.@Nullable Failure failure) {}
+  record Report(boolean flushDue, boolean isSettled, boolean full, DiskStore.@Nullable Failure failure) {}
 
   WriteBack(DiskStore store, long limitBytes) {
     this.store = store;
@@ -83,6 +88,7 @@ final class WriteBack {
         oldest = firstAtHand(changed)) {
       boolean early = nowNanos - oldest.changedNanos > AGED_NANOS && oldest.isWorthWritingBack();
       boolean aged = appliedBytes - oldest.changedAt > (early ? limitBytes / 8 : limitBytes);
+      aged |= oldest.changedNanos <= overdueNanos;
       if (dirtyBytes <= limitBytes && !(aged && agedBytes < AGED_BYTES_A_BATCH)) {
         break;
       }
@@ -92,7 +98,14 @@ final class WriteBack {
     boolean flushDue =
         (appliedBytes - appliedBytesAtFlush > limitBytes || unflushedBytes > limitBytes / 3)
             && !unflushed.isEmpty();
-    return new Report(flushDue, failure != null && dirtyBytes > 2 * limitBytes, failure);
+    return new Report(flushDue, changed.isEmpty() && unflushed.isEmpty(), failure != null && dirtyBytes > 2 * limitBytes, failure);
+  }
+
+  /** Has the changes up to that time written, over some batches. Returns whether any are left. */
+  boolean writeBackThrough(long nanos) {
+    overdueNanos = nanos;
+    StoredPartition oldest = firstAtHand(changed);
+    return failure == null && oldest != null && oldest.changedNanos <= nanos;
   }
 
   private static @Nullable StoredPartition firstAtHand(LinkedHashSet<StoredPartition> partitions) {
