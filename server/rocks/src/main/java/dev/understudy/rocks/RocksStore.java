@@ -360,6 +360,17 @@ public final class RocksStore implements DiskStore {
   }
 
   @Override
+  public long[] estimatedBytes(List<Range> ranges) {
+    reopening.readLock().lock();
+    try {
+      RocksDB open = db;
+      return open == null ? new long[ranges.size()] : Sizes.withMemtables(open, ranges);
+    } finally {
+      reopening.readLock().unlock();
+    }
+  }
+
+  @Override
   public boolean isCold() {
     return diskReads.areCold(System.nanoTime());
   }

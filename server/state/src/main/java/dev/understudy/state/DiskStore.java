@@ -37,6 +37,9 @@ public interface DiskStore extends AutoCloseable {
   /** Whether reads have lately been waiting for the disk. */
   boolean isCold();
 
+  /** About what each range takes on the disk, or 0 where that is not known. Any thread may ask. */
+  long[] estimatedBytes(List<Range> ranges);
+
   /** What the cache of rows may take outside the heap. With 0, it keeps a small one on the heap. */
   default long offHeapBytes() {
     return 0;

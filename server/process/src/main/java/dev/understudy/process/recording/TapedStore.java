@@ -98,6 +98,13 @@ final class TapedStore implements DiskStore {
   }
 
   @Override
+  public long[] estimatedBytes(List<Range> ranges) {
+    return ranges.stream()
+        .mapToLong(range -> tape.number(Item.READ_STORE, () -> world.get().estimatedBytes(List.of(range))[0]))
+        .toArray();
+  }
+
+  @Override
   public boolean isCold() {
     return tape.number(Item.READ_STORE, () -> world.get().isCold() ? 1 : 0) == 1;
   }

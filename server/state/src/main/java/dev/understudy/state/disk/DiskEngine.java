@@ -53,6 +53,7 @@ public final class DiskEngine implements Engine {
   volatile Owner owner = Owner.UNKNOWN;
 
   private final Environment env;
+  private final AreaSizes sizes;
 
   /** Every partition that may have something in the store, other than an unfinished import. */
   private final TreeMap<Integer, DiskState> states = new TreeMap<>();
@@ -78,6 +79,7 @@ public final class DiskEngine implements Engine {
     arena = new Arena(cacheBytes, offHeapBytes > 0);
     writeBack =
         new WriteBack(store, Math.min(host.settings().writeBackBytes(), cacheBytes / CACHE_SHARES));
+    sizes = new AreaSizes(env, store, states.values());
     fetches = new Fetches(env, store);
     queue = new WorkQueue(env, host.settings().calls().timeNanos(), new AroundBatches());
     callHost = new CallHost(host, queue, tableSeed);
@@ -199,6 +201,12 @@ public final class DiskEngine implements Engine {
                 });
           }
         });
+  }
+
+  @Override
+  public long storedBytes(int partition) {
+    DiskState state = states.get(partition);
+    return state == null ? 0 : sizes.of(state.area());
   }
 
   @Override

@@ -230,6 +230,15 @@ public final class EmulatedStore implements DiskStore {
   }
 
   @Override
+  public long[] estimatedBytes(List<Range> ranges) {
+    return ranges.stream().mapToLong(range -> bytesOf(rows.subMap(range.from(), range.to()))).toArray();
+  }
+
+  private static long bytesOf(Map<byte[], byte[]> some) {
+    return some.entrySet().stream().mapToLong(row -> row.getKey().length + (long) row.getValue().length).sum();
+  }
+
+  @Override
   public boolean isCold() {
     // By turns, so that every run takes both paths.
     return faults.isSlow() || askedIfCold++ % 4 > 0;
@@ -295,9 +304,7 @@ public final class EmulatedStore implements DiskStore {
     return new View() {
       @Override
       public long estimatedBytes() {
-        return frozen.entrySet().stream()
-            .mapToLong(row -> row.getKey().length + (long) row.getValue().length)
-            .sum();
+        return bytesOf(frozen);
       }
 
       @Override

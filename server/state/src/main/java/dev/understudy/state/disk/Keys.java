@@ -58,7 +58,11 @@ final class Keys {
     return List.of(
         new DiskStore.Range(ids(area), ids(area + 1)),
         new DiskStore.Range(position(area), position(area + 1)),
-        new DiskStore.Range(beforeRows(area), beforeRows(area + 1)));
+        rowsOf(area));
+  }
+
+  static DiskStore.Range rowsOf(int area) {
+    return new DiskStore.Range(beforeRows(area), beforeRows(area + 1));
   }
 
   /** What the keys of all rows of a group start with. */

@@ -97,6 +97,11 @@ public final class SpreadEngine implements Engine {
   }
 
   @Override
+  public long storedBytes(int partition) {
+    return engineOf(partition).storedBytes(partition);
+  }
+
+  @Override
   public long queueNanos() {
     return engines.stream().mapToLong(DiskEngine::queueNanos).max().orElse(0);
   }
