@@ -33,6 +33,10 @@ final class Sweeper implements AutoCloseable {
   /** Deleted ranges wait until they are one such share of what their compaction would read. */
   private static final int WORTHWHILE_SHARE = 32;
 
+  /** Sweeps come so much sooner with less free than this, or than a tenth of the disk. */
+  private static final int HURRY = 20;
+
+  private static final long SHORT_BYTES = 512 << 20;
   private static final int MOST_RANGES = 4096;
 
   private final RocksDB db;
@@ -137,13 +141,19 @@ final class Sweeper implements AutoCloseable {
   private boolean isSweepDue(List<LiveFileMetaData> tables, long storedBytes) {
     int bottom = db.numberLevels() - 1;
     long periodMillis = SHORTEST_PERIOD_MILLIS + storedBytes / SWEPT_BYTES_A_MILLISECOND;
+    long dueMillis = isShortOfSpace() ? periodMillis / HURRY : periodMillis;
     long nowMillis = System.currentTimeMillis();
     return tables.stream().anyMatch(table -> table.level() < bottom)
         && tables.stream()
             .min(Comparator.comparing(LiveFileMetaData::fileName, Sweeper::byNumber))
             .map(table -> new File(table.path(), table.fileName()).lastModified())
-            .filter(millis -> millis > 0 && Math.abs(nowMillis - millis) > periodMillis)
+            .filter(millis -> millis > 0 && Math.abs(nowMillis - millis) > dueMillis)
             .isPresent();
+  }
+
+  private boolean isShortOfSpace() {
+    File directory = new File(db.getName());
+    return directory.getUsableSpace() < Math.max(SHORT_BYTES, directory.getTotalSpace() / 10);
   }
 
   private static int byNumber(String left, String right) {

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class DiskEngine implements Engine {
   private static final long RETRY_NANOS = 1_000_000_000;
   private static final long SETTLING_NANOS = 20_000_000_000L;
+  private static final long HURRIED_NANOS = 5_000_000_000L;
 
   /** Changed rows may take one of so many shares of the cache, or two if the store fails. */
   private static final int CACHE_SHARES = 4;
@@ -67,6 +68,7 @@ public final class DiskEngine implements Engine {
   private boolean recovering;
   private boolean failing;
   private boolean isSettling;
+  private long hurryAtNanos;
 
   public DiskEngine(Host host, DiskStore store) {
     this.host = host;
@@ -209,6 +211,16 @@ public final class DiskEngine implements Engine {
     return state == null ? 0 : sizes.of(state.area());
   }
 
+  /** The store frees what it has been told is deleted, so this only tells it sooner. */
+  @Override
+  public void giveBackSpace() {
+    long now = env.nanos();
+    if (now >= hurryAtNanos) {
+      hurryAtNanos = now + HURRIED_NANOS;
+      settle(now, flusher::flush);
+    }
+  }
+
   @Override
   public long queueNanos() {
     return queue.lastingNanos();
@@ -269,24 +281,28 @@ public final class DiskEngine implements Engine {
     if (!report.isSettled() && !isSettling) {
       isSettling = true;
       long now = env.nanos();
-      env.schedule(SETTLING_NANOS, () -> settle(now));
+      env.schedule(SETTLING_NANOS, () -> settle(now, this::onSettled));
     }
     busy.wake();
     behind.wake();
   }
 
-  /** Has the changes up to that time flushed, so that an idle node too frees what is deleted. */
-  private void settle(long throughNanos) {
+  /** Gives the store the changes up to that time, so that an idle node too frees what is deleted. */
+  private void settle(long throughNanos, Runnable then) {
     queue.add(
         () -> writeBack.writeBackThrough(throughNanos),
         areLeft -> {
           if (areLeft) {
-            settle(throughNanos);
+            settle(throughNanos, then);
           } else {
-            isSettling = false;
-            flusher.flushSoon();
+            then.run();
           }
         });
+  }
+
+  private void onSettled() {
+    isSettling = false;
+    flusher.flushSoon();
   }
 
   private void recover(DiskStore.Failure failure) {

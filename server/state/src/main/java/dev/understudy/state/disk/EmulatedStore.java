@@ -8,6 +8,7 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Space;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -50,6 +51,7 @@ public final class EmulatedStore implements DiskStore {
 
   private long rewrittenBytes;
   private int askedIfCold;
+  private boolean hasDeletedRange;
   private int startsOver;
   private volatile boolean flushFailed;
 
@@ -130,7 +132,8 @@ public final class EmulatedStore implements DiskStore {
       return;
     }
     faults.onFlush();
-    long at = journalEnd > 4 * rewrittenBytes + BLOCK_BYTES ? 0 : journalEnd;
+    long at = isWorthRewriting(env.disk().space()) ? 0 : journalEnd;
+    hasDeletedRange &= at > 0;
     env.offload(
         () -> encodeFlush(at),
         out -> {
@@ -147,6 +150,12 @@ public final class EmulatedStore implements DiskStore {
             writeFile(env.disk(), journalName, at, out, ended);
           }
         });
+  }
+
+  /** The new journal must fit beside the old. */
+  private boolean isWorthRewriting(@Nullable Space space) {
+    return (hasDeletedRange || journalEnd > 4 * rewrittenBytes + BLOCK_BYTES)
+        && (space == null || space.freeBytes() > bytesOf(rows) / 8 * 9);
   }
 
   private void rewrite(Disk disk, Encoder out, Completion done) {
@@ -280,6 +289,7 @@ public final class EmulatedStore implements DiskStore {
     unflushed.addAll(batch);
     for (Change change : batch) {
       if (change.kind == DELETE_RANGE) {
+        hasDeletedRange = true;
         faults.unreadable.subSet(change.key, change.other).clear();
       } else {
         faults.unreadable.remove(change.key);

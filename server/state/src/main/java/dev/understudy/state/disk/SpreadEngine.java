@@ -102,6 +102,11 @@ public final class SpreadEngine implements Engine {
   }
 
   @Override
+  public void giveBackSpace() {
+    engines.forEach(DiskEngine::giveBackSpace);
+  }
+
+  @Override
   public long queueNanos() {
     return engines.stream().mapToLong(DiskEngine::queueNanos).max().orElse(0);
   }

@@ -103,7 +103,7 @@ final class WriteBack {
 
   /** Has the changes up to that time written, over some batches. Returns whether any are left. */
   boolean writeBackThrough(long nanos) {
-    overdueNanos = nanos;
+    overdueNanos = Math.max(overdueNanos, nanos);
     StoredPartition oldest = firstAtHand(changed);
     return failure == null && oldest != null && oldest.changedNanos <= nanos;
   }
