@@ -34,9 +34,6 @@ import org.jspecify.annotations.Nullable;
 public final class RealEnvironment implements Environment, Executor, AutoCloseable {
   private static final long WATCH_PAUSE_NANOS = 100_000_000;
 
-  /** Enough to keep a solid-state disk busy. Each starts when it is first needed. */
-  private static final int READERS = 16;
-
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   final Loop loop;
   private final NettyNetwork network;
@@ -46,7 +43,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final String name;
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private final ExecutorService bulkWorker;
-  private final ExecutorService readers;
+  private final Readers readers;
   private final ExecutorService watcher;
 
   private RealEnvironment(
@@ -58,7 +55,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     bootMemory = openBootMemory(options);
     name = options.name();
     bulkWorker = loop.newHelper("copies");
-    readers = loop.newHelpers("reads", READERS);
+    readers = new Readers(name + "-reads-");
     watcher = loop.newHelper("directory");
   }
 
@@ -225,7 +222,9 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   @Override
   public long diskWaitNanos() {
     long now = nanos();
-    return workers.stream().mapToLong(worker -> worker.diskWaitNanos(now)).max().orElse(0);
+    return workers.stream()
+        .mapToLong(worker -> worker.diskWaitNanos(now))
+        .reduce(readers.diskWaitNanos(now), Math::max);
   }
 
   @Override

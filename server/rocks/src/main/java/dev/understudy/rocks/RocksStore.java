@@ -119,7 +119,9 @@ public final class RocksStore implements DiskStore {
   /** Returns what was wrong with a store that had to be set aside. */
   private @Nullable String openOrSetAside() {
     RocksDB.loadLibrary();
-    tuning = new Tuning(memoryBytes, directory.toAbsolutePath().resolveSibling(".").toFile().getTotalSpace());
+    tuning =
+        new Tuning(
+            memoryBytes, directory.toAbsolutePath().resolveSibling(".").toFile().getTotalSpace());
     try {
       openDatabase();
       return null;

@@ -120,7 +120,9 @@ final class Sweeper implements AutoCloseable {
     }
     List<Range> joined = new ArrayList<>();
     for (Range next :
-        ranges.stream().sorted(Comparator.comparing(Range::from, Arrays::compareUnsigned)).toList()) {
+        ranges.stream()
+            .sorted(Comparator.comparing(Range::from, Arrays::compareUnsigned))
+            .toList()) {
       Range last = joined.isEmpty() ? null : joined.get(joined.size() - 1);
       if (last == null || bytesBetween(last.to(), next.from()) > stepBytes) {
         joined.add(next);

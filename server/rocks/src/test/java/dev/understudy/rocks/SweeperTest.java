@@ -65,7 +65,8 @@ class SweeperTest {
   private EngineRig filled() {
     EngineRig rig = new EngineRig(EngineRig.Kind.ROCKS, directory);
     rig.store.write(
-        batch -> LongStream.range(0, ROWS).forEach(row -> batch.put(Rows.key(row), new byte[1000])));
+        batch ->
+            LongStream.range(0, ROWS).forEach(row -> batch.put(Rows.key(row), new byte[1000])));
     flush(rig);
     return rig;
   }

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /** A process's workers. Each draws its own delays, so their work interleaves in every order. */
 final class Workers {
@@ -66,7 +67,10 @@ final class Workers {
   }
 
   long diskWaitNanos() {
-    return workers.stream().mapToLong(Worker::diskWaitNanos).max().orElse(0);
+    return Stream.concat(workers.stream(), readers.stream())
+        .mapToLong(Worker::diskWaitNanos)
+        .max()
+        .orElse(0);
   }
 
   void unblock() {

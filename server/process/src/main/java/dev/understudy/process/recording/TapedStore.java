@@ -100,7 +100,9 @@ final class TapedStore implements DiskStore {
   @Override
   public long[] estimatedBytes(List<Range> ranges) {
     return ranges.stream()
-        .mapToLong(range -> tape.number(Item.READ_STORE, () -> world.get().estimatedBytes(List.of(range))[0]))
+        .mapToLong(
+            range ->
+                tape.number(Item.READ_STORE, () -> world.get().estimatedBytes(List.of(range))[0]))
         .toArray();
   }
 

@@ -287,7 +287,9 @@ public final class DiskEngine implements Engine {
     behind.wake();
   }
 
-  /** Gives the store the changes up to that time, so that an idle node too frees what is deleted. */
+  /**
+   * Gives the store the changes up to that time, so that an idle node too frees what is deleted.
+   */
   private void settle(long throughNanos, Runnable then) {
     queue.add(
         () -> writeBack.writeBackThrough(throughNanos),

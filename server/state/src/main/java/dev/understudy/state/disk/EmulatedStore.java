@@ -240,11 +240,15 @@ public final class EmulatedStore implements DiskStore {
 
   @Override
   public long[] estimatedBytes(List<Range> ranges) {
-    return ranges.stream().mapToLong(range -> bytesOf(rows.subMap(range.from(), range.to()))).toArray();
+    return ranges.stream()
+        .mapToLong(range -> bytesOf(rows.subMap(range.from(), range.to())))
+        .toArray();
   }
 
   private static long bytesOf(Map<byte[], byte[]> some) {
-    return some.entrySet().stream().mapToLong(row -> row.getKey().length + (long) row.getValue().length).sum();
+    return some.entrySet().stream()
+        .mapToLong(row -> row.getKey().length + (long) row.getValue().length)
+        .sum();
   }
 
   @Override

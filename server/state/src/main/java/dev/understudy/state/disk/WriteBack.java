@@ -56,7 +56,8 @@ final class WriteBack {
    * @param isSettled whether every change has been flushed, or is being
    * @param full whether changes have piled up because the store takes none
    */
-  record Report(boolean flushDue, boolean isSettled, boolean full, DiskStore.@Nullable Failure failure) {}
+  record Report(
+      boolean flushDue, boolean isSettled, boolean full, DiskStore.@Nullable Failure failure) {}
 
   WriteBack(DiskStore store, long limitBytes) {
     this.store = store;
@@ -98,7 +99,11 @@ final class WriteBack {
     boolean flushDue =
         (appliedBytes - appliedBytesAtFlush > limitBytes || unflushedBytes > limitBytes / 3)
             && !unflushed.isEmpty();
-    return new Report(flushDue, changed.isEmpty() && unflushed.isEmpty(), failure != null && dirtyBytes > 2 * limitBytes, failure);
+    return new Report(
+        flushDue,
+        changed.isEmpty() && unflushed.isEmpty(),
+        failure != null && dirtyBytes > 2 * limitBytes,
+        failure);
   }
 
   /** Has the changes up to that time written, over some batches. Returns whether any are left. */
