@@ -44,7 +44,6 @@ final class SpaceDraw {
         duration = "%ss"
         [settings]
         store = "%s"
-        inbox_state = "%s"
         min_copies = %s
         segment_bytes = "128KB"
         checkpoint_bytes = "1MB"
@@ -68,7 +67,6 @@ final class SpaceDraw {
                 dice.pick(0.0, 0.9),
                 JOIN_SECONDS + RECOVERY_SECONDS + 5,
                 "memory",
-                dice.pick("store", "store", "own", "key"),
                 dice.pick(1, 1, 2),
                 dice.pick("4MB", "1GB"),
                 dice.pick("3s", "60s"),
