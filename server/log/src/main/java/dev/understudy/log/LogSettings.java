@@ -10,15 +10,24 @@ package dev.understudy.log;
  * @param limitBytes near this size it asks for all that it needs, which bounds the replay after a
  *     restart; beyond it, entries are no longer kept for absent members
  * @param cacheBytes the weight of the durable entries that may stay in memory
+ * @param ageNanos how long an entry's bytes may stay on the disk, however little is logged
  */
 public record LogSettings(
-    int segmentBytes, long tailBytes, long replayBytes, long limitBytes, long cacheBytes) {
+    int segmentBytes, long tailBytes, long replayBytes, long limitBytes, long cacheBytes, long ageNanos) {
+  private static final long DAY_NANOS = 86_400_000_000_000L;
+
   public static final LogSettings DEFAULTS =
       new LogSettings(16 << 20, 64L << 20, 256L << 20, 1L << 30, 32L << 20);
 
   /** So small that a run of seconds rolls, trims, checkpoints and evicts. */
   public static final LogSettings TINY =
       new LogSettings(8 << 10, 16 << 10, 64 << 10, 256 << 10, 4 << 10);
+
+  /** With the usual age. */
+  public LogSettings(
+      int segmentBytes, long tailBytes, long replayBytes, long limitBytes, long cacheBytes) {
+    this(segmentBytes, tailBytes, replayBytes, limitBytes, cacheBytes, DAY_NANOS);
+  }
 
   public LogSettings {
     if (segmentBytes < 1 << 10 || segmentBytes > 256 << 20) {
@@ -44,6 +53,7 @@ public record LogSettings(
             Math.min(tailBytes, limit / 4),
             Math.min(replayBytes, limit / 2),
             limit,
-            cacheBytes);
+            cacheBytes,
+ ageNanos);
   }
 }

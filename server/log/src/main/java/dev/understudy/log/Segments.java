@@ -49,6 +49,9 @@ final class Segments {
   private int lastNumber;
   private long noSurplusUntilNanos;
 
+  /** The segments that start before this address take no more batches, and are not reused. */
+  private long closedEnd;
+
   Segments(
       Environment env,
       LongSupplier fullBytes,
@@ -121,14 +124,15 @@ final class Segments {
    */
   boolean rollFor(long batchBytes, long leastBytes) {
     Segment next = spare;
+    boolean isClosed = file != null && newest().start < closedEnd;
     if (next == null) {
-      if (file == null || newest().usedBytes + batchBytes > newest().fileBytes / 2) {
+      if (file == null || isClosed || newest().usedBytes + batchBytes > newest().fileBytes / 2) {
         prepare(leastBytes);
       }
       return false;
     }
     if (file != null) {
-      if (newest().usedBytes + batchBytes <= newest().fileBytes) {
+      if (!isClosed && newest().usedBytes + batchBytes <= newest().fileBytes) {
         return false;
       }
       file.close();
@@ -181,7 +185,7 @@ final class Segments {
   /** Keeps the file of a segment that no durable state needs for reuse, or deletes it. */
   void retire(Segment segment) {
     boolean isUnwanted = retired.size() >= KEPT_RETIRED && env.nanos() < noSurplusUntilNanos;
-    if (isUnwanted || segment.failed || segment.fileBytes < fullBytes.getAsLong()) {
+    if (isUnwanted || segment.start < closedEnd || segment.failed || segment.fileBytes < fullBytes.getAsLong()) {
       delete(segment);
       return;
     }
@@ -189,6 +193,21 @@ final class Segments {
     if (retired.size() > KEPT_RETIRED) {
       env.schedule(SURPLUS_NANOS, () -> deleteIfUnused(segment));
     }
+  }
+
+  /**
+   * Has the log go on in a file that has held nothing, and deletes those that wait for reuse.
+   * Returns an address after the start of every present segment.
+   */
+  long closeNewest() {
+    retired.forEach(this::delete);
+    retired.clear();
+    if (spare != null && spare.recycled) {
+      delete(spare);
+      spare = null;
+    }
+    closedEnd = newest().start + 1;
+    return closedEnd;
   }
 
   /** For a while, the space of retired segments goes back to the disk at once. */

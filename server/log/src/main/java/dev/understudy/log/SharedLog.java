@@ -112,6 +112,7 @@ public final class SharedLog implements NodeLog {
     sealer = new Sealer(this);
     reader = new EntryReader(this);
     trimmer = new Trimmer(this, settings);
+    new Sweeper(this, settings.ageNanos()).schedule();
   }
 
   @Override

@@ -42,6 +42,9 @@ final class Trimmer {
   /** Whether the log was over its limit when the present step of a review began. */
   private boolean keepsNothingForOthers;
 
+  /** Segments that start before this address are too old to stay. */
+  private long expiredEnd;
+
   private int carries;
   private int asksThisStep;
 
@@ -65,6 +68,11 @@ final class Trimmer {
       // Writes are using up the room that the manifest needs.
       reviewAfter(0);
     }
+  }
+
+  void expire(long end) {
+    expiredEnd = end;
+    reviewSoon();
   }
 
   void limitTo(long bytes) {
@@ -102,6 +110,7 @@ final class Trimmer {
       long end = segments.oldest().end();
       keepsNothingForOthers = isOverLimit();
       if (segments.liveBytes() <= settings.replayBytes()
+          && !isOldestExpired()
           && holders.stream().anyMatch(each -> pins(each, end))) {
         return;
       }
@@ -159,7 +168,11 @@ final class Trimmer {
   }
 
   private boolean isOverLimit() {
-    return log.segments.liveBytes() > settings.limitBytes();
+    return log.segments.liveBytes() > settings.limitBytes() || isOldestExpired();
+  }
+
+  private boolean isOldestExpired() {
+    return expiredEnd > 0 && log.segments.oldest().start < expiredEnd;
   }
 
   /** The entries after this index must stay. */

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.understudy.simulation.Story.USER;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -114,6 +115,37 @@ class DiskSpaceTest {
       story.run(Duration.ofSeconds(5));
       assertTrue(space(story, story.primary()).usedBytes() < kept / 2);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void aDeletedMessageLeavesEveryLogOfAnIdleCluster(String store) {
+    try (Story story = new Story(1, "settings.store", store, "settings.log_age", "20s")) {
+      story.client.append("a secret");
+      story.client.append("kept");
+      story.client.send("delete", USER, 1L).result();
+      assertEquals(3, logsWith(story, "a secret"));
+
+      story.run(Duration.ofSeconds(20));
+      assertEquals(0, logsWith(story, "a secret"));
+
+      for (int node = 0; node < 3; node++) {
+        story.stop(node, Machine::powerLoss);
+      }
+      List.of(0, 1, 2).forEach(story::start);
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  private static long logsWith(Story story, String text) {
+    return story.nodes().stream()
+        .map(Machine::drive)
+        .filter(
+            drive ->
+                drive.list().keySet().stream()
+                    .filter(name -> name.startsWith("log-"))
+                    .anyMatch(name -> new String(drive.read(name), ISO_8859_1).contains(text)))
+        .count();
   }
 
   @Test

@@ -104,6 +104,10 @@ final class ScenarioDraw {
     if (base == null) {
       draw.set("settings.workers", new Dice(SeededRandom.mix(seed, 78)).pick(1, 2, 3, 5));
     }
+    Dice ages = new Dice(SeededRandom.mix(seed, 142));
+    if (base == null && ages.oneIn(10)) {
+      draw.set("settings.log_age", ages.pick("2s", "10s", "30s"));
+    }
     Dice links = new Dice(SeededRandom.mix(seed, 79));
     if (base == null && inbox && links.oneIn(40)) {
       draw.slowLinks(links);
