@@ -4,6 +4,6 @@
 
 **Cause.** Only the loop whose write fails makes room. An idle one makes no file, so it never learns of the shortage.
 
-**Not fixed,** and not yet tried. The process would have to tell all its loops, as an input that recordings hold too.
+**Fix.** Every loop reads the free space, and its log keeps to about half of its share. See [disk space](../disk-space.md).
 
-**Test.** `SharedLogTest.theyGoFromAnIdleLogWhoseDiskAnotherLoopHasFilled` is expected to fail.
+**Tests.** `SharedLogTest.theyGoFromAnIdleLogWhoseDiskAnotherLoopHasFilled`, and `DiskSpaceTest`, where the node finds the shortage by itself.
