@@ -31,6 +31,7 @@ Free space lags behind a move at both ends, by the length of a copy and by up to
 - The memory store kept up to 256 MB of spare files and let a file be three quarters waste. With refusals alone its disks still filled. It now gives both back while space is short.
 - A node that had been away returned, started 16 small copies beside the states that they were to replace, and filled up. A copy now starts only if it fits beside those under way.
 - A small node that was away while its partitions outgrew it filled up by replaying their logs. The managers now drop a learner below half of its reserve. With a reserve of 10 MB that comes too late, and the node fails as a full disk did before, with no loss.
+- Such a node then hovered at half of its reserve, was named and dropped by turns, and so never counted as calm. Nothing moved off it, though empty nodes had joined. A nearly full node is now the last choice even for its own replicas, and nobody waits for it.
 - A node counted the empty state of every partition that it had been asked about.
 
 ## The log

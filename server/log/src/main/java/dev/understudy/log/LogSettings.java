@@ -13,7 +13,12 @@ package dev.understudy.log;
  * @param ageNanos how long an entry's bytes may stay on the disk, however little is logged
  */
 public record LogSettings(
-    int segmentBytes, long tailBytes, long replayBytes, long limitBytes, long cacheBytes, long ageNanos) {
+    int segmentBytes,
+    long tailBytes,
+    long replayBytes,
+    long limitBytes,
+    long cacheBytes,
+    long ageNanos) {
   private static final long DAY_NANOS = 86_400_000_000_000L;
 
   public static final LogSettings DEFAULTS =
@@ -54,6 +59,6 @@ public record LogSettings(
             Math.min(replayBytes, limit / 2),
             limit,
             cacheBytes,
- ageNanos);
+            ageNanos);
   }
 }

@@ -185,7 +185,10 @@ final class Segments {
   /** Keeps the file of a segment that no durable state needs for reuse, or deletes it. */
   void retire(Segment segment) {
     boolean isUnwanted = retired.size() >= KEPT_RETIRED && env.nanos() < noSurplusUntilNanos;
-    if (isUnwanted || segment.start < closedEnd || segment.failed || segment.fileBytes < fullBytes.getAsLong()) {
+    if (isUnwanted
+        || segment.start < closedEnd
+        || segment.failed
+        || segment.fileBytes < fullBytes.getAsLong()) {
       delete(segment);
       return;
     }

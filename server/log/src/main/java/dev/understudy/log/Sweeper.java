@@ -3,8 +3,9 @@ package dev.understudy.log;
 import java.util.List;
 
 /**
- * Ends the log's files by their age, so that deleted data leaves a quiet node's disk too. Each sweep
- * has every partition checkpointed and begins a new file. The next one lets the earlier files go.
+ * Ends the log's files by their age, so that deleted data leaves a quiet node's disk too. Each
+ * sweep has every partition checkpointed and begins a new file. The next one lets the earlier files
+ * go.
  */
 final class Sweeper {
   /** An entry may be carried forward until a checkpoint, and its file be reused once after that. */

@@ -33,7 +33,13 @@ public final class Tuning {
     long limit = settings.number("log_bytes", usual.limitBytes());
     long replay = settings.number("checkpoint_bytes", Math.min(limit, usual.replayBytes()));
     long tail = Math.min(limit, segment * (usual.tailBytes() / usual.segmentBytes()));
-    return new LogSettings(segment, tail, replay, limit, Math.min(segment, usual.cacheBytes()), settings.number("log_age", usual.ageNanos()));
+    return new LogSettings(
+        segment,
+        tail,
+        replay,
+        limit,
+        Math.min(segment, usual.cacheBytes()),
+        settings.number("log_age", usual.ageNanos()));
   }
 
   public static StateSettings state(Settings settings) {

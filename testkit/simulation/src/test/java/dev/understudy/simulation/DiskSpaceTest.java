@@ -1,7 +1,7 @@
 package dev.understudy.simulation;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static dev.understudy.simulation.Story.USER;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;

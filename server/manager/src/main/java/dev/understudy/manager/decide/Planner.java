@@ -20,6 +20,7 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Room;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
@@ -241,7 +242,7 @@ public final class Planner {
   /** Takes what a node says of its space, once the partitions are laid out. */
   public void onDisk(NodeView view, @Nullable DiskUse disk) {
     state.placement().setDisk(view.node(), disk);
-    if (disk != null && !DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())) {
+    if (disk != null && disk.room() != Room.ENOUGH) {
       for (int partition : view.entry().partitions()) {
         if (!state.config(partition).learners().isEmpty()) {
           agenda.review(partition);

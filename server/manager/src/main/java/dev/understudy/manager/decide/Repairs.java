@@ -7,9 +7,11 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names learners: formers that are back at once, and full copies when they are due and admitted.
@@ -110,16 +112,28 @@ final class Repairs {
         && mayLearnForSpace(view, draft);
   }
 
-  /** A second machine for the log is worth a full disk. */
+  /**
+   * A nearly full member would keep the partition from growing, so it is the last resort. A second
+   * machine for the log is worth even a full disk.
+   */
   private boolean mayLearnForSpace(NodeView view, Draft draft) {
-    DiskUse disk = view.report() == null ? null : view.report().disk();
-    if (disk == null
-        || DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())
-        || StandIns.isNeeded(draft)) {
+    DiskUse disk = nearlyFullDisk(view);
+    if (disk == null || StandIns.isNeeded(draft)) {
+      return true;
+    }
+    int[] others = Arrays.stream(holders(draft)).filter(node -> node != view.node()).toArray();
+    if (DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())
+        && others.length < facts.replicas()
+        && chooseTarget(draft, others) == NodeIds.NONE) {
       return true;
     }
     facts.agenda.reviewAt(draft.partition, facts.agenda.now() + RETRY_NANOS);
     return false;
+  }
+
+  private static @Nullable DiskUse nearlyFullDisk(NodeView view) {
+    DiskUse disk = view.report() == null ? null : view.report().disk();
+    return disk != null && disk.room() != Room.ENOUGH ? disk : null;
   }
 
   /** Members that have died together have no peer to report them, and look sound for a while. */
@@ -180,6 +194,7 @@ final class Repairs {
       NodeView view = facts.view(former);
       if (draft.isHolder(view.node())
           || view.record().draining()
+          || (view.health() == Health.UP && nearlyFullDisk(view) != null)
           || Siblings.isBesideABetterLoop(view.node(), draft)
           || missing == 0) {
         continue;

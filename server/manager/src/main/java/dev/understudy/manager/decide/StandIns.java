@@ -294,15 +294,6 @@ final class StandIns {
             .state
             .placement()
             .chooseHolder(draft.partition, staying, node -> test.test(fleet.view(node)));
-    // One without room for the state can still log the writes, which beats having a single copy.
-    return placed != NodeIds.NONE
-        ? fleet.view(placed)
-        : fleet.views().stream()
-            .filter(view -> view.record().isAccepting())
-            .filter(view -> !facts.state.placement().hasRoom(view.node(), draft.partition, staying))
-            .filter(view -> NodeIds.machine(view.node()) != NodeIds.machine(staying[0]))
-            .filter(test)
-            .findFirst()
-            .orElse(null);
+    return placed == NodeIds.NONE ? null : fleet.view(placed);
   }
 }

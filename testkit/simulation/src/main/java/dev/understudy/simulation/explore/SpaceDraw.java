@@ -50,6 +50,7 @@ final class SpaceDraw {
         log_bytes = "%s"
         copy_delay = "%s"
         rare_branches = %s
+        max_events = 2_000_000
         [[burst]]
         rate = 250
         for = "%ss"
