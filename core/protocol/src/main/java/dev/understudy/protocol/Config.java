@@ -175,6 +175,21 @@ public record Config(
             .anyMatch(gap -> gap.contains(lastTerm) && !gap.waived().contains(node));
   }
 
+  /** Whether the node has any role. */
+  public boolean names(int node) {
+    return isHolder(node) || former(node) != null;
+  }
+
+  /** Whether the node is a member or a learner. */
+  public boolean isHolder(int node) {
+    for (int i = 0; i < learners.size(); i++) {
+      if (learners.get(i).node() == node) {
+        return true;
+      }
+    }
+    return member(node) != null;
+  }
+
   /** Every node that the configuration names in any role, each once. */
   public List<Integer> nodes() {
     List<Integer> nodes = new ArrayList<>();

@@ -23,7 +23,7 @@ public final class Agenda {
   private static final int MAX_EVENTS_PER_BATCH = 1000;
 
   /** This many reviews at once make a rush, which lasts until their outcome has been pushed. */
-  private static final int RUSH_PARTITIONS = 500;
+  public static final int RUSH_PARTITIONS = 500;
 
   private static final long RUSH_NANOS = 150_000_000L;
 
@@ -157,7 +157,8 @@ public final class Agenda {
     if (dueCount() >= RUSH_PARTITIONS) {
       rushEndNanos = now() + RUSH_NANOS;
     }
-    for (PartitionQueue queue : List.of(first, due)) {
+    // So many are worth a batch of their own.
+    for (PartitionQueue queue : first.size() >= RUSH_PARTITIONS ? List.of(first) : List.of(first, due)) {
       for (int left = queue.size();
           left > 0 && queue.size() > 0 && hasRoom.getAsBoolean();
           left--) {

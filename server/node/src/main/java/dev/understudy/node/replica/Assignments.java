@@ -61,12 +61,16 @@ final class Assignments {
     return replica == null ? departed.get(partition) : replica.config();
   }
 
-  /** Takes a configuration from the managers, and passes it to a primary that may not hear them. */
-  void onPushed(Config config) {
+  /**
+   * Takes a configuration from the managers, and passes it to a primary that may not hear them.
+   *
+   * @param peersVersion that of a configuration which a peer has passed on, or 0
+   */
+  void onPushed(Config config, long peersVersion) {
     if (isNews(config)) {
       adopt(config);
       Replica replica = byPartition.get(config.partition());
-      if (replica != null && replica.primary() == null) {
+      if (replica != null && replica.primary() == null && peersVersion < config.version()) {
         node.links.tell(config.primary().node(), replica.news());
       }
     } else {
@@ -85,7 +89,7 @@ final class Assignments {
   void adopt(Config config) {
     int partition = config.partition();
     Replica replica = byPartition.get(partition);
-    if (!config.nodes().contains(self.node())) {
+    if (!config.names(self.node())) {
       depart(config, replica);
     } else if (replica != null && !mustStartAfresh(config)) {
       replica.configure(config);
@@ -177,7 +181,7 @@ final class Assignments {
   /** Returns false if it gives this node's place to another process, so that this must not ack. */
   boolean onRelayed(Configure news) {
     Config config = news.config();
-    node.deliveries.take(config.partition());
+    node.deliveries.take(config.partition(), config.version());
     boolean believed = parts.managers().believesPeerOf(news.era());
     Era own = parts.managers().era();
     if (!isNews(config) || own.isAfter(news.era())) {

@@ -84,7 +84,7 @@ final class Deliveries {
     } else {
       pending.remove(config.partition());
     }
-    node.assignments.onPushed(config);
+    node.assignments.onPushed(config, 0);
   }
 
   private void queue(Config config, Config known) {
@@ -107,9 +107,14 @@ final class Deliveries {
 
   /** Must come before anything that a caller or a peer has this node do for the partition. */
   void take(int partition) {
+    take(partition, 0);
+  }
+
+  /** The same, when a peer has passed on that version. */
+  void take(int partition, long peersVersion) {
     Config config = pending.isEmpty() ? null : pending.remove(partition);
     if (config != null) {
-      node.assignments.onPushed(config);
+      node.assignments.onPushed(config, peersVersion);
     }
   }
 

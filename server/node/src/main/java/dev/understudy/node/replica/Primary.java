@@ -273,18 +273,7 @@ final class Primary implements Role {
     Config config = replica.config();
     proposer.onConfigured();
     allowedToCommit = config.allowsCommits();
-    // A member joins only after the configuration that names it as a learner has been synced.
-    isDropUnsynced |=
-        members.stream().anyMatch(each -> config.member(each.node()) == null)
-            && config.members().stream().allMatch(each -> Member.on(each.node(), members) != null);
-    if (members.stream()
-            .anyMatch(
-                each ->
-                    config.member(each.node()) == null
-                        && replica.node.links.complainsOf(each.node()))
-        && replica.commitIndex() < replica.log.lastIndex()) {
-      noteApplied();
-    }
+    noteLeavers(config);
     members = config.members();
     nothingToPropose =
         allowedToCommit
@@ -298,6 +287,23 @@ final class Primary implements Role {
     }
     replica.node.watch(this);
     advance();
+  }
+
+  private void noteLeavers(Config config) {
+    int staying = 0;
+    boolean failed = false;
+    for (Member member : members) {
+      if (config.member(member.node()) != null) {
+        staying++;
+      } else {
+        failed |= replica.node.links.complainsOf(member.node());
+      }
+    }
+    // A member joins only after the configuration that names it as a learner has been synced.
+    isDropUnsynced |= staying < members.size() && staying == config.members().size();
+    if (failed && replica.commitIndex() < replica.log.lastIndex()) {
+      noteApplied();
+    }
   }
 
   private void noteApplied() {

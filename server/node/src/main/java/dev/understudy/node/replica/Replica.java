@@ -21,6 +21,7 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one partition, and whichever role the configuration gives it. */
@@ -118,7 +119,7 @@ final class Replica extends Warmable {
 
   /** Takes up the role that the first configuration gives. */
   void start() {
-    peersOf(config).forEach(peer -> node.links.to(peer).retain());
+    forEachPeer(config, Link::retain);
     onConfigured(true);
   }
 
@@ -126,11 +127,8 @@ final class Replica extends Warmable {
   void configure(Config next) {
     Config previous = config;
     config = next;
-    for (int peer : peersOf(next)) {
-      node.links.to(peer).retain();
-      tellIfReplaced(node.links.to(peer));
-    }
-    peersOf(previous).forEach(peer -> node.links.to(peer).release());
+    forEachPeer(next, this::keepInTouch);
+    forEachPeer(previous, Link::release);
     node.parts.managers().withdraw(partition);
     if (next.term() != previous.term()) {
       if (resignedTerm != 0) {
@@ -143,6 +141,11 @@ final class Replica extends Warmable {
     onConfigured(next.term() != previous.term());
   }
 
+  private void keepInTouch(Link link) {
+    link.retain();
+    tellIfReplaced(link);
+  }
+
   /** Only the peer can tell whether it has been replaced, or has just restarted. */
   void tellIfReplaced(Link link) {
     if (link.isUp() && Lives.namesAnother(config, link.remote())) {
@@ -152,7 +155,7 @@ final class Replica extends Warmable {
 
   /** Ends all work, before the data is deleted. */
   void remove(Config last) {
-    peersOf(config).forEach(peer -> node.links.to(peer).release());
+    forEachPeer(config, Link::release);
     config = last;
     removed = true;
     endRoles();
@@ -197,7 +200,7 @@ final class Replica extends Warmable {
 
   /** If not, it only waits for leave to delete its copy. */
   private boolean isNamed() {
-    return config.nodes().contains(node.self.node());
+    return config.names(node.self.node());
   }
 
   /** Whether a copy ends in a later term than the log has there, which then never committed. */
@@ -245,14 +248,20 @@ final class Replica extends Warmable {
   }
 
   /** The nodes that this one must stay in touch with for the partition. */
-  private List<Integer> peersOf(Config of) {
-    Set<Integer> active = new LinkedHashSet<>();
-    of.members().forEach(member -> active.add(member.node()));
-    of.learners().forEach(learner -> active.add(learner.node()));
-
-    active.add(of.primary().node());
-    active.remove(NodeIds.NONE);
-    return active.remove(node.self.node()) ? List.copyOf(active) : List.of();
+  private void forEachPeer(Config of, Consumer<Link> action) {
+    int self = node.self.node();
+    int primary = of.primary().node();
+    if (primary != self && !of.isHolder(self)) {
+      return;
+    }
+    for (int holder : of.holderIds()) {
+      if (holder != self) {
+        action.accept(node.links.to(holder));
+      }
+    }
+    if (primary != self && primary != NodeIds.NONE && !of.isHolder(primary)) {
+      action.accept(node.links.to(primary));
+    }
   }
 
   /** Starts following the sender, if it is the primary of the latest term known here. */
@@ -280,7 +289,7 @@ final class Replica extends Warmable {
   }
 
   private void endRoles() {
-    if (role instanceof Backup backup) {
+    if (role instanceof Backup backup && backup.link.isUp()) {
       backup.link.send(news());
     }
     become(Role.Idle.IDLE);
