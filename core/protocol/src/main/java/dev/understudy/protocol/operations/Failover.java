@@ -16,11 +16,15 @@ public record Failover(long startMillis, List<Span> steps) {
   /** With no step for so long, the next belongs to another failover. */
   private static final int QUIET_MILLIS = 3000;
 
-  /** What began from a known fault on, and before the next. */
+  /** What began from a known fault on, and before the next fault or a pause after a verdict. */
   public static Failover between(long startMillis, long endMillis, List<Span> spans) {
     Map<Step, Span> steps = new EnumMap<>(Step.class);
-    for (Span span : spans) {
-      if (span.lastMillis() >= startMillis && span.firstMillis() < endMillis) {
+    long busyMillis = startMillis;
+    for (Span span : spans.stream().sorted(Comparator.comparingLong(Span::firstMillis)).toList()) {
+      if (steps.containsKey(Step.VERDICT) && span.firstMillis() >= busyMillis + QUIET_MILLIS) {
+        break;
+      } else if (span.lastMillis() >= startMillis && span.firstMillis() < endMillis) {
+        busyMillis = span.step() == Step.LATE_COMMIT ? busyMillis : Math.max(busyMillis, span.lastMillis());
         long first = Math.max(span.firstMillis(), startMillis) - startMillis;
         long last = Math.min(span.lastMillis(), endMillis) - startMillis;
         steps.merge(span.step(), new Span(span.step(), first, last, span.count()), Span::with);

@@ -17,7 +17,7 @@ import java.util.function.IntPredicate;
 final class Balancer {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long BUSY_PERIOD_NANOS = SECOND_NANOS / 5;
-  private static final long SETTLE_NANOS = 3 * SECOND_NANOS;
+  private static final long SETTLE_NANOS = 4 * SECOND_NANOS;
 
   private final Facts facts;
   private final Fleet fleet;

@@ -126,7 +126,9 @@ public sealed interface PeerMessage {
     /** The follower starts again from that base, and needs a full copy. */
     RESET,
     /** The follower has committed entries that the primary lacks. It keeps them. */
-    CONFLICT
+    CONFLICT,
+    /** As {@link #CONTINUE} if the follower's log ends in that very entry. If not, another comes. */
+    IF_SAME
   }
 
   record Prepare(int partition, long commitIndex, Entries entries) implements ToReplica {}

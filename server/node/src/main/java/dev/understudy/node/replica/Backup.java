@@ -78,7 +78,10 @@ final class Backup implements Role {
   }
 
   private void onAlign(Align align) {
-    if (align.how() == PeerMessage.Alignment.CONFLICT
+    if (align.how() == PeerMessage.Alignment.IF_SAME
+        && (log.lastIndex() != align.index() || log.termAt(align.index()) != align.term())) {
+      return;
+    } else if (align.how() == PeerMessage.Alignment.CONFLICT
         || replica.node.divergences.holdsForgottenHistory(replica.config())) {
       replica.node.divergences.onDiverged(replica.partition, true);
       return;

@@ -9,6 +9,7 @@ import dev.understudy.node.link.PeerMessage.Opened;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import java.util.ArrayList;
@@ -63,8 +64,13 @@ final class Follower {
   private final PartitionLog log;
   private Stage stage = Stage.DETACHED;
   private long ticket;
+  private boolean openedForEvidence;
   private @Nullable Opened opened;
   private long nextIndex;
+
+  /** Where its log is taken to end, while entries go ahead of its answer to the fence. */
+  private @Nullable EntryId presumedEnd;
+
   private long ackedIndex = -1;
   private Fitness fitness = Fitness.DAMAGED;
   private boolean behindCommits;
@@ -242,7 +248,8 @@ final class Follower {
             || replica.node.catchUps.tryOpen(this))) {
       stage = Stage.OPENING;
       ticket = replica.node.nextTicket();
-      link.send(new PeerMessage.Open(replica.news(), ticket, primary.needsEvidence()));
+      openedForEvidence = primary.needsEvidence();
+      link.send(new PeerMessage.Open(replica.news(), ticket, openedForEvidence));
     }
   }
 
@@ -252,6 +259,7 @@ final class Follower {
     }
     stage = Stage.DETACHED;
     opened = null;
+    presumedEnd = null;
     ackedIndex = -1;
     lackedIndex = -1;
     fitness = Fitness.DAMAGED;
@@ -272,12 +280,38 @@ final class Follower {
     }
   }
 
+  /**
+   * Lets entries follow the fence at once, which saves a takeover a round trip and a sync. A
+   * member's log nearly always ends where this one does, since the same primary has fed both. If it
+   * does not, the member ignores them, and its answer shows that.
+   */
+  void presumeSameLog() {
+    Config config = replica.config();
+    if (stage == Stage.OPENING
+        && !openedForEvidence
+        && role == Role.MEMBER
+        && config.evidence().gaps().isEmpty()
+        && !config.hasLostWritesOf(log.summary(), log.lastIndex())) {
+      presumedEnd = new EntryId(log.termAt(log.lastIndex()), log.lastIndex());
+      nextIndex = log.lastIndex() + 1;
+      sendAlign(Alignment.IF_SAME, log.lastIndex());
+    }
+  }
+
   /** Tells a fenced replica where its log goes on from, once this log is known to be complete. */
   void align() {
     if (stage != Stage.OPENED) {
       return;
     }
     Opened theirs = opened();
+    EntryId presumed = presumedEnd;
+    presumedEnd = null;
+    if (new EntryId(theirs.log().lastTerm(), theirs.log().lastIndex()).equals(presumed)) {
+      opened = null;
+      behindCommits = false;
+      goLive();
+      return;
+    }
     Config config = replica.config();
     long common = log.summary().commonIndex(theirs.log());
     boolean conflicts =
@@ -344,6 +378,9 @@ final class Follower {
   /** Sends new entries to a follower that has all the earlier ones. */
   void onAppended(Entries entries) {
     if (stage != Stage.LIVE) {
+      if (presumedEnd != null) {
+        send(entries);
+      }
       return;
     }
     if (ackedIndex == nextIndex - 1) {
@@ -427,11 +464,15 @@ final class Follower {
       index = run.lastIndex() + 1;
     }
     tail.forEach(this::send);
+    replica.node.catchUps.leave(this);
+    goLive();
+    return true;
+  }
+
+  private void goLive() {
     stage = Stage.LIVE;
     liveAtIndex = log.lastIndex();
-    replica.node.catchUps.leave(this);
     onCommitted();
-    return true;
   }
 
   private void send(Entries entries) {

@@ -45,6 +45,7 @@ final class PeerRouter implements Links.Listener {
   }
 
   private void onOpen(Link link, PeerMessage.Open open) {
+    endEarlierAttachment(link, open.partition());
     if (!node.assignments.onRelayed(open.news())) {
       link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
       return;
@@ -59,6 +60,15 @@ final class PeerRouter implements Links.Listener {
       link.send(node.newsOf(last));
     }
     link.send(new PeerMessage.Withdraw(open.partition(), open.ticket()));
+  }
+
+  /** Entries may follow the request, and must reach no attachment if it is refused. */
+  private void endEarlierAttachment(Link link, int partition) {
+    Replica replica = node.assignments.replica(partition);
+    Backup backup = replica == null ? null : replica.backup();
+    if (replica != null && backup != null && backup.link == link) {
+      replica.stopFollowing();
+    }
   }
 
   @Override

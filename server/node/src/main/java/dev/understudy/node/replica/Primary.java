@@ -395,6 +395,7 @@ final class Primary implements Role {
     phase = Phase.LEADING;
     openedNanos = parts.clock().turnNanos();
     replica.announce(Activity.LEADING);
+    followers.forEach(Follower::presumeSameLog);
     firstIndex = replica.log.lastIndex() + 1;
     append(
         Entries.of(

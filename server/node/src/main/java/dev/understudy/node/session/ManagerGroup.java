@@ -94,7 +94,9 @@ final class ManagerGroup {
 
   /** Every link, for a matter that should not wait for a redial. */
   List<ManagerLink> allUrgently() {
-    links.forEach(ManagerLink::hurry);
+    for (ManagerLink link : links) {
+      link.hurry();
+    }
     return links;
   }
 
@@ -102,8 +104,10 @@ final class ManagerGroup {
    * Whether enough other managers have spoken since that time to make a majority with the leader.
    */
   boolean hearsMajoritySince(long nanos) {
-    long others =
-        links.stream().filter(each -> each != leader && each.heardNanos() >= nanos).count();
+    int others = 0;
+    for (ManagerLink link : links) {
+      others += link != leader && link.heardNanos() >= nanos ? 1 : 0;
+    }
     return others >= (links.size() - 1) / 2;
   }
 

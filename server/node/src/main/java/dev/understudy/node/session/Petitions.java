@@ -5,13 +5,18 @@ import dev.understudy.env.Timer;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.ReportMessage;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The complaints and proposals that wait for a decision, and are repeated until they get one. */
+/**
+ * The complaints and proposals that wait for a decision, and are repeated until they get one. The
+ * way of a complaint makes no lambda, since the JVM would build each class with writes waiting.
+ */
 final class Petitions {
   private static final long FIRST_REPEAT_NANOS = 100_000_000L;
   private static final long LAST_REPEAT_NANOS = ReportMessage.Complaints.LAPSE_NANOS / 3;
@@ -22,6 +27,8 @@ final class Petitions {
   private final Environment env;
   private final ManagerGroup group;
   private final Runnable onUnsettled;
+  private final Predicate<Long> isBacked;
+  private final Runnable repeat = this::repeat;
   private final Map<Integer, Pending> proposals = new TreeMap<>();
   private List<Suspicion> suspicions = List.of();
 
@@ -45,6 +52,7 @@ final class Petitions {
     this.env = env;
     this.group = group;
     this.onUnsettled = onUnsettled;
+    isBacked = since -> group.hearsMajoritySince(since) || env.nanos() - since >= UNBACKED_NANOS;
   }
 
   void suspect(List<Suspicion> replacement) {
@@ -53,17 +61,25 @@ final class Petitions {
       List<Integer> silent = silentAmong(replacement);
       suspicions = List.copyOf(replacement);
       withheld.keySet().retainAll(silent);
-      silent.stream()
-          .filter(suspect -> !known.contains(suspect))
-          .forEach(suspect -> withheld.put(suspect, env.nanos()));
+      for (int suspect : silent) {
+        if (!known.contains(suspect)) {
+          withheld.put(suspect, env.nanos());
+        }
+      }
       releaseBacked();
-      group.allUrgently().forEach(this::complain);
+      complain(group.allUrgently());
       repeatSoon();
     }
   }
 
   private static List<Integer> silentAmong(List<Suspicion> all) {
-    return all.stream().filter(Suspicion::mayBeACut).map(Suspicion::suspect).toList();
+    List<Integer> silent = new ArrayList<>();
+    for (Suspicion suspicion : all) {
+      if (suspicion.mayBeACut()) {
+        silent.add(suspicion.suspect());
+      }
+    }
+    return silent;
   }
 
   /** It has had the complaints whole as a follower. */
@@ -75,7 +91,7 @@ final class Petitions {
   /** A follower has answered a complaint. */
   void onNoted() {
     if (releaseBacked()) {
-      group.leaderOrAll().forEach(this::complain);
+      complain(group.leaderOrAll());
     }
   }
 
@@ -84,15 +100,19 @@ final class Petitions {
    * the leader would drop the members that its successor can reach, and that cannot be undone.
    */
   private boolean releaseBacked() {
-    return !withheld.isEmpty()
-        && withheld
-            .values()
-            .removeIf(
-                since -> group.hearsMajoritySince(since) || env.nanos() - since >= UNBACKED_NANOS);
+    return withheld.values().removeIf(isBacked);
   }
 
-  private void complain(ManagerLink link) {
-    link.complain(suspicions.stream().filter(each -> !isWithheld(each.suspect(), link)).toList());
+  private void complain(List<ManagerLink> links) {
+    for (ManagerLink link : links) {
+      List<Suspicion> told = new ArrayList<>();
+      for (Suspicion suspicion : suspicions) {
+        if (!isWithheld(suspicion.suspect(), link)) {
+          told.add(suspicion);
+        }
+      }
+      link.complain(told);
+    }
   }
 
   private void send(ManagerLink link, Proposal proposal) {
@@ -126,7 +146,7 @@ final class Petitions {
 
   private void send(ManagerLink link, Collection<Pending> chosen) {
     if (!suspicions.isEmpty()) {
-      complain(link);
+      complain(List.of(link));
     }
     chosen.forEach(pending -> send(link, pending.proposal()));
   }
@@ -138,7 +158,7 @@ final class Petitions {
     }
     if (timer == null) {
       repeatNanos = FIRST_REPEAT_NANOS;
-      timer = env.schedule(repeatNanos, this::repeat);
+      timer = env.schedule(repeatNanos, repeat);
     }
   }
 
@@ -164,6 +184,6 @@ final class Petitions {
     group.allUrgently().forEach(link -> send(link, sample));
     onUnsettled.run();
     repeatNanos = Math.min(2 * repeatNanos, LAST_REPEAT_NANOS);
-    timer = env.schedule(repeatNanos, this::repeat);
+    timer = env.schedule(repeatNanos, repeat);
   }
 }
