@@ -16,6 +16,9 @@ final class PrimaryMoves {
    */
   private static final int LED_FOR_EACH_NEW = 16;
 
+  /** A copyset may have thousands of partitions, and a failover may be waiting for the loop. */
+  private static final int ENOUGH_ALIKE = 64;
+
   private final Map<Integer, Integer> taken = new HashMap<>();
   private final Holdings holdings;
   private final Plan plan;
@@ -77,8 +80,9 @@ final class PrimaryMoves {
       if (!plan.isHealthy(copyset)) {
         continue;
       }
+      int alike = 0;
       for (int partition = copyset.first;
-          partition != Holdings.END;
+          partition != Holdings.END && alike < ENOUGH_ALIKE;
           partition = holdings.next(partition)) {
         int primary = holdings.primary(partition);
         if (primary == NodeIds.NONE || giving != (primary == node.id)) {
@@ -92,6 +96,8 @@ final class PrimaryMoves {
             bestScore = value;
             bestPartition = partition;
             bestTo = to;
+          } else if (value > 0 && value <= bestScore) {
+            alike++;
           }
         }
       }

@@ -1,10 +1,8 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.env.Environment;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
@@ -18,10 +16,13 @@ final class CatchUps {
   private static final int FULL_BATCHES_PER_PEER = 4;
 
   /**
-   * Among thousands of partitions a batch is a few entries. Four of those in each round trip would
-   * hardly outrun the new writes.
+   * Among thousands of partitions a batch is a few entries, which lie between those of all the
+   * others. The batches of one turn share a pass over the log.
    */
-  private static final int MOST_BATCHES_PER_PEER = 64;
+  private static final int MOST_BATCHES_PER_PEER = 512;
+
+  /** A peer that is being sent so many partitions' backlogs is slow to answer anything else. */
+  private static final int CROWD = 32;
 
   /** A node that was asked to follow thousands at once would fall silent over it. */
   private static final int MOST_OPENING_PER_PEER = 64;
@@ -46,6 +47,11 @@ final class CatchUps {
     if (opening != null && opening.remove(follower) && opening.isEmpty()) {
       openingByPeer.remove(follower.link.peer());
     }
+  }
+
+  boolean areCrowding(int peer) {
+    Turns turns = byPeer.get(peer);
+    return turns != null && turns.sending.size() + turns.waiting.size() >= CROWD;
   }
 
   void join(Follower follower) {
@@ -85,7 +91,7 @@ final class CatchUps {
     private final int peer;
     private final Set<Follower> awaited = new LinkedHashSet<>();
     private final Set<Follower> waiting = new LinkedHashSet<>();
-    private final List<Follower> sending = new ArrayList<>();
+    private final Set<Follower> sending = new LinkedHashSet<>();
     private boolean grantDue;
 
     /** A large batch counts at once, and is forgotten gradually. */

@@ -33,6 +33,9 @@ final class Follower {
   /** How long a learner gets to fetch what it has missed, before it may have to do without. */
   private static final long CATCH_UP_NANOS = 3_000_000_000L;
 
+  /** How long a third copy may go uncounted, so that writes need not wait for a busy node. */
+  private static final long CROWDED_NANOS = 15_000_000_000L;
+
   /** What the configuration makes of the replica. */
   enum Role {
     MEMBER,
@@ -149,6 +152,12 @@ final class Follower {
   /** Whether it has caught up, and gets each new entry as it comes. */
   boolean keepsUp() {
     return stage == Stage.LIVE && ackedIndex >= liveAtIndex;
+  }
+
+  /** Whether its node has other partitions to catch up on, and has not taken long over them. */
+  boolean isBusyElsewhere() {
+    return replica.node.catchUps.areCrowding(link.peer())
+        && replica.node.parts.clock().awakeNanos() - alignedAt < CROWDED_NANOS;
   }
 
   /** Whether it follows, or is about to, and no long backlog keeps it from standing in. */
