@@ -49,7 +49,8 @@ final class Cohorts {
     }
   }
 
-  private record Outcome(Config next, int[] holders) {}
+  /** The list is null unless the lost node is still a member, so that another review is due. */
+  private record Outcome(Config next, int[] holders, @Nullable PartitionList waiting) {}
 
   Cohorts(Facts facts, Holds holds, Consumer<Draft> review) {
     this.facts = facts;
@@ -97,7 +98,7 @@ final class Cohorts {
     if (!base.members().equals(lastMembers)) {
       lastMembers = base.members();
       lastCohorts = byMembers.computeIfAbsent(lastMembers, unused -> new ArrayList<>());
-      hasLostOne = Facts.any(lastMembers, each -> facts.view(each).health() == Health.DOWN);
+      hasLostOne = hasDown(lastMembers);
     }
     if (!hasLostOne || !isPlain(base)) {
       return null;
@@ -110,6 +111,14 @@ final class Cohorts {
     Cohort cohort = new Cohort(base);
     lastCohorts.add(cohort);
     return cohort;
+  }
+
+  private boolean hasDown(List<Member> members) {
+    return Facts.any(members, each -> facts.view(each).health() == Health.DOWN);
+  }
+
+  private PartitionList waitingWith(Draft draft) {
+    return waiting.computeIfAbsent(draft.partition, unused -> new PartitionList());
   }
 
   private boolean isPlain(Config base) {
@@ -133,14 +142,14 @@ final class Cohorts {
     review.accept(draft);
     draft.reviewed = true;
     if (!draft.isChanged()) {
-      cohort.waiting = waiting.computeIfAbsent(draft.partition, unused -> new PartitionList());
+      cohort.waiting = waitingWith(draft);
       return;
     }
     holds.guardSuccession(draft, round);
     Config next = draft.checkedConfig();
     if (isQuiet(next) && draft.notes().isEmpty() && next.solo() == draft.base.solo()) {
       cohort.candidates = draft.hasNewTerm() ? draft.candidates : null;
-      cohort.outcomes.add(new Outcome(next, next.holderIds()));
+      cohort.outcomes.add(new Outcome(next, next.holderIds(), hasDown(next.members()) ? waitingWith(draft) : null));
     }
   }
 
@@ -154,6 +163,9 @@ final class Cohorts {
       if (outcome.next.primary().node() == primary) {
         round.shared.put(base.partition(), withRolesOf(outcome.next, base));
         state.placement().setPartition(base.partition(), primary, outcome.holders);
+        if (outcome.waiting != null) {
+          outcome.waiting.add(base.partition());
+        }
         return true;
       }
     }

@@ -31,7 +31,8 @@ public final class Fleet {
   /** Shorter than the silence before a firm complaint, so such a node outlived the suspect. */
   private static final long FRESH_NANOS = 250_000_000L;
 
-  private static final long ANSWER_NANOS = 40_000_000L;
+  /** Outlasts a collector's pause. Commits would wait for that member in any case. */
+  private static final long ANSWER_NANOS = 150_000_000L;
 
   /** A node that owes an answer for this long is taken not to hear the managers. */
   static final long MUTE_NANOS = 1_000_000_000L;
