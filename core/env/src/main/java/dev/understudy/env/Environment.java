@@ -19,6 +19,11 @@ public interface Environment {
   /** Monotonic time in nanoseconds, read afresh on each call. It is always positive. */
   long nanos();
 
+  /** As {@link #nanos}, for timing work within a turn. The emulator's other clocks stand still. */
+  default long loopNanos() {
+    return nanos();
+  }
+
   /** As {@link #nanos}, for work on a worker. Emulated work takes time only on this clock. */
   default long workerNanos() {
     return nanos();

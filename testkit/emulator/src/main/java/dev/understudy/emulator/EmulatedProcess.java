@@ -185,6 +185,11 @@ final class EmulatedProcess implements Environment {
   }
 
   @Override
+  public long loopNanos() {
+    return nanos() + spentNanos;
+  }
+
+  @Override
   public long workerNanos() {
     return nanos() + workers.blockedNanos();
   }

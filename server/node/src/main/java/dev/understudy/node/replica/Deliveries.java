@@ -58,10 +58,14 @@ final class Deliveries {
     boolean wasIdle = leisurely.isEmpty();
     for (Config config : configs) {
       Config known = latest(config.partition());
-      if (queues && known != null && known.version() < config.version()) {
+      if (known != null && known.version() >= config.version()) {
+        take(config.partition());
+        node.assignments.onPushed(config, 0);
+      } else if (queues) {
         queue(config, known);
       } else {
-        takeOnly(config, known);
+        pending.remove(config.partition());
+        node.assignments.onPushed(config, 0);
       }
     }
     if (!wasHurrying && !urgent.isEmpty()) {
@@ -78,20 +82,11 @@ final class Deliveries {
     return waiting == null ? node.assignments.configOf(partition) : waiting;
   }
 
-  private void takeOnly(Config config, @Nullable Config known) {
-    if (known != null && known.version() >= config.version()) {
-      take(config.partition());
-    } else {
-      pending.remove(config.partition());
-    }
-    node.assignments.onPushed(config, 0);
-  }
-
-  private void queue(Config config, Config known) {
+  private void queue(Config config, @Nullable Config known) {
     int partition = config.partition();
     pending.put(partition, config);
     (isUrgent(config) ? urgent : leisurely).addInt(partition);
-    if (config.term() != known.term()) {
+    if (known != null && config.term() != known.term()) {
       onRouteChanged.accept(partition);
     }
   }
@@ -125,10 +120,10 @@ final class Deliveries {
   }
 
   private void takeUrgent() {
-    long endNanos = env.nanos() + URGENT_SLICE_NANOS;
+    long endNanos = env.loopNanos() + URGENT_SLICE_NANOS;
     do {
       takeFrom(urgent, TAKEN_PER_LOOK_AT_CLOCK);
-    } while (!urgent.isEmpty() && env.nanos() < endNanos);
+    } while (!urgent.isEmpty() && env.loopNanos() < endNanos);
     if (!urgent.isEmpty()) {
       env.schedule(0, this::takeUrgentLater);
     }
