@@ -24,7 +24,8 @@ public record Failover(long startMillis, List<Span> steps) {
       if (steps.containsKey(Step.VERDICT) && span.firstMillis() >= busyMillis + QUIET_MILLIS) {
         break;
       } else if (span.lastMillis() >= startMillis && span.firstMillis() < endMillis) {
-        busyMillis = span.step() == Step.LATE_COMMIT ? busyMillis : Math.max(busyMillis, span.lastMillis());
+        busyMillis =
+            span.step() == Step.LATE_COMMIT ? busyMillis : Math.max(busyMillis, span.lastMillis());
         long first = Math.max(span.firstMillis(), startMillis) - startMillis;
         long last = Math.min(span.lastMillis(), endMillis) - startMillis;
         steps.merge(span.step(), new Span(span.step(), first, last, span.count()), Span::with);

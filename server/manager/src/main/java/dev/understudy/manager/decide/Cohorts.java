@@ -149,7 +149,8 @@ final class Cohorts {
     Config next = draft.checkedConfig();
     if (isQuiet(next) && draft.notes().isEmpty() && next.solo() == draft.base.solo()) {
       cohort.candidates = draft.hasNewTerm() ? draft.candidates : null;
-      cohort.outcomes.add(new Outcome(next, next.holderIds(), hasDown(next.members()) ? waitingWith(draft) : null));
+      cohort.outcomes.add(
+          new Outcome(next, next.holderIds(), hasDown(next.members()) ? waitingWith(draft) : null));
     }
   }
 

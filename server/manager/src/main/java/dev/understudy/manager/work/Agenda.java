@@ -158,7 +158,8 @@ public final class Agenda {
       rushEndNanos = now() + RUSH_NANOS;
     }
     // So many are worth a batch of their own.
-    for (PartitionQueue queue : first.size() >= RUSH_PARTITIONS ? List.of(first) : List.of(first, due)) {
+    for (PartitionQueue queue :
+        first.size() >= RUSH_PARTITIONS ? List.of(first) : List.of(first, due)) {
       for (int left = queue.size();
           left > 0 && queue.size() > 0 && hasRoom.getAsBoolean();
           left--) {

@@ -127,7 +127,9 @@ public sealed interface PeerMessage {
     RESET,
     /** The follower has committed entries that the primary lacks. It keeps them. */
     CONFLICT,
-    /** As {@link #CONTINUE} if the follower's log ends in that very entry. If not, another comes. */
+    /**
+     * As {@link #CONTINUE} if the follower's log ends in that very entry. If not, another comes.
+     */
     IF_SAME
   }
 

@@ -33,14 +33,18 @@ final class Deliveries {
 
   private final Environment env;
   private final Replicas node;
+  private final long registeredVersion;
   private final IntConsumer onRouteChanged;
   private final Int2ObjectHashMap<Config> pending = new Int2ObjectHashMap<>();
 
   // These may still list partitions whose configurations have been taken out of turn.
   private final IntArrayQueue urgent = new IntArrayQueue();
   private final IntArrayQueue leisurely = new IntArrayQueue();
+  private boolean isUrgentDue;
+  private boolean isLeisureDue;
 
-  Deliveries(Replicas node, IntConsumer onRouteChanged) {
+  Deliveries(Replicas node, long registeredVersion, IntConsumer onRouteChanged) {
+    this.registeredVersion = registeredVersion;
     this.env = node.parts.env();
     this.node = node;
     this.onRouteChanged = onRouteChanged;
@@ -50,15 +54,24 @@ final class Deliveries {
     return pending.isEmpty();
   }
 
+  /** Takes the configurations that came with the registration. */
+  void assign(List<Config> configs) {
+    // A log that has entries must know at once what is expected of it.
+    if (configs.size() > AT_ONCE && node.parts.log().partitions().isEmpty()) {
+      configs.forEach(config -> queue(config, null));
+      work();
+    } else {
+      configs.forEach(node.assignments::adopt);
+    }
+  }
+
   void add(List<Config> configs) {
     boolean queues =
         configs.size() > AT_ONCE
             || (configs.size() > 1 && env.rarely("a delta is taken in pieces"));
-    boolean wasHurrying = !urgent.isEmpty();
-    boolean wasIdle = leisurely.isEmpty();
     for (Config config : configs) {
       Config known = latest(config.partition());
-      if (known != null && known.version() >= config.version()) {
+      if (config.version() <= (known == null ? registeredVersion : known.version())) {
         take(config.partition());
         node.assignments.onPushed(config, 0);
       } else if (queues) {
@@ -68,12 +81,27 @@ final class Deliveries {
         node.assignments.onPushed(config, 0);
       }
     }
-    if (!wasHurrying && !urgent.isEmpty()) {
+    work();
+  }
+
+  private void work() {
+    if (!isUrgentDue && !urgent.isEmpty()) {
       takeUrgent();
     }
-    if (wasIdle && !leisurely.isEmpty()) {
+    if (!isLeisureDue && !leisurely.isEmpty()) {
+      isLeisureDue = true;
       env.schedule(LULL_NANOS, this::takeAtLeisure);
     }
+  }
+
+  /** Whether a peer's news would only have this node begin a term before its turn. */
+  boolean hasTakeoverFor(Config news) {
+    Config waiting = pending.get(news.partition());
+    return isUrgentDue
+        && waiting != null
+        && waiting.version() >= news.version()
+        && waiting.primary().node() == node.self.node()
+        && isUrgent(waiting);
   }
 
   /** The latest configuration known here, taken or not. */
@@ -108,15 +136,16 @@ final class Deliveries {
   /** The same, when a peer has passed on that version. */
   void take(int partition, long peersVersion) {
     Config config = pending.isEmpty() ? null : pending.remove(partition);
-    if (config != null) {
+    if (config != null && config.version() <= registeredVersion) {
+      node.assignments.adopt(config);
+    } else if (config != null) {
       node.assignments.onPushed(config, peersVersion);
     }
   }
 
   void takeAll() {
-    // In place, since the queues are empty only while no timer is due.
-    urgent.forEachInt(this::take);
-    leisurely.forEachInt(this::take);
+    takeFrom(urgent, Integer.MAX_VALUE);
+    takeFrom(leisurely, Integer.MAX_VALUE);
   }
 
   private void takeUrgent() {
@@ -124,7 +153,8 @@ final class Deliveries {
     do {
       takeFrom(urgent, TAKEN_PER_LOOK_AT_CLOCK);
     } while (!urgent.isEmpty() && env.loopNanos() < endNanos);
-    if (!urgent.isEmpty()) {
+    isUrgentDue = !urgent.isEmpty();
+    if (isUrgentDue) {
       env.schedule(0, this::takeUrgentLater);
     }
   }
@@ -136,7 +166,8 @@ final class Deliveries {
 
   private void takeAtLeisure() {
     takeFrom(leisurely, LEISURELY_SLICE);
-    if (!leisurely.isEmpty()) {
+    isLeisureDue = !leisurely.isEmpty();
+    if (isLeisureDue) {
       env.schedule(LEISURELY_STEP_NANOS, this::takeAtLeisure);
     }
     announceIfEmpty();

@@ -158,12 +158,14 @@ final class Proposer {
   }
 
   /**
-   * While the members can commit, they are not made to wait for a peer that is busy or may fall silent again.
+   * While the members can commit, they are not made to wait for a peer that is busy or may fall
+   * silent again.
    */
   private boolean isReadyToJoin(Follower learner) {
     return learner.keepsUp()
         && learner.fitness() == Fitness.WHOLE
-        && ((learner.link.isSteady() && !learner.isBusyElsewhere()) || primary.followers.isShortOfAMachine());
+        && ((learner.link.isSteady() && !learner.isBusyElsewhere())
+            || primary.followers.isShortOfAMachine());
   }
 
   /** A second disk for new writes, which need not hold the state yet. */

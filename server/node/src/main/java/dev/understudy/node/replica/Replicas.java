@@ -96,7 +96,7 @@ public final class Replicas {
     this.self = parts.log().self();
     this.bootNanos = bootNanos;
     this.assignments = new Assignments(this, registeredVersion, onRouteChanged);
-    this.deliveries = new Deliveries(this, onRouteChanged);
+    this.deliveries = new Deliveries(this, registeredVersion, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
     this.catchUps = new CatchUps(parts.env());
     this.appends = new Appends(this);
@@ -180,7 +180,7 @@ public final class Replicas {
 
   /** Takes the configurations that came with the registration. */
   public void assign(List<Config> configs) {
-    configs.forEach(assignments::adopt);
+    deliveries.assign(configs);
   }
 
   /** Receives configurations from the managers. The replicas may take some of them later. */

@@ -13,6 +13,7 @@ import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.operations.Spans;
+import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.NodeState;
@@ -565,6 +566,9 @@ public final class ManagerSession implements Managers {
           || message instanceof ReportMessage.Probe
           || message instanceof ReportMessage.Reported
           || message instanceof ReportMessage.Noted
+          || message instanceof ReportMessage.Survey
+          || message instanceof ReportMessage.Confirmed
+          || message instanceof RebuildMessage.Keep
           || message instanceof ReportMessage.NotLeader;
     }
 
