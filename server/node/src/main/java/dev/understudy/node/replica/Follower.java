@@ -267,8 +267,8 @@ final class Follower {
       noteProgress();
     }
     stage = Stage.DETACHED;
-    opened = null;
     presumedEnd = null;
+    opened = null;
     ackedIndex = -1;
     lackedIndex = -1;
     fitness = Fitness.DAMAGED;
