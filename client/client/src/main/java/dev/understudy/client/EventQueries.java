@@ -5,7 +5,10 @@ import dev.understudy.service.events.EventQuery;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's reads of events. They go in batches, one at a time, so that any number of
@@ -18,6 +21,7 @@ final class EventQueries {
   private final Watches all;
   private final int partition;
   private final ArrayDeque<Wait> queued = new ArrayDeque<>();
+  private final Set<Wait> known = new LinkedHashSet<>();
 
   /** What waits for an answer from the primary, whichever node that is. */
   private List<Runnable> probes = new ArrayList<>(0);
@@ -34,11 +38,29 @@ final class EventQueries {
   }
 
   void add(Wait wait) {
-    if (!wait.isReading && !wait.isOver()) {
-      wait.isReading = true;
+    if (!wait.isQueued && wait.mayQueue()) {
+      wait.isQueued = true;
       queued.add(wait);
       sendSoon();
     }
+  }
+
+  /** For one that is known to have events, which passes those that only look after a failover. */
+  void addKnown(Wait wait) {
+    if (wait.mayQueue() && known.add(wait)) {
+      wait.isQueued = true;
+      sendSoon();
+    }
+  }
+
+  /** The two kinds take turns. A wait may be among both, and is then passed over the second time. */
+  private @Nullable Wait next(int taken) {
+    if (known.isEmpty() || (taken % 2 == 1 && !queued.isEmpty())) {
+      return queued.poll();
+    }
+    Wait first = known.iterator().next();
+    known.remove(first);
+    return first;
   }
 
   /** Runs a task when a read has ended, by when the route is as good as it can be. */
@@ -57,11 +79,12 @@ final class EventQueries {
   private void send() {
     List<Wait> batch = new ArrayList<>();
     int keyChars = 0;
-    while (!queued.isEmpty()
-        && batch.size() < EventQuery.MOST_PARTS
-        && keyChars < ENOUGH_KEY_CHARS) {
-      Wait next = queued.remove();
-      if (!next.isOver()) {
+    while (batch.size() < EventQuery.MOST_PARTS && keyChars < ENOUGH_KEY_CHARS) {
+      Wait next = next(batch.size());
+      if (next == null) {
+        break;
+      } else if (next.isQueued && !next.isOver()) {
+        next.isQueued = false;
         batch.add(next);
         keyChars += next.key == null ? 0 : next.key.length();
       }
@@ -87,7 +110,7 @@ final class EventQueries {
   /** Those that found no room in the answer go first in the next. */
   private void onAnswer(List<Wait> batch, List<EventPage> pages) {
     for (int i = batch.size() - 1; i >= pages.size(); i--) {
-      queued.addFirst(batch.get(i));
+      putBack(batch.get(i));
     }
     for (int i = 0; i < pages.size(); i++) {
       batch.get(i).onRead(pages.get(i));
@@ -95,18 +118,18 @@ final class EventQueries {
     all.env.atEndOfTurn(this::send);
   }
 
+  private void putBack(Wait wait) {
+    wait.onUnread();
+    wait.isQueued = true;
+    queued.addFirst(wait);
+  }
+
   /** Those behind the batch would have had no better luck. */
   private void onFailure(List<Wait> batch, String reason) {
-    List<Wait> failed = new ArrayList<>(batch);
-    failed.addAll(queued);
-    queued.clear();
-    for (Wait wait : failed) {
-      if (wait.topic == null) {
-        wait.fail(reason);
-      } else {
-        queued.add(wait);
-      }
-    }
+    batch.forEach(this::putBack);
+    List<Wait> failed = queued.stream().filter(wait -> wait.topic == null).toList();
+    queued.removeIf(wait -> wait.topic == null || wait.isOver());
+    failed.forEach(wait -> wait.fail(reason));
     all.env.schedule(PAUSE_NANOS, this::send);
   }
 

@@ -20,8 +20,10 @@ public final class Wait implements Watches.Request {
   /** Its place among the topic's waits. */
   int place;
 
-  /** Whether a read is queued or under way for it. */
-  boolean isReading;
+  /** Whether it waits for its turn to be read. */
+  boolean isQueued;
+
+  private boolean isReading;
 
   private final int limit;
 
@@ -114,7 +116,18 @@ public final class Wait implements Watches.Request {
     }
   }
 
+  /** A read that is under way is repeated if it comes too early. */
+  boolean mayQueue() {
+    return !isReading && !isOver();
+  }
+
+  /** Its read has ended without a page for it. */
+  void onUnread() {
+    isReading = false;
+  }
+
   EventQuery.Part beginRead() {
+    isReading = true;
     isCovered = topic != null && topic.isWatched;
     announced = Cursor.OLDEST;
     return new EventQuery.Part(key, after, limit);
@@ -154,7 +167,7 @@ public final class Wait implements Watches.Request {
       events = events.size() > limit ? events.subList(0, limit) : events;
       answer(new EventPage(EventPage.Verdict.HOLDS, events, pushed.latest()));
     } else if (after == null || pushed.latest().isAfter(after)) {
-      Objects.requireNonNull(topic).partition.queries.add(this);
+      Objects.requireNonNull(topic).partition.queries.addKnown(this);
     }
   }
 }
