@@ -42,7 +42,9 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
   private final Channel channel;
   private boolean halfSent;
   private long halfSentNanos;
-  private List<byte[]> words = new ArrayList<>();
+  /** A list that waited for the next command would grow old, and keep its words alive long after. */
+  private List<byte[]> words = List.of();
+
   private long wordsLeft;
   private int bytesLeftInWord;
   private int bytes;
@@ -90,6 +92,7 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   private void begin(ChannelHandlerContext context, RedisMessage piece) {
+    words = new ArrayList<>();
     if (piece instanceof ArrayHeaderRedisMessage header) {
       wordsLeft = Math.max(0, header.length());
       checkCount(wordsLeft);
@@ -159,7 +162,7 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
   }
 
   private void forgetCommand() {
-    words = new ArrayList<>();
+    words = List.of();
     bytes = 0;
     if (halfSent) {
       halfSent = false;
