@@ -53,7 +53,9 @@ final class EventQueries {
     }
   }
 
-  /** The two kinds take turns. A wait may be among both, and is then passed over the second time. */
+  /**
+   * The two kinds take turns. A wait may be among both, and is then passed over the second time.
+   */
   private @Nullable Wait next(int taken) {
     if (known.isEmpty() || (taken % 2 == 1 && !queued.isEmpty())) {
       return queued.poll();

@@ -42,7 +42,10 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
   private final Channel channel;
   private boolean halfSent;
   private long halfSentNanos;
-  /** A list that waited for the next command would grow old, and keep its words alive long after. */
+
+  /**
+   * A list that waited for the next command would grow old, and keep its words alive long after.
+   */
   private List<byte[]> words = List.of();
 
   private long wordsLeft;

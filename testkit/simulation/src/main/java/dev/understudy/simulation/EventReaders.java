@@ -237,7 +237,10 @@ final class EventReaders {
                   .filter(
                       each -> Partitioning.partitionOf(each.key(), partitions) == place.partition)
                   .toList();
-          if (!its.isEmpty() || !reached.equals(after)) {
+          if (!reached.equals(its.isEmpty() ? after : its.get(its.size() - 1).cursor())) {
+            fail(
+                place.partition, "the feed's cursor " + reached + " is not that of its last event");
+          } else if (!its.isEmpty()) {
             EventPage page = new EventPage(EventPage.Verdict.HOLDS, its, reached);
             tell(place, () -> checker.onPage(place.partition, null, after, reached, page));
             tell(place, () -> place.reached = reached);
