@@ -28,6 +28,7 @@ final class SpaceDraw {
         IntStream.range(0, first)
             .mapToObj(node -> "\"" + dice.pick(30, 30, 40, 100) + "MB\", ")
             .collect(Collectors.joining());
+    boolean onDisk = dice.oneIn(3);
     String toml =
         """
         [fleet]
@@ -67,7 +68,7 @@ final class SpaceDraw {
                 sizes + String.join(", ", Collections.nCopies(first, "\"500MB\"")),
                 dice.pick(0.0, 0.9),
                 JOIN_SECONDS + RECOVERY_SECONDS + 5,
-                "memory",
+                onDisk ? "disk" : "memory",
                 dice.pick(1, 1, 2),
                 dice.pick("4MB", "1GB"),
                 dice.pick("3s", "60s"),
@@ -81,8 +82,13 @@ final class SpaceDraw {
     for (int fault = 0; fault < faults; fault++) {
       toml += OverloadDraw.fault(dice, 1000 * (JOIN_SECONDS + 6));
     }
+    Scenario drawn = Scenario.parse(toml);
+    if (onDisk) {
+      // Unlike RocksDB, its twin frees space only by rewriting all that it holds at once.
+      return drawn;
+    }
     // A node that was away can replay more than such a reserve before the managers hear of it.
-    return Scenario.parse(toml)
+    return drawn
         .withLimit("fullest_disk_percent", faults == 0 ? 99 : 100)
         .withLimit("last_refusal_for_space_s", JOIN_SECONDS + RECOVERY_SECONDS);
   }
