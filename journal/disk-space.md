@@ -34,6 +34,19 @@ Free space lags behind a move at both ends, by the length of a copy and by up to
 - Such a node then hovered at half of its reserve, was named and dropped by turns, and so never counted as calm. Nothing moved off it, though empty nodes had joined. A nearly full node is now the last choice even for its own replicas, and nobody waits for it.
 - A node counted the empty state of every partition that it had been asked about.
 
+## Real disks
+
+On a busy machine, with RocksDB on small ext4 volumes:
+
+| | Before | Now |
+|---|---|---|
+| Three disks of 500 MB fill | Mostly no read, delete or copy | 48 of 48 keys are read and deleted from |
+| Three empty nodes join | | All 48 take writes about 20 s later. Until the store gave space back, 2 did. |
+| Three of six nodes are old, and one of those is drained | The tables stay | 0, 201 and 200 MB of tables, from 373 each, within 30 s. The drained node's directory keeps 264 MB, mostly log. |
+| One of four disks has 600 MB, and 7 MB/s are written | | It gives 111 of 225 replicas away, but 9.5% of the writes are refused meanwhile. |
+
+In the last row the fifth of the room that is left at 80% lasts about 8 s, which is less than a flush and a compaction lag by. Counting the next minute's growth would mend that. It was not built, since a disk that takes an hour or more to fill has the time.
+
 ## The log
 
 The log's limit follows the free space, which each loop reads for itself. That also mends [the idle loop](bugs/idle-loop-keeps-the-disk-full.md).
