@@ -14,14 +14,17 @@ public final class Family<M> implements Codec<M> {
   /** The bytes above these start {@link Pieces}. */
   private static final int TAGS = 254;
 
-  private record Kind(int tag, Class<?> type, Codec<Object> codec) {}
+  private record Kind(int tag, Class<?> type, boolean frozen, Codec<Object> codec) {}
+
+  /** One of its messages. */
+  public record Tagged(int tag, Class<?> type, boolean frozen) {}
 
   private final List<Kind> kinds = new ArrayList<>();
   private final @Nullable Kind[] byTag = new Kind[TAGS];
 
   /** Adds a member that can gain fields: see {@link Records#growing}. */
   public Family<M> with(int tag, Class<? extends M> type) {
-    return add(tag, type, Records.growing(type));
+    return add(tag, type, false, Records.growing(type));
   }
 
   /**
@@ -30,29 +33,33 @@ public final class Family<M> implements Codec<M> {
    */
   public <T extends M> Family<M> with(
       int tag, Class<T> type, BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {
-    return add(tag, type, Codec.of(encoder, decoder).sized());
+    return add(tag, type, false, Codec.of(encoder, decoder).sized());
   }
 
   /** Adds a member without a length, as released clients send it. Only a new tag can replace it. */
   public Family<M> frozen(int tag, Class<? extends M> type) {
-    return add(tag, type, Records.codec(type));
+    return add(tag, type, true, Records.codec(type));
   }
 
   /** The same with a written codec, which also suits a message that goes with every write. */
   public <T extends M> Family<M> frozen(
       int tag, Class<T> type, BiConsumer<T, Encoder> encoder, Function<Decoder, T> decoder) {
-    return add(tag, type, Codec.of(encoder, decoder));
+    return add(tag, type, true, Codec.of(encoder, decoder));
   }
 
   @SuppressWarnings("unchecked")
-  private Family<M> add(int tag, Class<?> type, Codec<? extends M> codec) {
+  private Family<M> add(int tag, Class<?> type, boolean frozen, Codec<? extends M> codec) {
     if (byTag[tag] != null) {
       throw new IllegalArgumentException(type + " takes the tag of " + byTag[tag].type);
     }
-    Kind kind = new Kind(tag, type, (Codec<Object>) codec);
+    Kind kind = new Kind(tag, type, frozen, (Codec<Object>) codec);
     byTag[tag] = kind;
     kinds.add(kind);
     return this;
+  }
+
+  public List<Tagged> members() {
+    return kinds.stream().map(kind -> new Tagged(kind.tag, kind.type, kind.frozen)).toList();
   }
 
   @Override

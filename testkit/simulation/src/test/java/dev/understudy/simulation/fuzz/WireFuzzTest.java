@@ -107,7 +107,7 @@ class WireFuzzTest {
 
   // Each family names its codec CODEC, and the codec's type argument is the family.
   @SuppressWarnings("unchecked")
-  private static Codec<Object> codecOf(Class<?> family) throws ReflectiveOperationException {
+  static Codec<Object> codecOf(Class<?> family) throws ReflectiveOperationException {
     Field field = family.getDeclaredField("CODEC");
     field.setAccessible(true);
     return (Codec<Object>) field.get(null);
