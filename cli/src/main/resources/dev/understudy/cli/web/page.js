@@ -118,7 +118,7 @@ function showFigures(status) {
     figure("Unavailable", count(status.unavailable), status.unavailable ? "bad" : "good"),
     figure("Under-replicated", count(status.under_replicated), status.under_replicated ? "warn" : "good"),
     share("Nodes up", status.nodes_up, status.nodes, "warn"),
-    figure("Disks used, free", `${size(status.disk.used_bytes)}, ${size(status.disk.free_bytes)}`, status.nearly_full ? "bad" : ""),
+    figure("Free on disks", size(status.disk.free_bytes), status.nearly_full ? "bad" : ""),
     figure("Requests/s", count(status.requests_per_second)),
     figure("Copies running, waiting", `${count(status.copies_running)}, ${count(status.copies_waiting)}`),
     figure("Repair time left", status.copies_running + status.copies_waiting ? timeLeft(status.repair_seconds) : "none"),

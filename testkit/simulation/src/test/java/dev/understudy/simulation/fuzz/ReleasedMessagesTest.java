@@ -1,6 +1,5 @@
 package dev.understudy.simulation.fuzz;
 
-import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
@@ -56,7 +56,9 @@ class ReleasedMessagesTest {
     assertFalse(released.isEmpty());
     assertEquals(
         List.of(),
-        released.stream().filter(old -> lines.stream().noneMatch(now -> now.startsWith(old))).toList());
+        released.stream()
+            .filter(old -> lines.stream().noneMatch(now -> now.startsWith(old)))
+            .toList());
   }
 
   private void describe(Type type, boolean frozen) {
@@ -75,7 +77,8 @@ class ReleasedMessagesTest {
         line.append(" %s%s %s;".formatted(nameOf(part.getGenericType()), mark, part.getName()));
       }
       if (lines.add(line + (frozen ? "." : ""))) {
-        Stream.of(named.getRecordComponents()).forEach(part -> describe(part.getGenericType(), frozen));
+        Stream.of(named.getRecordComponents())
+            .forEach(part -> describe(part.getGenericType(), frozen));
       }
     }
   }
