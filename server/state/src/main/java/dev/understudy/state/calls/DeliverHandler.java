@@ -5,6 +5,7 @@ import dev.understudy.service.KeyedStore;
 import dev.understudy.service.TimerTable;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.Parcel;
 import org.jspecify.annotations.Nullable;
 
@@ -17,8 +18,8 @@ record DeliverHandler(Deliver deliver) implements SystemHandler {
   }
 
   @Override
-  public boolean claim(KeyedStore store) {
-    return deliver.claim(store);
+  public boolean claim(KeyedStore store, Instance instance) {
+    return deliver.claim(store, instance.marks());
   }
 
   @Override
@@ -28,9 +29,11 @@ record DeliverHandler(Deliver deliver) implements SystemHandler {
         by,
         machine,
         rows -> {
-          if (!deliver.take(rows)) {
+          Marks marks = by.instance(machine).marks();
+          if (!deliver.take(rows, marks)) {
             return new byte[0];
           }
+          marks.save(rows);
           new TimerTable(rows, TimerTable.groupOf(message.to()))
               .keep(
                   message.from(),

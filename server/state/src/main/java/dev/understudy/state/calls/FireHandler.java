@@ -20,7 +20,7 @@ record FireHandler(Fire fire) implements SystemHandler {
   }
 
   @Override
-  public boolean claim(KeyedStore store) {
+  public boolean claim(KeyedStore store, Instance instance) {
     return fire.claim(store);
   }
 

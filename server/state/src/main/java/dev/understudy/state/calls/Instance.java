@@ -11,6 +11,7 @@ import dev.understudy.service.StateMachine;
 import dev.understudy.service.VersionGap;
 import dev.understudy.service.Versions;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.mail.Marks;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapMachine;
@@ -36,6 +37,7 @@ final class Instance {
   private final GuardedStore store = new GuardedStore(CallRows::new, new Running());
   private @Nullable StateMachine machine;
   private @Nullable Schema schema;
+  private @Nullable Marks marks;
   private Seat seat = new Seat();
 
   /** Whether its first call read much, as one that fills the service's fields does. */
@@ -71,7 +73,7 @@ final class Instance {
       throw new VersionGap("is not known to this version of the service");
     }
     byte[] result =
-        handler != null && !handler.claim(store)
+        handler != null && !handler.claim(store, this)
             ? new byte[0]
             : target.write(
                 request.bytes(),
@@ -83,6 +85,9 @@ final class Instance {
       requireReturned(result);
     }
     outgoing.putInto(store, request, shared);
+    if (marks != null) {
+      marks.save(store);
+    }
     store.setWritable(false);
     return result;
   }
@@ -134,6 +139,13 @@ final class Instance {
       schema = service.description();
     }
     return schema;
+  }
+
+  Marks marks() {
+    if (marks == null) {
+      marks = new Marks();
+    }
+    return marks;
   }
 
   HeapMachine heap() {

@@ -30,7 +30,7 @@ interface SystemHandler {
   @Nullable Effect screen(Runner by, PartitionMachine machine, Request request);
 
   /** As {@link SystemCommand#claim}. */
-  default boolean claim(KeyedStore store) {
+  default boolean claim(KeyedStore store, Instance instance) {
     return true;
   }
 

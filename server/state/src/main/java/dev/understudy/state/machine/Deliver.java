@@ -1,5 +1,6 @@
 package dev.understudy.state.machine;
 
+import dev.understudy.protocol.wire.Codec;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Setbacks;
 import dev.understudy.service.SystemRows;
@@ -19,6 +20,24 @@ import dev.understudy.state.mail.Stamp;
 public record Deliver(
     int source, long sourceIndex, Stamp previous, Stamp stamp, Parcel.Message message)
     implements SystemCommand {
+  /** Written out, since each replica reads it for every message. */
+  static final Codec<Deliver> CODEC =
+      Codec.of(
+          (deliver, out) -> {
+            out.putVar(deliver.source).putVar(deliver.sourceIndex);
+            deliver.previous.encode(out);
+            deliver.stamp.encode(out);
+            Parcel.Message message = deliver.message;
+            out.putBytes(message.from()).putBytes(message.to()).putBytes(message.call());
+          },
+          in ->
+              new Deliver(
+                  in.getVarInt(),
+                  in.getVar(),
+                  Stamp.decode(in),
+                  Stamp.decode(in),
+                  new Parcel.Message(in.getBytes(), in.getBytes(), in.getBytes())));
+
   @Override
   public byte[] call() {
     return message.call();
@@ -26,13 +45,21 @@ public record Deliver(
 
   @Override
   public boolean claim(KeyedStore store) {
-    return take(store)
+    Marks marks = new Marks();
+    boolean mayRun = claim(store, marks);
+    marks.save(store);
+    return mayRun;
+  }
+
+  /** The same with marks that may remember earlier ones, and that the caller saves. */
+  public boolean claim(KeyedStore store, Marks marks) {
+    return take(store, marks)
         && !(Setbacks.in(store).putOff() > 0
             && new TimerTable(store).queueBehind(message.from(), message.call()));
   }
 
   /** Returns whether it is the next message, which it no longer is afterwards. */
-  public boolean take(SystemRows store) {
-    return Marks.tryRaise(store, source, previous, stamp);
+  public boolean take(SystemRows store, Marks marks) {
+    return marks.tryRaise(store, source, previous, stamp);
   }
 }

@@ -172,13 +172,15 @@ public final class PartitionMachine {
     status = effect.status();
     if (effect.kind() == Effect.Kind.RAN) {
       Changes.apply(entry, groups.get());
-      SystemCommand command = Objects.requireNonNull(SystemCommand.in(write));
+      // A delivery has a call, and comes too often to be decoded for that.
+      SystemCommand command =
+          SystemCommand.isIn(write, Deliver.class) ? null : SystemCommand.in(write);
       if (command instanceof RestoreStep step) {
         ids = Restoring.apply(step, restoration(), idWindowMillis);
         if (secondIdRules) {
           ids.useSecondRules();
         }
-      } else if (command.call() != null) {
+      } else if (command == null || command.call() != null) {
         // It leaves no id, yet a restore must not take the partition for unused.
         known.setRestoration(known.restoration().used());
       }

@@ -13,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class SystemCodec {
   private static final List<Kind<?>> KINDS =
       List.of(
+          kind("DLV1", Deliver.class, Deliver.CODEC),
           kind("RST1", RestoreStep.class),
           kind("UPG1", Upgrade.class),
           kind("EXP1", ExpireEvents.class),
           kind("DUE1", ListDue.class),
           kind("FIR1", Fire.class),
           kind("OFF1", PutOff.class),
-          kind("DLV1", Deliver.class),
           kind("SET1", Settle.class),
           kind("BKL1", ListBacklogs.class),
           kind("PCL1", ListParcels.class),
@@ -38,8 +38,13 @@ final class SystemCodec {
   private SystemCodec() {}
 
   private static <T extends Record & SystemCommand> Kind<T> kind(String letters, Class<T> type) {
+    return kind(letters, type, Records.codec(type));
+  }
+
+  private static <T extends SystemCommand> Kind<T> kind(
+      String letters, Class<T> type, Codec<T> codec) {
     long mark = new Decoder(letters.getBytes(StandardCharsets.US_ASCII)).getInt();
-    return new Kind<>(mark << Integer.SIZE, type, Records.codec(type));
+    return new Kind<>(mark << Integer.SIZE, type, codec);
   }
 
   static boolean isIn(byte[] bytes, int offset, int length) {
@@ -55,11 +60,12 @@ final class SystemCodec {
   }
 
   static byte[] encode(SystemCommand command) {
-    return KINDS.stream()
-        .filter(kind -> kind.type.isInstance(command))
-        .findAny()
-        .orElseThrow()
-        .encode(command);
+    for (Kind<?> kind : KINDS) {
+      if (kind.type == command.getClass()) {
+        return kind.encode(command);
+      }
+    }
+    throw new IllegalStateException(command.getClass() + " has no letters");
   }
 
   static SystemCommand decode(Decoder in) {

@@ -1,33 +1,59 @@
 package dev.understudy.state.mail;
 
-import dev.understudy.api.Rows;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.SystemRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
 
-/** The stamp of the last message that a partition has taken from each partition. */
+/**
+ * The stamp of the last message that a partition has taken from each partition. It remembers those
+ * that it has raised, so it must not outlive a change that is undone or is made without it.
+ */
 public final class Marks {
   private static final byte[] GROUP = SystemGroups.ofPartition(SystemGroups.Space.RECEIVED);
   private static final byte FORMAT = 1;
 
-  private Marks() {}
+  private static final int MOST_KNOWN = 512;
+
+  /** Reading one back would mean searching the writes that are not yet applied. */
+  private final Map<Integer, Stamp> known = new HashMap<>(0);
+
+  private int unsavedSource = -1;
 
   /**
    * Raises a source's mark to a message, or returns false if that has been taken before or the one
-   * before it has not.
+   * before it has not. The same write must then {@link #save} it.
    */
-  public static boolean tryRaise(SystemRows store, int source, Stamp previous, Stamp stamp) {
-    Rows marks = store.system(GROUP);
-    byte[] key = OutboxTable.keyOf(source);
-    byte[] value = marks.get(key);
-    Stamp mark = value == null ? Stamp.NONE : decode(value);
+  public boolean tryRaise(SystemRows store, int source, Stamp previous, Stamp stamp) {
+    Stamp mark = known.get(source);
+    if (mark == null) {
+      byte[] value = store.system(GROUP).get(OutboxTable.keyOf(source));
+      mark = value == null ? Stamp.NONE : decode(value);
+    }
     if (!stamp.isAfter(mark) || previous.isAfter(mark)) {
       return false;
     }
-    marks.put(key, encode(stamp));
+    if (known.size() == MOST_KNOWN) {
+      known.clear();
+    }
+    known.put(source, stamp);
+    unsavedSource = source;
     return true;
+  }
+
+  /**
+   * It is best done last, since a backup fetches ahead only the first group that a write changes.
+   */
+  public void save(SystemRows store) {
+    if (unsavedSource >= 0) {
+      Stamp mark = Objects.requireNonNull(known.get(unsavedSource));
+      store.system(GROUP).put(OutboxTable.keyOf(unsavedSource), encode(mark));
+      unsavedSource = -1;
+    }
   }
 
   /** The value that a row of any group has in a restored cluster. */
@@ -39,7 +65,7 @@ public final class Marks {
     return mark.put(ByteBuffer.allocate(1 + Stamp.BYTES).put(FORMAT)).array();
   }
 
-  public static Stamp decode(byte[] value) {
+  private static Stamp decode(byte[] value) {
     if (value.length != 1 + Stamp.BYTES || value[0] != FORMAT) {
       throw new MalformedException("a mark has a format that is not known");
     }

@@ -1,5 +1,7 @@
 package dev.understudy.state.mail;
 
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 import java.nio.ByteBuffer;
 
 /**
@@ -40,6 +42,14 @@ public record Stamp(int restores, long term, long index, int ordinal) implements
     return index == other.index
         ? Integer.compare(ordinal, other.ordinal)
         : Long.compare(index, other.index);
+  }
+
+  public void encode(Encoder out) {
+    out.putVar(restores).putVar(term).putVar(index).putVar(ordinal);
+  }
+
+  public static Stamp decode(Decoder in) {
+    return new Stamp(in.getVarInt(), in.getVar(), in.getVar(), in.getVarInt());
   }
 
   /** The bytes sort as the stamps do. */

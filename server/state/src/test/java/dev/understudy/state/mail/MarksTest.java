@@ -10,7 +10,10 @@ class MarksTest {
   private final GroupTable table = new GroupTable(0);
 
   private boolean takes(int source, Stamp previous, Stamp stamp) {
-    return Marks.tryRaise(table::rows, source, previous, stamp);
+    Marks marks = new Marks();
+    boolean isTaken = marks.tryRaise(table::rows, source, previous, stamp);
+    marks.save(table::rows);
+    return isTaken;
   }
 
   @Test
