@@ -310,7 +310,7 @@ final class Dispatcher implements NodeConnection.Listener {
   /** A write that is known never to have been applied can safely take a later time of issue. */
   private void onExpired(Call call, NodeConnection link, byte[] horizon) {
     long horizonMillis = horizon.length >= Long.BYTES ? ByteBuffer.wrap(horizon).getLong() : 0;
-    clock.onHorizon(horizonMillis);
+    clock.onHorizon(horizonMillis, env.nanos());
     if (call.explicit || call.doubts > 0 || call.reissues == MAX_REISSUES) {
       call.doubts += call.explicit ? 1 : 0;
       long aheadSeconds = (horizonMillis - clock.millis(env.nanos())) / 1000;
@@ -420,13 +420,17 @@ final class Dispatcher implements NodeConnection.Listener {
       drop(call, BEHIND_FAILURE);
     } else if (!call.callback.isWanted()) {
       drop(call, "its caller has gone");
-    } else {
+    } else { redateIfStale(call, now);
       return true;
     }
     return false;
   }
 
-  /** Returns the reason for the caller. */
+  /** An expired write is replicated like any other, so a long backlog would be carried twice. */
+private void redateIfStale(Call call, long now) { RequestId old = call.id;
+ if (old != null && clock.isStale(old.issuedMillis(), now) && !call.explicit && call.doubts == 0) { env.reached("client dates a waiting write afresh"); call.id = new RequestId(old.client(), old.sequence(), clock.millis(now)); } }
+
+/** Returns the reason for the caller. */
   private String onTimeout(Lane lane) {
     lane.onTimeout();
     String cause = routes.route(lane.partition) == null ? directory.problem() : lane.trouble;
