@@ -14,7 +14,8 @@ final class ClusterClock {
   private int requests;
   private long offsetMillis;
   private long nextSampleNanos;
-  private long beyondHorizonsMillis; private long staleAfterMillis = Long.MAX_VALUE;
+  private long beyondHorizonsMillis;
+  private long staleAfterMillis = Long.MAX_VALUE;
 
   long millis(long now) {
     return now / 1_000_000 + offsetMillis;
@@ -26,14 +27,18 @@ final class ClusterClock {
   }
 
   /** A partition takes no id up to that time, which is ahead if the clocks have been put back. */
-  void onHorizon(long horizonMillis, long now) { long windowMillis = millis(now) - horizonMillis; staleAfterMillis = windowMillis > 0 ? windowMillis / 2 : Long.MAX_VALUE;
+  void onHorizon(long horizonMillis, long now) {
+    long windowMillis = millis(now) - horizonMillis;
+    staleAfterMillis = windowMillis > 0 ? windowMillis / 2 : Long.MAX_VALUE;
     beyondHorizonsMillis = Math.max(beyondHorizonsMillis, horizonMillis + 1);
   }
 
   /** Whether an id of that time may well expire on its way, to judge by the last that did. */
-boolean isStale(long issuedMillis, long now) { return millis(now) - issuedMillis > staleAfterMillis; }
+  boolean isStale(long issuedMillis, long now) {
+    return millis(now) - issuedMillis > staleAfterMillis;
+  }
 
-/** A manager speaks only for its own clock, so it counts until a node has spoken. */
+  /** A manager speaks only for its own clock, so it counts until a node has spoken. */
   void onManagerTime(long wallMillis, long now) {
     if (samples == 0) {
       offsetMillis = wallMillis - now / 1_000_000;

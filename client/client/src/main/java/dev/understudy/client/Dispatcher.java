@@ -420,17 +420,26 @@ final class Dispatcher implements NodeConnection.Listener {
       drop(call, BEHIND_FAILURE);
     } else if (!call.callback.isWanted()) {
       drop(call, "its caller has gone");
-    } else { redateIfStale(call, now);
+    } else {
+      redateIfStale(call, now);
       return true;
     }
     return false;
   }
 
   /** An expired write is replicated like any other, so a long backlog would be carried twice. */
-private void redateIfStale(Call call, long now) { RequestId old = call.id;
- if (old != null && clock.isStale(old.issuedMillis(), now) && !call.explicit && call.doubts == 0) { env.reached("client dates a waiting write afresh"); call.id = new RequestId(old.client(), old.sequence(), clock.millis(now)); } }
+  private void redateIfStale(Call call, long now) {
+    RequestId old = call.id;
+    if (old != null
+        && clock.isStale(old.issuedMillis(), now)
+        && !call.explicit
+        && call.doubts == 0) {
+      env.reached("client dates a waiting write afresh");
+      call.id = new RequestId(old.client(), old.sequence(), clock.millis(now));
+    }
+  }
 
-/** Returns the reason for the caller. */
+  /** Returns the reason for the caller. */
   private String onTimeout(Lane lane) {
     lane.onTimeout();
     String cause = routes.route(lane.partition) == null ? directory.problem() : lane.trouble;

@@ -1,6 +1,5 @@
 package dev.understudy.client;
 
-import dev.understudy.protocol.CallMessage.WriteRequest;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -9,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.Write;
@@ -53,18 +53,24 @@ class BacklogTest {
   }
 
   @Test
-void aBacklogWhoseIdsHaveExpiredIsNotSentTwice() {
- cluster.nodes.forEach(node -> node.script = request -> Status.NOT_PRIMARY); writeFor(200, i -> "key" + i); world.runFor(ofSeconds(10));
- cluster.horizonMillis = client.newId().issuedMillis() - 5_000;
- ScriptedCluster.Node successor = cluster.nodes.get(1);
- successor.script = request -> ((WriteRequest) request).write().issuedMillis() <= cluster.horizonMillis ? Status.EXPIRED : Status.OK;
- int before = successor.requests;
- cluster.appoint(new Route(2, 1, List.of(2)));
- world.await(() -> answered == 20_000, ofSeconds(5));
- assertTrue(successor.requests - before < 25_000, successor.requests - before + " attempts");
-}
+  void aBacklogWhoseIdsHaveExpiredIsNotSentTwice() {
+    cluster.nodes.forEach(node -> node.script = request -> Status.NOT_PRIMARY);
+    writeFor(200, i -> "key" + i);
+    world.runFor(ofSeconds(10));
+    cluster.horizonMillis = client.newId().issuedMillis() - 5_000;
+    ScriptedCluster.Node successor = cluster.nodes.get(1);
+    successor.script =
+        request ->
+            ((WriteRequest) request).write().issuedMillis() <= cluster.horizonMillis
+                ? Status.EXPIRED
+                : Status.OK;
+    int before = successor.requests;
+    cluster.appoint(new Route(2, 1, List.of(2)));
+    world.await(() -> answered == 20_000, ofSeconds(5));
+    assertTrue(successor.requests - before < 25_000, successor.requests - before + " attempts");
+  }
 
-@Test
+  @Test
   void aStuckPartitionIsSentLittleAndHoldsUpNoOtherOnItsNode() {
     int stuck = Partitioning.partitionOf("stuck", PARTITIONS);
     primary.script = request -> request.partition() == stuck ? null : Status.OK;

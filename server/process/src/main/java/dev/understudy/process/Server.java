@@ -115,7 +115,7 @@ public final class Server implements Endpoints.Roles {
     Nameplate.claim(options.directory, identity);
     LogPipe.install();
     if (isNode && Runtime.getRuntime().maxMemory() > ACCOMPANIED_HEAP_BYTES) {
-      companion = new Companion();
+      startCompanion();
     }
     for (int loop = 0; loop < subdirectories.size(); loop++) {
       Path directory = options.directory.resolve(subdirectories.get(loop));
@@ -144,6 +144,15 @@ public final class Server implements Endpoints.Roles {
     System.err.println("understudy: stopped: " + awaitDoom());
     // Exiting runs the handover.
     return 1;
+  }
+
+  private void startCompanion() {
+    try {
+      companion = new Companion();
+    } catch (IOException failure) {
+      System.err.println(
+          name + " cannot start its companion, so its death will be noticed later: " + failure);
+    }
   }
 
   private String awaitDoom() {
