@@ -39,9 +39,36 @@ A primary takes watches only once it serves. Before that it may commit entries t
 
 The client's one primitive is a request for one page. A slow reader has not asked, so there is no queue to bound. A key stays watched for 5 s after its last request, and the client remembers where its events end, so asking again costs no message.
 
+## What it costs
+
+`checks/bench/watches/run` at eef086ce: three nodes of two cores, 300,000 watches, 20,000 posts a second on uneven keys, three such clusters on one quiet machine of 32 cores.
+A commit cannot be seen from outside. The answer and the push leave in its turn, so the time is from the writer's answer to the watcher's event. Through the gateway, 6,000 connections wait on 50 keys each.
+
+| | Memory store | Disk store |
+|---|---|---|
+| Java client, p99 in ms | 1.6, 0.9, 1.2 | 0.6, 1.0, 0.6 |
+| Gateway, p99 in ms | 25, 26, 32 | 26, 26, 21 |
+| The feed, p99 in ms | 7.4 | 9.1 |
+| Java client with a node killed, longest in ms | 646 | 1,027 |
+| A node's heap for each watch, in bytes | 48 to 52 | 188 to 192, probably with the row cache's note of the key |
+| From sending to the event, Java client, p99 in ms | 20 to 28 | 14 to 16 |
+| The write's own p99 in ms, and without events | 17 to 27; 10.5 | 14 to 18; 9.0 |
+
+The gateway's tail was its collector: pauses of 20 to 30 ms, mostly for scanning the old objects of connections that had been busy. These later figures are single runs on a busy machine, at 15,000 posts a second.
+
+| Change | Pauses | p99 |
+|---|---|---|
+| None | 20 to 26 ms | 23 ms |
+| A command's list of words is made when it begins. The old one grew old, and kept 4 KB an event alive. | 23 to 33 ms | 30 ms |
+| With that, a young generation of 96 MB | 9 to 10 ms | 12 ms |
+| With that, ZGC instead | not read | 16 ms |
+
+Plain appends through the gateway took 6.0 and 7.2 µs of its processor time, 5.4 with a young generation of 64 MB, and 7.6 and 8.1 with ZGC, which also doubled its memory. The launcher now sets 48 MB, which has not been measured.
+Nor has the gain from reading first the keys that a push names. After a failover a client still reads the head of every key that it watches there. Asking the feed which keys have changed would cost only what was missed.
+
 ## What went wrong
 
 - Expiry stopped after 512 events of one millisecond. The due item kept its time, and a primary looks again only for an item that is put. A test with 2,000 events in one write found it.
 - Each read of events stopped a real node, whose meters decode every result as a service's. The emulator has no meters, and 500 seeds had passed. The test on real processes found it.
 - Exploration missed a client that does not read after a failover, since the next event of a busy key made it read. Half of the readers now follow quiet keys.
-  It missed a feed that skips the rest of a page, since no page was ever full. A rare branch now makes pages tiny.
+  It also misses a feed that skips the rest of a page. Tiny pages as a rare branch, and a check of the feed's cursor, did not find that in 300 seeds. A test guards it.

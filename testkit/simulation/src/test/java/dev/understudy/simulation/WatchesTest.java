@@ -188,6 +188,20 @@ class WatchesTest {
     }
   }
 
+  @Test
+  void aFeedThatIsSeveralPagesBehindGetsThemAll() {
+    try (Story story = story()) {
+      IntStream.range(0, 1500)
+          .mapToObj(i -> story.client.send("append", "u" + i, "hi"))
+          .toList()
+          .forEach(StoryClient.Pending::await);
+      Indexer late = new Indexer(story.client, FeedCursor.OLDEST);
+      story.run(ofMillis(100));
+      assertEquals(1500, late.keys.size());
+      assertEquals(1500, late.keys.stream().distinct().count());
+    }
+  }
+
   private static final class Indexer implements FeedReader.Reader {
     final FeedReader feed;
     final List<String> keys = new ArrayList<>();
