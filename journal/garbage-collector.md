@@ -50,3 +50,21 @@ are level, and G1 has no pause that grows with a service's heap. Its young gener
 
 That touching the load generator's heap ahead would help, as it does for nodes. Its heap is not fixed, so G1 grew it to
 26 GB and touched it inside a pause of 1.5 s.
+
+## With the disk store's rows off the heap
+
+Once the store's caches had left the heap, and partitions no longer [pointed at young objects](many-partitions.md#the-second-attempt-flat-lists-of-parts), what survives is the writes in flight and the growth of the log's index.
+These are single runs on an otherwise idle machine, three clusters at a time: 400,000 users, 7,200 partitions, nodes of two cores, and an early form of the store of sorted runs.
+
+| | Writes/s | p99, ms | Pauses: median, longest, ms | The collector's threads, µs a write |
+|---|---|---|---|---|
+| G1, 512 MB young | 98,500 | 42 | 10.3, 18.9 | 0.32 |
+| **G1, 128 MB** | 97,400 | 42 | 5.6, 10.9 | 0.37 |
+| The same on JDK 25 | 103,000 | 37 | 5.2, 12.7 | 0.46 |
+| **G1, 64 MB** | 110,900 | 33 | 4.0, 19.0 | About 0.45 |
+| Shenandoah | 96,100 | 43 | 0.1, 0.5 | 0.74 |
+
+Other runs with 128 MB had single pauses of up to 58 ms. So only Shenandoah keeps every pause under 10 ms. But its cycle takes one of two cores for some hundreds of milliseconds, and the p99 is no better. It also uses all the heap that it may, and not every JDK has it.
+So G1 stays, with 128 MB, or 32 MB for each pinned core. A node that has a large machine to itself gets Shenandoah, as before.
+
+A heap service with large states pays a little, since each collection copies them: three partitions of 1 MB gave 3,717, 3,370 and 3,487 writes/s with 512, 128 and 64 MB (single runs, busy machine).

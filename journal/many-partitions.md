@@ -28,3 +28,37 @@ Reading ahead overlaps those misses and does not remove them. The limit is **mem
 - That the collector's work came from the table of cached runs, whose free list scatters its stores. Giving out numbers in order changed nothing: 13.4% against 13.3%. It came from storing the same enum value at every ack, which dirties a card all the same.
 - That reading each replica's applier ahead would remove the misses that the profile shows beside it. It did not.
 - That another collector would close the gap. Shenandoah gave 96,890 and the parallel one 100,061, against G1's 84,721, in single runs.
+
+## The second attempt: flat lists of parts
+
+7,200 partitions gave 0.41 of the rate of 225 (memory store, 100,000 users, nodes of one core, busy machine). A replica took 22 µs for a write against 10, spread thinly over a hundred methods.
+
+| A load from a random line of 64 MB, on the busy machine | ns |
+|---|---|
+| Whose address depends on the load before | 165 |
+| In a short loop of independent loads | 12 |
+
+The old read-ahead followed references, and branched on what it had just missed, so it overlapped little. A write visits a primary of about 35 cache lines five times, and each backup of about 18 three times.
+Even at 12 ns a line that is 1.1 µs for a replica. **That is the floor while each partition has its own log, acks and commit point**, and it is what `Warmer` now takes in a profile.
+
+| Change | By itself |
+|---|---|
+| Each replica, and each partition at the worker, keeps the objects that it uses in one flat array, which one loop reads for dozens of partitions (`Warmer`) | 12% more writes than with no read-ahead of partitions at all. One cluster switched every 0.5 s, for a minute, on the busy machine. |
+| Open writes, reads and pending entries are held in dense arrays, and a partition knows them by number (`Slots`). The log's index is compacted in place. | G1's refinement fell from 1.2 to 0.5 µs a write. The rest is the memory store's own. |
+| The times of issue of request ids are one array, and not a list of objects | 0.20 to 0.03 µs in a profile |
+| A replica is found with no probing (`ReplicaTable`) | 0.31 to 0.16 µs in a profile |
+| All of them, on an otherwise idle machine with nodes of two cores, alternating | 144,905, 134,887 and 137,516 writes/s, against 124,315, 125,033 and 125,519 |
+
+The emulator's traces were the same before and after, for ten seeds.
+
+| What did not work | Result |
+|---|---|
+| Fetching only five parts for a primary's sync and first ack, skipping its steps for them, and reading ahead for reads and ticks too (35800399) | 1,276,300 writes against 1,276,600, switching every 0.5 s |
+| Copying the array of `Slots` now and then, so that it stays young and a store needs no fence | No change in the profile or in refinement |
+| A forced gap of 1 or 2 ms between turns, for fewer system calls | 98,000 and 97,000 writes/s against 97,000, in single runs on the disk store |
+| Two loops on two cores; one worker | 107,500 and 105,500, within the spread of the others |
+
+**Wrong guesses.** That an otherwise idle machine would show a larger gain: it showed 11%, where one pair of runs on the busy one had shown 25%.
+And that processor time, divided by the load generator's, could compare two ways in one saturated cluster. Both follow the clock there, and only counting writes told them apart.
+
+**The aim of 0.85 is missed.** What is left needs fewer visits, that is, one stream of entries, acks and commit points for a copyset's partitions. That changes recovery, and was not begun.

@@ -54,3 +54,16 @@ with the kind of entry that opens a term. After 30 calm seconds the window doubl
 
 Ids age only by logged time, so an idle partition would keep them all, and hold its node at 2 s for good. A primary therefore adds an empty entry with each change. The first test showed that this is not enough: ids that were
 younger than the window at its last change stayed. One more entry now follows when a partition has been idle for a whole shortened window.
+
+## Ids out of order
+
+A client that confirms nothing, as a gateway's callers with `NEWID` do, keeps all its results for the window. An id below its highest was searched for in all of them.
+`HeldSequences` now keeps a set of the sequences of such a record, made at the first need and dropped at each sweep. Nothing stored changes, and only a true repeat is still searched for.
+
+| Ids held, shuffled in eights (one thread, busy machine) | Before, ns a write | Now |
+|---|---|---|
+| 1,000 | 1,223 | 579 |
+| 10,000 | 11,335 | 364 |
+| 100,000 | 112,814 | 250 |
+
+A sorted record would have needed a new format, since results differ in length and are evicted in the order applied.

@@ -69,6 +69,9 @@ final class Commands {
         long youngMb = Math.min(128L * launch.coresPerNode(), heapMb / 8);
         // What survives one collection mostly stays, so it is copied only once.
         options.addAll(List.of("-Xmn" + youngMb + "m", "-XX:MaxTenuringThreshold=0"));
+      } else if (launch.store() == StoreKind.DISK) {
+        // What survives grows with the loops, and so do the threads that copy it.
+        options.add("-XX:MaxNewSize=" + Math.max(64, 32 * launch.coresPerNode()) + "m");
       }
     }
     if (heapMb > 0) {
@@ -118,9 +121,9 @@ final class Commands {
   }
 
   /**
-   * G1 stops a busy node for 30 to 50 ms every second or two, and a write waits for three nodes.
-   * Shenandoah does not, and unlike ZGC it gets huge pages on a usual Linux. Collecting when the
-   * heap is half full keeps garbage from being taken for a call that hoards memory.
+   * G1 stops a busy node for some milliseconds several times a second, and a write waits for three
+   * nodes. Shenandoah does not, and unlike ZGC it gets huge pages on a usual Linux. Collecting when
+   * the heap is half full keeps garbage from being taken for a call that hoards memory.
    */
   private static List<String> pauselessOptions() {
     long usualMb = (Linux.memoryBytes() >> 20) / 4;
