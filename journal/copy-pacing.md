@@ -128,6 +128,21 @@ and for its admission, and four waited at a time. With the memory store, which h
 The managers do not know a partition's size. So each of their limits grows to the number of copies that passed it in the last second, which leaves large copies at four. On the node a copy gives up its place once its bytes are in,
 and a small one is charged its size and not four pieces of 32 KB. The three went in together. All 30,000 then took 32 s in the emulator with the disk store and 36 s with the memory store, and 27 s on real processes, counted from the wipe.
 
+## A receiver that wrote each byte five times
+
+A wiped node of two cores took in 2.4 GB on 225 partitions at 103 to 113 MB/s, on a busy machine, and wrote 12.1 GB for it. Compactions took 3.8 of its 11 s of processor time in a profile, and flushes 1.2.
+A copy's first rows went through the memtable. The tables that compactions made of those spanned the keys of the loads behind them, so no load fitted into the lowest level, and each few were merged into the whole store.
+
+| One run each | Written, GB | Compactions and flushes, s in 8 s |
+|---|---|---|
+| The first 16 MB as batches | 12.5 | 5.0 |
+| The first 1 MB | 12.1; 10.4 | 3.7 |
+| **A copy is one batch or one load** | 5.1, of which 2.5 are the spool and never reached the disk | 0.15 |
+
+It helps most while partitions arrive in ascending order. A table that spans the gap still sends a load to the top level.
+
+The pace also no longer yields while the tail is under 5 ms, since any copy stretches a lightly loaded node's tail by half. That was not timed by itself. A floor of 2 MB for the windows gave 105 MB/s with pacing, beside 113 without either, and was not kept.
+
 ## Limits
 
 - Only a primary measures latency. A node that leads nothing, such as one that was just wiped, is paced by its senders and its windows.

@@ -22,7 +22,10 @@ final class Pace {
   private static final int TAIL = 32;
 
   private static final double TOLERANCE = 1.5;
-  private static final long TOLERANCE_NANOS = 100_000;
+
+  /** Any copy stretches a lightly loaded node's tail, and below this a missing replica is worse. */
+  private static final long HARMLESS_NANOS = 5_000_000;
+
   private static final double RISE = 1.1;
   private static final double FALL = 0.85;
 
@@ -124,7 +127,7 @@ final class Pace {
         quietTails[quietWindows++ % QUIET_WINDOWS] = tail;
         followQuietTail(elapsedNanos);
       }
-      boolean high = tail > baselineNanos * TOLERANCE + TOLERANCE_NANOS;
+      boolean high = tail > Math.max(HARMLESS_NANOS, baselineNanos * TOLERANCE);
       probing = achieved == 0 || (probing && !high);
       if (high) {
         // One bad window is as likely to be a collection or a neighbour, so the rate only holds.

@@ -11,7 +11,9 @@ import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -20,9 +22,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Puts a copy's rows in the store: the first ones as batches, and the rest as one load, which is
- * made and added beside the worker. Until the last block its area is stored at the empty position,
- * and what a crash leaves of such an area is erased at the next start.
+ * Puts a copy's rows in the store: a small one's as one batch, and a large one's as one load, which
+ * is made and added beside the worker. Until its last block a load's area is stored at the empty
+ * position, and what a crash leaves of such an area is erased at the next start.
  */
 final class DiskImport implements Snapshots.Import {
   /**
@@ -31,12 +33,21 @@ final class DiskImport implements Snapshots.Import {
    */
   private static final int BATCHED_SHARE = 16;
 
+  private static final long MOST_BATCHED_BYTES = 1 << 20;
+
   private final DiskEngine engine;
   private final int area;
   private final Position position;
   private final Consumer<LiveState> built;
   private final SnapshotReader reader;
   private final int storeLife;
+
+  /**
+   * The first blocks, until it is clear whether there will be a load. Rows that went ahead of one
+   * would lead to tables that span its keys, and it would then have to be merged into them.
+   */
+  private final List<byte[]> held = new ArrayList<>();
+
   private long batchedBytesLeft;
   private DiskStore.@Nullable Load load;
   private byte[] lastKey = {};
@@ -58,27 +69,28 @@ final class DiskImport implements Snapshots.Import {
     batchedBytesLeft =
         engine.host.env().rarely("a small copy is loaded")
             ? 1
-            : engine.host.settings().writeBackBytes() / BATCHED_SHARE;
+            : Math.min(MOST_BATCHED_BYTES, engine.host.settings().writeBackBytes() / BATCHED_SHARE);
   }
 
   @Override
   public void add(byte[] block, Completion done) {
-    if (batchedBytesLeft <= 0) {
-      DiskStore.Load rows = load == null ? startLoad() : load;
-      besideWorker(() -> read(block, rows::put), done);
+    if (load != null) {
+      addToLoad(List.of(block), done);
       return;
     }
+    held.add(block);
     batchedBytesLeft -= block.length;
-    write(
-        batch -> {
-          batch.put(Keys.position(area), Keys.encode(Position.EMPTY, engine.owner));
-          read(block, batch::put);
-        },
-        done);
+    if (batchedBytesLeft > 0) {
+      engine.host.env().atEndOfTurn(() -> unlessEnded(done).onComplete(null));
+    } else {
+      write(
+          batch -> batch.put(Keys.position(area), Keys.encode(Position.EMPTY, engine.owner)),
+          orFail(() -> startLoad(done), done));
+    }
   }
 
   /** A load can outlive earlier batches, so the mark of an unfinished import is flushed first. */
-  private DiskStore.Load startLoad() {
+  private void startLoad(Completion done) {
     load = engine.store.load();
     marking = true;
     engine.flusher.flush(
@@ -89,7 +101,13 @@ final class DiskImport implements Snapshots.Import {
             afterMarking.run();
           }
         });
-    return load;
+    addToLoad(List.copyOf(held), done);
+    held.clear();
+  }
+
+  private void addToLoad(List<byte[]> blocks, Completion done) {
+    DiskStore.Load rows = Objects.requireNonNull(load);
+    besideWorker(() -> blocks.forEach(block -> read(block, rows::put)), done);
   }
 
   private void read(byte[] block, BiConsumer<byte[], byte[]> rows) {
@@ -144,6 +162,7 @@ final class DiskImport implements Snapshots.Import {
   }
 
   private void addLast(DiskStore.Batch batch) {
+    held.forEach(block -> read(block, batch::put));
     byte[] ids = reader.ids();
     if (ids.length > 0) {
       // Malformed ids are refused now, and not at the partition's first write.
