@@ -47,6 +47,10 @@ One file for each design decision: the problem, the options tried with their num
 - [Counting the syncs of a failover](serial-syncs.md)
 - [A hot key and its neighbours](hot-keys.md)
 - [Deadlines, and refusing an overload](deadlines.md)
+- [Compiled code in a failover](compiled-code-in-a-failover.md)
+- [A failover's timeline](failover-timeline.md)
+- [A store that hangs](hung-stores.md)
+- [Obituaries](obituaries.md)
 
 ## Services and stores
 
@@ -71,6 +75,8 @@ One file for each design decision: the problem, the options tried with their num
 - [Rows of a key, system commands and due work](keyed-foundation.md)
 - [The encoding of saved states](state-codec.md)
 - [One write path](one-write-path.md)
+- [Events, cursors and watches](events-and-watches.md)
+- [Messages between keys](messages.md)
 
 ## The cost of a write
 
@@ -102,6 +108,9 @@ One file for each design decision: the problem, the options tried with their num
 - [Climbing to 4,000 real nodes](real-fleet.md)
 - [Reaching a group of nodes through one entry node](entry-nodes.md)
 - [A cold client of a large fleet](cold-clients.md)
+- [Disks have a size](disk-space.md)
+- [Upgrading Understudy without a stop](feature-levels.md)
+- [Zones](zones.md)
 
 ## Testing
 
@@ -114,3 +123,4 @@ One file for each design decision: the problem, the options tried with their num
 - [Bringing a production bug to one box](replay.md)
 - [Ten bugs, from a real cluster to one box](ten-bugs.md)
 - [Running the checks side by side](quick-checks.md)
+- [Whole applications in the emulator](applications.md)

@@ -6,17 +6,11 @@ import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
-import dev.understudy.settings.Tuning;
-import dev.understudy.simulation.check.EventsInOrder;
-import dev.understudy.simulation.check.MessagesOnce;
-import dev.understudy.simulation.check.TimersOnce;
 import dev.understudy.simulation.check.Violation;
-import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.load.Load;
-import dev.understudy.workload.load.LoadDriver;
 import dev.understudy.workload.load.Part;
 import dev.understudy.workload.report.FaultLog;
 import dev.understudy.workload.report.Measurements;
@@ -35,9 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The course of one simulation: start-up, the workload under faults, the read-back, the report. */
@@ -46,9 +38,8 @@ final class Run implements Injector.Listener {
   private static final Duration PRELOAD_LIMIT = Duration.ofDays(1);
 
   /** The workload ends its own phases, unless a client has been frozen for good. */
-  private static final Duration OVERTIME = Duration.ofMinutes(10);
+  static final Duration OVERTIME = Duration.ofMinutes(10);
 
-  private static final Duration TIMERS_LIMIT = Duration.ofSeconds(30);
   private static final Duration STORM_PERIOD = Duration.ofMillis(100);
   private static final long PROGRESS_NANOS = 5_000_000_000L;
 
@@ -66,9 +57,7 @@ final class Run implements Injector.Listener {
   private final Fillings fillings;
   private final Harms harms;
   private final Circumstances circumstances;
-  private final @Nullable TimersOnce timers;
-  private final @Nullable EventReaders readers;
-  private final @Nullable MessagesOnce messages;
+  private final Settling settling;
   private final Map<Fault, ArrayDeque<List<LongConsumer>>> drawnFaults = new HashMap<>();
   private final List<Fault> unfired;
   private long reportedAt = startedAt;
@@ -92,14 +81,6 @@ final class Run implements Injector.Listener {
     load.hint(watch.checkers.trueOrder());
     BoundService latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
     load.callWith(latest.contract());
-    timers = latest.description().hasDueWork() ? watch.checkers.expectTimers() : null;
-    readers = latest.description().hasEvents() ? new EventReaders(watch, service, options) : null;
-    messages =
-        latest.description().hasOutbox()
-            ? watch.checkers.expectMessages(
-                Tuning.state(scenario.settings()).calls().backlogBytes(),
-                call -> Narrator.describe(latest.description(), call))
-            : null;
     if (recovers()) {
       watch.checkers.expectRecoveries();
       load.revise(
@@ -111,6 +92,9 @@ final class Run implements Injector.Listener {
     }
     harms = new Harms(world, cluster, watch.checkers, scenario.settings());
     circumstances = new Circumstances(world, cluster, watch.checkers, harms);
+    settling =
+        new Settling(
+            options, world, watch, circumstances, service, this::mustStop, () -> disturbedAt != 0);
     meter = new Meter(world, cluster, watch);
     fillings = new Fillings(world, cluster, watch.verdicts, scenario.fleet());
     fillings.watch();
@@ -240,7 +224,7 @@ final class Run implements Injector.Listener {
       return false;
     }
     meter.onClusterStarted();
-    clients.start(scenario.workload().clients(), load, readers);
+    clients.start(scenario.workload().clients(), load, settling.readers);
     if (!await(clients::areDone, START_LIMIT, "the clients did not all get their routes")) {
       return false;
     }
@@ -278,83 +262,8 @@ final class Run implements Injector.Listener {
     if (mustStop() || !clients.areDone()) {
       return false;
     }
-    if (messages != null) {
-      awaitMessages(messages);
-    }
-    clients.begin(LoadDriver::readBack);
-    world.runUntil(() -> mustStop() || clients.areDone(), OVERTIME);
-    if (timers != null && !watch.hasClockJumps) {
-      awaitTimers(timers);
-    }
-    if (readers != null) {
-      awaitReaders(readers);
-    }
-    if (load.isApplication() && !mustStop()) {
-      clients.begin(LoadDriver::check);
-      world.runUntil(() -> mustStop() || clients.areDone(), OVERTIME);
-      if (!couldSettle()) {
-        load.excuseFailedCheck();
-      }
-    }
+    settling.run(load, clients);
     return !mustStop();
-  }
-
-  /** Those that were due during the workload must fire wherever a write could be committed. */
-  private void awaitTimers(TimersOnce set) {
-    long endMillis = set.wallMillis();
-    world.runUntil(
-        () -> mustStop() || set.partitionsDueBy(endMillis).findAny().isEmpty(), TIMERS_LIMIT);
-    if (!mustStop() && (disturbedAt == 0 || circumstances.hasOwedAll())) {
-      set.partitionsDueBy(endMillis)
-          .filter(circumstances::canCommit)
-          .findFirst()
-          .ifPresent(
-              partition ->
-                  watch.verdicts.broken(TimersOnce.RULE, partition, "a timer has not fired"));
-    }
-  }
-
-  /** Wherever a write could be committed, readers must catch up and old events must go. */
-  private void awaitReaders(EventReaders all) {
-    world.deliverKeyed();
-    IntPredicate owed = circumstances::canCommit;
-    world.runUntil(() -> mustStop() || all.objection(owed) == null, TIMERS_LIMIT);
-    String objection = mustStop() ? null : all.objection(owed);
-    if (objection != null && (disturbedAt == 0 || circumstances.hasOwedAll())) {
-      watch.verdicts.broken(EventsInOrder.RULE, -1, objection);
-    }
-  }
-
-  /** Those that were sent during the workload must arrive wherever both ends could commit. */
-  private void awaitMessages(MessagesOnce sent) {
-    world.deliverKeyed();
-    sent.closeAccounts();
-    long endNanos = world.nanos() + TIMERS_LIMIT.toNanos();
-    while (!mustStop() && world.nanos() < endNanos && sent.missing(any -> true) != null) {
-      world.runUntil(this::mustStop, STORM_PERIOD);
-      world.deliverKeyed();
-    }
-    String missing = mustStop() ? null : sent.missing(circumstances::canCommit);
-    if (!mustStop()) {
-      sent.compare();
-    }
-    if (missing != null && (disturbedAt == 0 || circumstances.hasOwedAll())) {
-      watch.verdicts.broken(MessagesOnce.RULE, -1, missing);
-    }
-  }
-
-  /** A full backlog puts writes off for as long as its target is slow. */
-  private boolean mayHaveMetFullBacklog(Request request) {
-    return messages != null
-        && disturbedAt != 0
-        && messages.hasBeenFull(partitionOf(request.key()))
-        && service.description().method(request.op()).write();
-  }
-
-  /** A fault that lasts may keep an application's work from ever ending. */
-  private boolean couldSettle() {
-    return IntStream.range(0, scenario.fleet().partitions()).allMatch(circumstances::canCommit)
-        && (disturbedAt == 0 || circumstances.hasOwedAll());
   }
 
   private void watchForStorm() {
@@ -369,7 +278,7 @@ final class Run implements Injector.Listener {
 
   private void judgeWaits(List<Request> overdue) {
     overdue.stream()
-        .filter(request -> !mayHaveMetFullBacklog(request))
+        .filter(request -> !settling.mayHaveMetFullBacklog(request))
         .forEach(request -> circumstances.judge(partitionOf(request.key()), request));
     if (!clients.areAllReady() && circumstances.hasOwedAll()) {
       watch.verdicts.broken("P4", -1, "a client that started late never got ready");

@@ -1,0 +1,150 @@
+package dev.understudy.simulation;
+
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.service.BoundService;
+import dev.understudy.settings.Tuning;
+import dev.understudy.simulation.check.EventsInOrder;
+import dev.understudy.simulation.check.MessagesOnce;
+import dev.understudy.simulation.check.TimersOnce;
+import dev.understudy.simulation.trace.Narrator;
+import dev.understudy.workload.history.Request;
+import dev.understudy.workload.load.Load;
+import dev.understudy.workload.load.LoadDriver;
+import dev.understudy.workload.scenario.Scenario;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The end of a run: the read-back, and the work that the cluster or an application still owes. */
+final class Settling {
+  private static final Duration LIMIT = Duration.ofSeconds(30);
+  private static final Duration PERIOD = Duration.ofMillis(100);
+
+  private final @Nullable TimersOnce timers;
+  final @Nullable EventReaders readers;
+  private final @Nullable MessagesOnce messages;
+  private final Scenario scenario;
+  private final World world;
+  private final Watch watch;
+  private final Circumstances circumstances;
+  private final BoundService service;
+  private final BooleanSupplier mustStop;
+  private final BooleanSupplier wasDisturbed;
+
+  Settling(
+      Simulation options,
+      World world,
+      Watch watch,
+      Circumstances circumstances,
+      BoundService service,
+      BooleanSupplier mustStop,
+      BooleanSupplier wasDisturbed) {
+    scenario = options.scenario;
+    this.world = world;
+    this.watch = watch;
+    this.circumstances = circumstances;
+    this.service = service;
+    this.mustStop = mustStop;
+    this.wasDisturbed = wasDisturbed;
+    BoundService latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
+    timers = latest.description().hasDueWork() ? watch.checkers.expectTimers() : null;
+    readers = latest.description().hasEvents() ? new EventReaders(watch, service, options) : null;
+    messages =
+        latest.description().hasOutbox()
+            ? watch.checkers.expectMessages(
+                Tuning.state(scenario.settings()).calls().backlogBytes(),
+                call -> Narrator.describe(latest.description(), call))
+            : null;
+  }
+
+  void run(Load load, Clients clients) {
+    if (messages != null) {
+      awaitMessages(messages);
+    }
+    clients.begin(LoadDriver::readBack);
+    world.runUntil(() -> mustStop() || clients.areDone(), Run.OVERTIME);
+    if (timers != null && !watch.hasClockJumps) {
+      awaitTimers(timers);
+    }
+    if (readers != null) {
+      awaitReaders(readers);
+    }
+    if (load.isApplication() && !mustStop()) {
+      clients.begin(LoadDriver::check);
+      world.runUntil(() -> mustStop() || clients.areDone(), Run.OVERTIME);
+      if (!couldSettle()) {
+        load.excuseFailedCheck();
+      }
+    }
+  }
+
+  /** Those that were due during the workload must fire wherever a write could be committed. */
+  private void awaitTimers(TimersOnce set) {
+    long endMillis = set.wallMillis();
+    world.runUntil(() -> mustStop() || set.partitionsDueBy(endMillis).findAny().isEmpty(), LIMIT);
+    if (!mustStop() && wasAllOwed()) {
+      set.partitionsDueBy(endMillis)
+          .filter(circumstances::canCommit)
+          .findFirst()
+          .ifPresent(
+              partition ->
+                  watch.verdicts.broken(TimersOnce.RULE, partition, "a timer has not fired"));
+    }
+  }
+
+  /** Wherever a write could be committed, readers must catch up and old events must go. */
+  private void awaitReaders(EventReaders all) {
+    world.deliverKeyed();
+    IntPredicate owed = circumstances::canCommit;
+    world.runUntil(() -> mustStop() || all.objection(owed) == null, LIMIT);
+    String objection = mustStop() ? null : all.objection(owed);
+    if (objection != null && wasAllOwed()) {
+      watch.verdicts.broken(EventsInOrder.RULE, -1, objection);
+    }
+  }
+
+  /** Those that were sent during the workload must arrive wherever both ends could commit. */
+  private void awaitMessages(MessagesOnce sent) {
+    world.deliverKeyed();
+    sent.closeAccounts();
+    long endNanos = world.nanos() + LIMIT.toNanos();
+    while (!mustStop() && world.nanos() < endNanos && sent.missing(any -> true) != null) {
+      world.runUntil(this::mustStop, PERIOD);
+      world.deliverKeyed();
+    }
+    String missing = mustStop() ? null : sent.missing(circumstances::canCommit);
+    if (!mustStop()) {
+      sent.compare();
+    }
+    if (missing != null && wasAllOwed()) {
+      watch.verdicts.broken(MessagesOnce.RULE, -1, missing);
+    }
+  }
+
+  /** A full backlog puts writes off for as long as its target is slow. */
+  boolean mayHaveMetFullBacklog(Request request) {
+    return messages != null
+        && wasDisturbed.getAsBoolean()
+        && messages.hasBeenFull(
+            Partitioning.partitionOf(request.key(), scenario.fleet().partitions()))
+        && service.description().method(request.op()).write();
+  }
+
+  /** A fault that lasts may keep an application's work from ever ending. */
+  private boolean couldSettle() {
+    return IntStream.range(0, scenario.fleet().partitions()).allMatch(circumstances::canCommit)
+        && wasAllOwed();
+  }
+
+  private boolean wasAllOwed() {
+    return !wasDisturbed.getAsBoolean() || circumstances.hasOwedAll();
+  }
+
+  private boolean mustStop() {
+    return mustStop.getAsBoolean();
+  }
+}
