@@ -21,7 +21,8 @@ final class Commands {
   /** Marks a node that has cores of its own, so that a load generator can keep off them. */
   static final String PINNED = "-Dunderstudy.pinned=true";
 
-  private static final int MANY_PARTITIONS = 30_000;
+  private static final int MANY_PARTITIONS = 2_000;
+  private static final int MANAGER_YOUNG_MB = 128;
   private static final int PARTITIONS_PER_MB = 400;
   private static final int LEAST_PAUSELESS_CORES = 4;
   private static final long LEAST_PAUSELESS_MEMORY_MB = 12_000;
@@ -73,6 +74,10 @@ final class Commands {
         // What survives grows with the loops, and so do the threads that copy it.
         options.add("-XX:MaxNewSize=" + Math.max(64, 32 * launch.coresPerNode()) + "m");
       }
+    }
+    if (heapMb > 0 && !isNode(place)) {
+      // With so much room, few failovers meet a collection.
+      options.add("-Xmn" + Math.min(MANAGER_YOUNG_MB, heapMb / 2) + "m");
     }
     if (heapMb > 0) {
       options.addAll(

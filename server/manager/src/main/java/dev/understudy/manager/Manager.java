@@ -50,6 +50,9 @@ public final class Manager {
   /** Enough for the JVM to have optimized what runs for each partition. */
   private static final int MAX_REHEARSALS = 100;
 
+  /** With fewer, the code would become hot enough to compile in the midst of a real failure. */
+  private static final int REHEARSALS_PER_SIZE = 6;
+
   private final Environment env;
   private final ManagerOptions options;
   private final Observer observer;
@@ -127,7 +130,7 @@ public final class Manager {
    */
   public void warmUp() {
     if (state.isLaidOut()) {
-      int times = 1 + state.plan().partitions() / Rehearsal.PARTITIONS;
+      int times = 1 + REHEARSALS_PER_SIZE * state.plan().partitions() / Rehearsal.PARTITIONS;
       rehearse(Math.min(MAX_REHEARSALS, times), state.enabledSchema());
     } else {
       env.schedule(FOUNDING_PERIOD_NANOS, this::warmUp);

@@ -69,6 +69,7 @@ final class Primary implements Role {
   /** Restored managers would trust a member that has left, unless this disk shows them wrong. */
   private boolean isDropUnsynced;
 
+  private boolean hasItsMembers;
   private boolean nothingToPropose;
 
   /** Whether the timeline has yet to hear of a commit since a new term or a member's failure. */
@@ -275,12 +276,12 @@ final class Primary implements Role {
     allowedToCommit = config.allowsCommits();
     noteLeavers(config);
     members = config.members();
-    nothingToPropose =
+    hasItsMembers =
         allowedToCommit
             && config.members().contains(replica.node.self)
             && config.filling().isEmpty()
-            && config.dismissed().isEmpty()
-            && config.evidence().vouchers().isEmpty();
+            && config.dismissed().isEmpty();
+    nothingToPropose = hasItsMembers && config.evidence().vouchers().isEmpty();
     followers.configure(config, needsEvidence());
     if (isLeading()) {
       followers.forEach(Follower::align);
@@ -355,7 +356,7 @@ final class Primary implements Role {
       commit();
       if (phase == Phase.SERVING && replica.config().successor() != NodeIds.NONE) {
         release(replica.config().member(replica.config().successor()));
-      } else if (!isSettled()) {
+      } else if (!isSettled() && !mayRaiseFloorLater()) {
         proposer.considerMembers();
       }
       reads.serve();
@@ -366,6 +367,11 @@ final class Primary implements Role {
       // Otherwise the managers could appoint a successor that still counts on this log.
       proposer.insist(Kind.YIELD, parting);
     }
+  }
+
+  /** Whether only vouchers are left to see to, while other partitions have yet to change. */
+  private boolean mayRaiseFloorLater() {
+    return hasItsMembers && followers.areSettled() && !replica.node.deliveries.isEmpty();
   }
 
   private boolean isSettled() {
