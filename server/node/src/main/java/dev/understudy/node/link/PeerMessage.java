@@ -209,8 +209,8 @@ public sealed interface PeerMessage {
               (m, out) -> out.putVar(m.partition).putVar(m.commitIndex),
               in -> new Commit(in.getVarInt(), in.getVar()))
           .with(3, Heartbeat.class, PeerMessage::encodeHeartbeat, PeerMessage::decodeHeartbeat)
-          .with(4, Configure.class)
-          .with(5, Open.class)
+          .with(4, Configure.class, RoleCodecs::encodeConfigure, RoleCodecs::decodeConfigure)
+          .with(5, Open.class, RoleCodecs::encodeOpen, RoleCodecs::decodeOpen)
           .with(6, Opened.class)
           .with(7, Align.class)
           .with(8, Fetch.class)
