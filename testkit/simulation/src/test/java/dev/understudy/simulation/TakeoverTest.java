@@ -25,6 +25,13 @@ class TakeoverTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void aFetchThatDiesWithItsConnectionIsMadeAgain(long seed) {
+    // Whether the next connection comes before the old one is given up depends on milliseconds.
+    for (int cutMillis : new int[] {5, 20, 40, 60}) {
+      loseAFetch(seed, cutMillis);
+    }
+  }
+
+  private static void loseAFetch(long seed, int cutMillis) {
     try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
       int last = story.primary();
       story.stop(story.backups().get(0), Machine::kill);
@@ -44,7 +51,7 @@ class TakeoverTest {
       Runnable heal = story.world.cut(List.of(story.node(last)), List.of(story.node(source)));
       story.stop(source, Machine::powerLoss);
       story.start(source);
-      story.run(ofMillis(60));
+      story.run(ofMillis(cutMillis));
       heal.run();
 
       assertEquals(2L, write.result());
