@@ -203,7 +203,10 @@ final class StandIns {
       }
       if (draft.isHolder(view.node())) {
         facts.letFollow(draft, view.node());
-        facts.agenda.review(draft.partition);
+        // A cut between zones is not lifted for one pair of nodes.
+        if (facts.hasPassed(facts.mayFollowAtNanos(draft, view.node()), draft)) {
+          facts.agenda.review(draft.partition);
+        }
       } else if (chosen == null || failedNanos(view, draft) < failedNanos(chosen, draft)) {
         chosen = view;
       }
