@@ -6,6 +6,6 @@
 
 **Fix.** Once an id has expired, the client knows the window. A write that is half as old, and of which no attempt can have taken effect, is dated afresh before it is sent.
 
-**Not fixed.** A backlog on a link that TCP cannot clear in 15 s still misses P4.
+**Not fixed.** A backlog on a link that TCP cannot clear in 15 s still misses P4. One of 40 other seeds did afterwards, where four more crashes met full links, so no gain shows in that scenario's rate of failures.
 
 **Test.** `BacklogTest.aBacklogWhoseIdsHaveExpiredIsNotSentTwice`.
