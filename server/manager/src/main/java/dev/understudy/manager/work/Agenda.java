@@ -33,8 +33,8 @@ public final class Agenda {
   /** Telling one node takes about as long as this many reviews. */
   private static final int REVIEWS_PER_PUSH = 10;
 
-  private static final int GRADUAL_AT_ONCE = 250;
-  private static final long GRADUAL_NANOS_EACH = 500_000;
+  private static final int GRADUAL_AT_ONCE = 16;
+  private static final long GRADUAL_NANOS_EACH = 4_000_000;
   private static final long LONGEST_GRADUAL_NANOS = 4_000_000_000L;
 
   private final Environment env;
@@ -107,10 +107,12 @@ public final class Agenda {
    */
   public void reviewGradually(NodeEntry entry) {
     int[] partitions = entry.partitions();
-    long eachNanos = Math.min(GRADUAL_NANOS_EACH, LONGEST_GRADUAL_NANOS / (partitions.length + 1));
+    long spanNanos = Math.min(GRADUAL_NANOS_EACH * partitions.length, LONGEST_GRADUAL_NANOS);
     review(Arrays.copyOf(partitions, Math.min(partitions.length, GRADUAL_AT_ONCE)));
     for (int i = GRADUAL_AT_ONCE; i < partitions.length; i++) {
-      reviewAt(partitions[i], now() + i * eachNanos);
+      // The first changes run code that has yet to be compiled, so the pace starts low.
+      double share = Math.sqrt((double) i / partitions.length);
+      reviewAt(partitions[i], now() + (long) (share * (double) spanNanos));
     }
   }
 
