@@ -109,8 +109,8 @@ class PublicApiTest {
   private static Stream<JavaClass> typesIn(String packageName, String cell) {
     return cell.equals("All")
         ? PRODUCT.getPackage(packageName).getClasses().stream()
-            .filter(type -> type.getModifiers().contains(JavaModifier.PUBLIC))
+            .filter(type -> !type.isArray() && type.getModifiers().contains(JavaModifier.PUBLIC))
         : Stream.of(cell.replace("`", "").split(", "))
-            .map(name -> PRODUCT.get(packageName + "." + name));
+            .map(name -> PRODUCT.get(packageName + "." + name.replace('.', '$')));
   }
 }

@@ -54,6 +54,10 @@ class ReplayRulesTest {
               .that()
               .doNotHaveFullyQualifiedName("dev.understudy.state.calls.CallingThread")
               .and()
+              // Its thread runs only while the loop waits, and ApplicationTest shows that a seed
+              // replays.
+              .doNotHaveFullyQualifiedName("dev.understudy.workload.load.Coroutine")
+              .and()
               .doNotHaveFullyQualifiedName(CONTEXT_LOADER)
               .should()
               .dependOnClassesThat(nameMatching(FORBIDDEN_TYPES).as("reach the real world")),

@@ -63,9 +63,9 @@ class OverloadScenariosTest {
       value = "with slow calls, the queues of nodes and clients together can hold over a second",
       withExceptions = AssertionError.class)
   void anOverloadOfSlowCallsOnManyPartitionsEndsWithinASecond() {
-    long drawn = 35_005_199;
-    for (long seed : new long[] {drawn, 6, 11}) {
-      run(new Explorer(Subject.inbox(), null).scenario(drawn), seed);
+    // About one seed in six shows it, and which ones changes with the build.
+    for (long seed = 1; seed <= 60; seed++) {
+      run(new Explorer(Subject.inbox(), null).scenario(35_005_199), seed);
     }
   }
 
