@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -55,7 +56,8 @@ public final class MessagesBench {
       MessagesBench bench = new MessagesBench(cluster.service(Groups.class));
       for (String name : List.of(arguments).subList(2, arguments.length)) {
         switch (name) {
-          case "appends" -> bench.appends();
+          case "appends" -> bench.appends("appends", () -> bench.draw(USERS));
+          case "spread" -> bench.appends("appends to groups' members", bench::drawMember);
           case "groups" -> bench.groups();
           case "pairs" -> bench.pairs();
           case "latency" -> bench.latency();
@@ -72,15 +74,16 @@ public final class MessagesBench {
     System.out.printf(Locale.ROOT, format + "; ", figures);
   }
 
-  private void appends() {
-    appendFor(SECONDS);
-    print("appends %.0f/s", appendFor(SECONDS));
+  private void appends(String name, IntSupplier users) {
+    callWhile(IN_FLIGHT, lasting(SECONDS), call -> append(users.getAsInt()));
+    long began = System.nanoTime();
+    int calls = callWhile(IN_FLIGHT, lasting(SECONDS), call -> append(users.getAsInt()));
+    print("%s %.0f/s", name, 1e9 * calls / (System.nanoTime() - began));
   }
 
-  private double appendFor(int seconds) {
-    long began = System.nanoTime();
-    int calls = callWhile(IN_FLIGHT, lasting(seconds), call -> append(draw(USERS)));
-    return 1e9 * calls / (System.nanoTime() - began);
+  /** Nobody is in a group twice, so deliveries are spread more evenly than appends. */
+  private int drawMember() {
+    return members[draw(members.length)][random.nextInt(LARGE)];
   }
 
   private CompletableFuture<?> append(int user) {
