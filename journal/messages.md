@@ -54,6 +54,17 @@ Any one instant satisfies that, so a backup with an outbox archives until a mome
 
 `restore --at` pauses timers. Turning only the overdue ones into failed calls was the alternative. But one that is due a minute later deletes the same rows, and "overdue" would differ between two runs of a resumed restore.
 
+## Speed
+
+The aims were deliveries at half the peak of appends, and a p99 of 100 ms for a group of 1,000 and for timers. [The figures](../docs/performance.md#messages-and-timers) are of e02905ee.
+With 24 partitions in place of 225, deliveries were 69,000, 96,000 and 75,000 a second. So a parcel's cost matters little, and a delivery's own is the limit.
+
+On a busy machine, the worker took about 28 us for a delivery on all replicas, and 14 for an append. Reading the mark was 17% of its samples, since that searches the writes that are not yet applied.
+Remembering marks made that 10%. Writing the mark last, so that backups fetch the target's rows ahead, made it 7%. Neither showed in the rate there, which stayed at 43,000 to 50,000 on three shared cores.
+Not tried: one entry for a whole batch, which would write one mark and share a group's body. It needs a way to drop one call of an entry.
+
+The plain inbox on the memory store, before and after messages came (236dee81 and 4839cfe1), six runs each side by side: 159,000 to 189,000 writes/s, and 172,000 to 201,000.
+
 ## What went wrong
 
 - Exploration shrinks the degree to 2 on some seeds. On one of 215, a paused node lay on every path and every detour. One round of probes in 16 now dials the primary itself.
