@@ -84,6 +84,29 @@ class StoreFaultsTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "key"})
+  void theCallsOfOnePartitionWaitForTheDiskTogether(String inboxState) {
+    try (Story story =
+        Story.withSmallLog(1, "disk", "64KB", "fleet.partitions", 1, "settings.inbox_state", inboxState)) {
+      List<String> users = IntStream.range(0, 60).mapToObj(number -> "u" + number).toList();
+      users.forEach(user -> story.client.send("append", user, "for " + user).result());
+      story.run(ofSeconds(30));
+      IntStream.range(0, 3).forEach(each -> story.stop(each, Machine::kill));
+      IntStream.range(0, 3).forEach(story::start);
+      assertEquals(0, story.client.send("unread", "nobody").result());
+
+      store(story, story.primary()).slow(ofMillis(10).toNanos());
+      long start = story.world.nanos();
+      List<StoryClient.Pending> lists = users.stream().map(user -> story.client.send("list", user, 5)).toList();
+      for (int user = 0; user < users.size(); user++) {
+        assertTrue(lists.get(user).result().toString().contains("for u" + user + ","));
+      }
+      long millis = (story.world.nanos() - start) / 1_000_000;
+      assertTrue(millis >= 10 && millis < 10 * users.size() / 3, millis + " ms");
+    }
+  }
+
   @Test
   void aShortStallThatFillsTheQueueHoldsWritesBackAndCostsNoRole() {
     try (Story story = new Story(1, "settings.store", "disk", "fleet.network_mbit", 10_000)) {

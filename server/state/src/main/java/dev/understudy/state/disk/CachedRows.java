@@ -11,8 +11,12 @@ import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.rows.Words;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,6 +35,9 @@ final class CachedRows implements Groups {
 
   private static final int MOST_KEPT_READS = 64;
 
+  private static final byte[] LOWEST_KEY = {};
+  private static final byte[] HIGH_KEY = Rows.key(-1);
+
   /** A read that failed, which the service may have caught. */
   DiskStore.@Nullable Failure failure;
 
@@ -44,6 +51,7 @@ final class CachedRows implements Groups {
   /** What has been read for the running call. The cache learns it afterwards. */
   private @Nullable List<Stretch> fetched;
 
+  private boolean hasRead;
   private long fetchedBytes;
   private int nextRows = FIRST_ROWS;
 
@@ -77,6 +85,7 @@ final class CachedRows implements Groups {
 
   void afterCall() {
     mayMiss = false;
+    hasRead = false;
     nextRows = FIRST_ROWS;
     learnFetched();
   }
@@ -99,10 +108,11 @@ final class CachedRows implements Groups {
     return null;
   }
 
+  private boolean shouldMiss() {
+    return mayMiss && stored.exists() && fetches.areWorthWaitingFor();
+  }
+
   private Stretch fetch(Supplier<Stretch> read) {
-    if (mayMiss && stored.exists() && fetches.areWorthWaitingFor()) {
-      throw new Fetch(read);
-    }
     try {
       return keep(read.get());
     } catch (DiskStore.Failure e) {
@@ -121,29 +131,63 @@ final class CachedRows implements Groups {
   }
 
   /** Its partition is parked until it has ended, so nothing changes what it reads. */
-  private final class Fetch extends Miss {
-    private static final long serialVersionUID = 1;
+  @SuppressWarnings("serial") // It never leaves the process.
+  final class Fetch extends Miss {
+    final Group group;
 
-    private final transient Supplier<Stretch> read;
+    /** What the call wanted, if that was its first read and of one row. */
+    byte @Nullable [] firstKey;
+
+    boolean descends;
+
+    /** The call's own, and then the guesses. */
+    private final List<Supplier<Stretch>> reads = new ArrayList<>();
+
+    /** The hashes of the groups whose row, and the complements of those whose end, it reads. */
+    private final Set<Integer> covered = new HashSet<>();
+
     private final int rowsOfRerun = nextRows;
-    private transient @Nullable Stretch result;
+    private @Nullable Stretch[] results = {};
 
-    Fetch(Supplier<Stretch> read) {
-      this.read = read;
+    Fetch(Group group, Supplier<Stretch> read) {
+      this.group = group;
+      reads.add(read);
+    }
+
+    /** Also reads that row of a group, and its highest rows, unless the cache knows them. */
+    void expect(byte[] name, byte @Nullable [] key, boolean highest) {
+      if (reads.size() == 1) {
+        covered.add(descends ? ~group.hash() : group.hash());
+      }
+      Group other = cache.group(name);
+      if (key != null && cache.get(other, key) == RowCache.UNKNOWN && covered.add(other.hash())) {
+        reads.add(() -> stored.get(other, key));
+      }
+      if (highest && isEndUnknown(other) && covered.add(~other.hash())) {
+        reads.add(() -> stored.scan(other, LOWEST_KEY, HIGH_KEY, true, FIRST_ROWS));
+      }
     }
 
     @Override
     public void fetch(Runnable done) {
-      fetches.start(() -> result = read.get(), done);
+      results = new Stretch[reads.size()];
+      fetches.start(reads.size(), read -> results[read] = reads.get(read).get(), done);
     }
 
     @Override
     public void deliver() {
       nextRows = rowsOfRerun;
-      if (result != null) {
-        keep(result);
+      Arrays.stream(results).skip(1).filter(Objects::nonNull).forEach(cache::learn);
+      if (results[0] != null) {
+        keep(results[0]);
       }
     }
+  }
+
+  private boolean isEndUnknown(Group group) {
+    Scan scan = new Scan(group, LOWEST_KEY, HIGH_KEY, true);
+    cache.step(scan);
+    return scan.unknown() != null;
   }
 
   @Override
@@ -160,6 +204,8 @@ final class CachedRows implements Groups {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
+      boolean isFirst = !hasRead;
+      hasRead = true;
       byte[] value = cache.get(group, key);
       if (value != RowCache.UNKNOWN) {
         return value;
@@ -167,7 +213,13 @@ final class CachedRows implements Groups {
       Stretch stretch = fetchedAt(group, key, false);
       if (stretch == null) {
         byte[] own = key.clone();
-        stretch = fetch(() -> stored.get(group, own));
+        Supplier<Stretch> read = () -> stored.get(group, own);
+        if (shouldMiss()) {
+          Fetch miss = new Fetch(group, read);
+          miss.firstKey = isFirst ? own : null;
+          throw miss;
+        }
+        stretch = fetch(read);
       }
       int row = Collections.binarySearch(stretch.keys(), key, Words::compare);
       return row < 0 ? null : stretch.values().get(row).clone();
@@ -280,7 +332,13 @@ final class CachedRows implements Groups {
         byte[] high = (descending ? position : end).clone();
         int rows = nextRows;
         nextRows = Math.min(MOST_ROWS, 4 * rows);
-        stretch = fetch(() -> stored.scan(group, low, high, descending, rows));
+        Supplier<Stretch> read = () -> stored.scan(group, low, high, descending, rows);
+        if (shouldMiss()) {
+          Fetch miss = new Fetch(group, read);
+          miss.descends = descending;
+          throw miss;
+        }
+        stretch = fetch(read);
       }
       last = stretch;
       return stretch;

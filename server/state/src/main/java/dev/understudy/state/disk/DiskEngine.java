@@ -12,6 +12,7 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.rows.Miss;
 import dev.understudy.state.work.Ailment;
 import dev.understudy.state.work.Backpressure;
 import dev.understudy.state.work.WorkQueue;
@@ -346,6 +347,12 @@ public final class DiskEngine implements Engine {
 
   private final class AroundBatches implements WorkQueue.Batches {
     private final Prefetch prefetch = new Prefetch(StoredPartition::warm);
+    private final LookAhead guesses = new LookAhead();
+
+    @Override
+    public void onMissed(Miss miss, List<WorkQueue.Task> parked) {
+      guesses.extend((CachedRows.Fetch) miss, parked);
+    }
 
     @Override
     public void lookAhead(List<WorkQueue.Task> tasks, int next) {

@@ -96,6 +96,7 @@ final class Agenda {
         done.add(task);
       }
     }
+    missed.forEach(each -> batches.onMissed(each.miss, Objects.requireNonNull(each.track.parked)));
     Ended ended = new Ended(done, delayed, missed, batches.end());
     missed = new ArrayList<>(0);
     done = new ArrayList<>();
