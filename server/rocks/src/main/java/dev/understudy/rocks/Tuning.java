@@ -117,7 +117,9 @@ final class Tuning implements AutoCloseable {
 
   /** Takes what the store may use outside the heap, and the size of its disk. */
   Tuning(long memoryBytes, long diskBytes) {
-    stepBytes = Math.max(SMALLEST_STEP_BYTES, Math.min(LARGEST_STEP_BYTES, diskBytes / STEP_SHARE));
+    // A round of new tables is about half the memory, and each rewrites the first level.
+    long fittingBytes = Math.min(2 * memoryBytes, diskBytes / STEP_SHARE);
+    stepBytes = Math.max(SMALLEST_STEP_BYTES, Math.min(LARGEST_STEP_BYTES, fittingBytes));
     options.setMaxBytesForLevelBase(stepBytes).setMaxCompactionBytes(stepBytes);
     options.setTargetFileSizeBase(Math.min(options.targetFileSizeBase(), stepBytes / 8));
     cache = new LRUCache(memoryBytes / CACHE_SHARE, 2, false, INDEX_SHARE);

@@ -88,7 +88,8 @@ class StoreFaultsTest {
   @ValueSource(strings = {"store", "key"})
   void theCallsOfOnePartitionWaitForTheDiskTogether(String inboxState) {
     try (Story story =
-        Story.withSmallLog(1, "disk", "64KB", "fleet.partitions", 1, "settings.inbox_state", inboxState)) {
+        Story.withSmallLog(
+            1, "disk", "64KB", "fleet.partitions", 1, "settings.inbox_state", inboxState)) {
       List<String> users = IntStream.range(0, 60).mapToObj(number -> "u" + number).toList();
       users.forEach(user -> story.client.send("append", user, "for " + user).result());
       story.run(ofSeconds(30));
@@ -98,7 +99,8 @@ class StoreFaultsTest {
 
       store(story, story.primary()).slow(ofMillis(10).toNanos());
       long start = story.world.nanos();
-      List<StoryClient.Pending> lists = users.stream().map(user -> story.client.send("list", user, 5)).toList();
+      List<StoryClient.Pending> lists =
+          users.stream().map(user -> story.client.send("list", user, 5)).toList();
       for (int user = 0; user < users.size(); user++) {
         assertTrue(lists.get(user).result().toString().contains("for u" + user + ","));
       }
