@@ -51,6 +51,6 @@ class FailoverTimelineTest {
     }
     assertEquals(12, struck.path("decided").path("count").asInt());
     double lastCommit = struck.path("first_commit").path("last_ms").asDouble();
-    assertEquals(lastCommit, struck.path("longest_write_wait_ms").asDouble(), 30);
+    assertEquals(lastCommit, struck.path("longest_wait_ms").asDouble(), 30);
   }
 }

@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.understudy.protocol.operations.Failover;
 import dev.understudy.protocol.operations.Span;
-import dev.understudy.workload.scenario.ReportNumbers;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -52,7 +51,8 @@ public final class FaultLog {
             }
           }
           one.put("backlog_gone_ms", moments.backlogGoneMillis(from, until) - from);
-          one.put(ReportNumbers.LONGEST, moments.longestMillis(from, until));
+          // Not the name of the whole run's figure, which scripts find by searching the text.
+          one.put("longest_wait_ms", moments.longestMillis(from, until));
         });
     return all;
   }
