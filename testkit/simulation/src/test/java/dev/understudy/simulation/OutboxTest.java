@@ -9,6 +9,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.Write;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Schemas;
@@ -220,6 +221,17 @@ class OutboxTest {
 
   private static Service unableToRead(BoundService service) {
     return TimersTest.unableToRead(service, "words");
+  }
+
+  @Test
+  void theDryRunOfARecoverySaysWhatItWouldDoToMessages() {
+    try (HeapRig rig = rigOf(Post.InAStore.class, 1)) {
+      rig.nodes.get(rig.primary()).kill();
+      rig.run(20);
+      assertSays(
+          "messages",
+          rig.ask(new OperatorMessage.Recover(0, 0), OperatorMessage.Recovery.class).loss());
+    }
   }
 
   @Test
