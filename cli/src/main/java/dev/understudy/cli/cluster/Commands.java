@@ -22,6 +22,7 @@ final class Commands {
   static final String PINNED = "-Dunderstudy.pinned=true";
 
   private static final int MANY_PARTITIONS = 2_000;
+  private static final int PARTITIONS_WORTH_OPTIMIZING = 30_000;
   private static final int MANAGER_YOUNG_MB = 128;
   private static final int PARTITIONS_PER_MB = 400;
   private static final int LEAST_PAUSELESS_CORES = 4;
@@ -74,6 +75,10 @@ final class Commands {
         // What survives grows with the loops, and so do the threads that copy it.
         options.add("-XX:MaxNewSize=" + Math.max(64, 32 * launch.coresPerNode()) + "m");
       }
+    }
+    if (!isNode(place) && shape.partitions() < PARTITIONS_WORTH_OPTIMIZING) {
+      // A failure throws optimized code away, and compiling it again costs more than it saves.
+      options.add("-XX:TieredStopAtLevel=1");
     }
     if (heapMb > 0 && !isNode(place)) {
       // With so much room, few failovers meet a collection.
