@@ -19,7 +19,7 @@ Three times the old rate leaves 12 µs for a whole write, and the loop, the log 
 | One value for each group and write-back, joined by a merge operator | 0.3 keys a write for 1.3, which saves 1.7 µs | Not built. It gains only for short groups, needs a migration, and deleted rows would stay until someone read the group |
 | **Rows as before, with a larger window** | A summary row is written once in four writes | Chosen. No format changes |
 
-So only the cache is packed. A [store of whole groups](README.md) was built beside this one.
+So only the cache is packed. A store of whole groups was built beside this one.
 
 ## The cache
 
@@ -53,18 +53,37 @@ Counters gain nothing, and may lose. A node takes 0.9 GB more, and a restart rep
 
 | Option | Verdict |
 |---|---|
-| Guess the rows from the key, as before | Useless for `Store.own`, `KeyState` and a second read. Deleted |
+| Guess the rows from the key, as before | Useless for `Store.own` and for a second read, so it cannot be the only way |
 | Leave the call on its thread, and start another worker | No second run, but the emulator cannot do it |
 | **End the call with an error, fetch, and run it again** | Chosen. A call's changes are only recorded, so dropping it was already safe |
 
-The price is the service's instance, which may be half changed. One whose first call read over 64 KB is kept, and its misses block. A partition has one miss under way at a time, so a store of very few partitions reads less in parallel than the guesses did. That was not measured.
+The price is the service's instance, which may be half changed. One whose first call read over 64 KB is kept, and its misses block.
 Handing a read to a thread costs more than one from the page cache, so calls wait aside only while the process really reads the disk.
+
+### Far more users than the cache holds
+
+The store of whole groups took three times the writes of this one with 150,000 inboxes of 40 and a cache of a tenth of them. The profile showed a node that was not even busy:
+a partition had one miss under way at a time, each a round trip through the loop, and calls waited for seconds. So the guesses came back, as additions to a real miss's fetch.
+
+That case on three nodes of **one** core, on a machine with a load average of 65 to 190, one run each, 12 to 22 s after the preload:
+
+| | Writes/s | p99, ms | µs a write | Of that, readers |
+|---|---|---|---|---|
+| One miss at a time | 6,600 to 8,800 | 840 to 2,600 | 78 | 15 |
+| **Guesses for the calls behind, and a first level that follows the memory** | 11,700 to 18,000 | 250 to 510 | 52 | 20 |
+| Also a dropped page's summary row stays, and small pages age slowly (d1ca47bd) | 13,000 to 18,700 | 260 to 510 | 50 | 15 |
+
+The first run had the busiest machine. After a restart, with a load that began anew, the guesses alone gave 24,000 to 35,000 against 25,000 to 33,000, so their gain is not established by these runs;
+`StoreFaultsTest` shows it for a disk of 10 ms. The last row was not kept: the worker lost what the readers gained, and a backup's small pages displaced rows that were read.
+
+What is left is RocksDB's own: of the readers' 20 µs, gets take 8.4 and scans 9.9, and under half of that is reading blocks. A cold list is a get and then an iterator over every sorted run.
+**The comparison has not been repeated**, and nothing here suggests that the gap is closed.
 
 ## Compaction and space
 
 Universal compaction took 1.8 µs a write where levels with a first of 512 MB took 3.3 to 5.2. It was not kept: it merges the whole store at once, so half of each disk would have to stay free, and it cannot compact a range,
 which is how a replica's space comes back. Merging tiers slice by slice through `compactFiles` was designed and dropped, since a small run of tombstones is one file that spans the store.
-The first level is now a 64th of the disk, up to 2 GB, so a smaller store has one level and behaves much like universal. A store of 5 GB writes about 11 bytes for one of payload by arithmetic, so **7 is missed there**.
+The first level is now twice the worker's memory, up to a 64th of the disk and 2 GB, so a smaller store has one level and behaves much like universal. A store of 5 GB writes about 11 bytes for one of payload by arithmetic, so **7 is missed there**.
 
 RocksDB frees deleted rows only as further writes push them down. `Sweeper` compacts deleted ranges, and the whole store at a period that costs 1 MB/s. Deleting whole files in a range would be quicker,
 but can take the tombstone and leave rows under it.
