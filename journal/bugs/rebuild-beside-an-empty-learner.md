@@ -1,6 +1,6 @@
 # A rebuild counts an empty learner as lost
 
-**Found by** exploration. Seeds 1200009966, 1200032932 and 1200048359 break the check of retention: "is intact, yet lost".
+**Found by** exploration. Seeds 1200009966, 1200032932 and 1200048359 break the check of retention: "is intact, yet lost". So did seed 2305, later.
 
 **Cause.** A learner becomes a doubted voucher before it has stored anything of the partition. Then the managers are rebuilt. A node's inventory calls a partition
 intact only if the node stores a configuration of it, so `RebuiltState` marks that voucher as lost. By the [rule for witnesses](../one-rule-for-witnesses.md),

@@ -8,6 +8,14 @@ Half a second later the recovery makes the replaced entry the floor. No log cont
 
 **Effect.** The partition has no primary. No checker saw a loss. A second `recover` should name a floor that exists, but that was not tried.
 
-**Not fixed.** The recovery should be refused if a term has opened since the answers were given.
+**Fix.** A recovery rests only on answers that no primary can have outdated. If the partition had a live primary or a new term while its nodes were asked,
+the managers end the term, appoint nobody, and ask again. Each node gets that configuration before the question, so it refuses every older term by the time it answers.
+The second answers must meet the dry run like the first. This happens only where the partition would have been forced before, and takes another 0.5 s.
 
-**Test.** `OpenSeedsTest.aRecoveryThatRacesATakeoverEndsWithAPrimary` is expected to fail.
+**Options.** Refusing whenever the term has changed was the first idea, and is wrong twice. The takeover in this seed began before the question and kept its term.
+And the managers try one primary after another in a stuck partition, so its recovery would often be refused. Asking again without ending the term only
+shortens the race to the time of a commit.
+
+**Limit.** Managers that [may be old images](../../docs/managers.md#managers-that-may-be-old-images) must not end the term of a partition whose nodes they have not heard. They only ask again, which leaves that short race.
+
+**Test.** `RecoverBesideATakeoverTest`. The seed stopped meeting the bug before it was fixed.

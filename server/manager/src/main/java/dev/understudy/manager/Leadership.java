@@ -80,7 +80,7 @@ final class Leadership implements NodeLinks.Listener {
     departures = new Departures(state, agenda, fleet);
     Builds builds = new Builds(state, fleet, raft, options.id(), env.buildLevel());
     builds.watch(agenda, planner);
-    operations = new Operations(state, agenda, fleet, planner, raft, builds);
+    operations = new Operations(state, agenda, fleet, planner, pusher, raft, builds);
     debts = new Debts(state, fleet, operations.view());
     statuses = new StatusQueue(agenda, status);
     stragglers = new Stragglers(env, options.address(), raft, state, planner::onSeated);

@@ -6,21 +6,12 @@ import dev.understudy.simulation.explore.Explorer;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failures from exploration, as drawn. A change of timing can hide one without mending it. */
 class OpenSeedsTest {
   @Test
   void aTimerSetByARunThatARecoveryBringsBackIsNotBlamed() {
     assertHold(1_200_019_262, 1_200_035_530, 1_300_000_317);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the recovery's floor is an entry that the takeover has replaced",
-      withExceptions = AssertionError.class)
-  void aRecoveryThatRacesATakeoverEndsWithAPrimary() {
-    assertHold(1_200_006_903);
   }
 
   private static void assertHold(long... seeds) {

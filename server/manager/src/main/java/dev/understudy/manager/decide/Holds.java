@@ -15,7 +15,10 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** Keeps a partition as it is while the managers' doubts wait for one of its nodes. */
+/**
+ * Keeps a partition as it is while the managers' doubts wait for one of its nodes, or a recovery
+ * asks what they hold.
+ */
 final class Holds {
 
   private final ClusterState state;
@@ -28,6 +31,9 @@ final class Holds {
   private final Map<Integer, Set<Integer>> heldFor = new TreeMap<>();
   private final Map<Integer, Proposal> parked = new TreeMap<>();
   private final Map<Integer, List<Member>> parkedCopies = new TreeMap<>();
+
+  /** How many recoveries keep each partition from having a primary. */
+  private final Map<Integer, Integer> stilled = new TreeMap<>();
 
   private final Consumer<Proposal> resume;
 
@@ -45,7 +51,7 @@ final class Holds {
 
   /** Whether no partition is held, or has anything left from that. */
   boolean areNone() {
-    return !state.doubts().awaitsAnyone() && parkedCopies.isEmpty();
+    return !state.doubts().awaitsAnyone() && parkedCopies.isEmpty() && stilled.isEmpty();
   }
 
   /** If it is, it is reviewed when that may have changed. */
@@ -56,7 +62,25 @@ final class Holds {
         return true;
       }
     }
-    return false;
+    return stilled.containsKey(partition);
+  }
+
+  /** Ends the partition's term, unless the managers' doubts forbid it, and begins no other. */
+  void still(int partition, Round round) {
+    if (!isHeld(partition)) {
+      round.draft(partition).vacate();
+    }
+    stilled.merge(partition, 1, Integer::sum);
+  }
+
+  void release(int partition) {
+    stilled.computeIfPresent(partition, (unused, count) -> count == 1 ? null : count - 1);
+    reconsider(partition);
+  }
+
+  private void reconsider(int partition) {
+    agenda.review(partition);
+    Stream.ofNullable(parked.remove(partition)).forEach(resume);
   }
 
   void park(Proposal proposal) {
@@ -128,11 +152,7 @@ final class Holds {
     if (awaits(node)) {
       heard.add(node);
       round.batch.heard.add(node);
-      for (int partition : Objects.requireNonNullElse(heldFor.remove(node), Set.<Integer>of())) {
-        agenda.review(partition);
-
-        Stream.ofNullable(parked.remove(partition)).forEach(resume);
-      }
+      Objects.requireNonNullElse(heldFor.remove(node), Set.<Integer>of()).forEach(this::reconsider);
     }
   }
 }

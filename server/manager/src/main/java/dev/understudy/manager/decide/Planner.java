@@ -364,6 +364,21 @@ public final class Planner {
         });
   }
 
+  /**
+   * Leaves the partitions without a primary until {@link #release}, and calls back once they are.
+   */
+  public void still(List<Integer> partitions, Runnable then) {
+    submit(
+        round -> {
+          partitions.forEach(partition -> holds.still(partition, round));
+          round.afterCommit.add(then);
+        });
+  }
+
+  public void release(List<Integer> partitions) {
+    partitions.forEach(holds::release);
+  }
+
   public void force(Restart restart) {
     submit(round -> Overrides.force(round.draft(restart.partition()), restart, holds, facts));
   }

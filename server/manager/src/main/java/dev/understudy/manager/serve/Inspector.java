@@ -25,12 +25,14 @@ final class Inspector {
   private final Agenda agenda;
   private final Fleet fleet;
   private final Planner planner;
+  private final Pusher pusher;
   private final List<Map<Integer, Inspection>> inspecting = new ArrayList<>();
 
   /** For each partition, the nodes that may hold a forgotten history of it, named or not. */
   private final Map<Integer, Set<Integer>> keepers = new TreeMap<>();
 
-  Inspector(ClusterState state, Agenda agenda, Fleet fleet, Planner planner) {
+  Inspector(ClusterState state, Agenda agenda, Fleet fleet, Planner planner, Pusher pusher) {
+    this.pusher = pusher;
     this.planner = planner;
     this.state = state;
     this.agenda = agenda;
@@ -53,7 +55,8 @@ final class Inspector {
       for (int node : asked) {
         NodeView view = fleet.find(node);
         NodeLink link = view == null ? null : fleet.link(view);
-        if (link != null) {
+        if (view != null && link != null) {
+          pusher.hurry(view);
           link.send(new ReportMessage.Inspect(partition));
         }
       }

@@ -37,14 +37,20 @@ public final class Operations {
   private final RestartTurns turns;
 
   public Operations(
-      ClusterState state, Agenda agenda, Fleet fleet, Planner planner, Raft raft, Builds builds) {
+      ClusterState state,
+      Agenda agenda,
+      Fleet fleet,
+      Planner planner,
+      Pusher pusher,
+      Raft raft,
+      Builds builds) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
     this.planner = planner;
     this.raft = raft;
     view = new StatusView(state, raft, fleet, planner, builds);
-    inspector = new Inspector(state, agenda, fleet, planner);
+    inspector = new Inspector(state, agenda, fleet, planner, pusher);
     recoveries = new Recoveries(state, agenda, fleet, planner, view, inspector);
     forgotten = new ForgottenHistories(state, planner, inspector);
     writeOffs = new WriteOffs(state, agenda, fleet, planner, view);

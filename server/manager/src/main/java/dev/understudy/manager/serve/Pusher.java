@@ -233,6 +233,15 @@ public final class Pusher implements Planner.Replies {
     }
   }
 
+  /**
+   * Sends the node what waits for it, so that it knows of that before any question that follows.
+   */
+  void hurry(NodeView view) {
+    if (outbox(view.node()).changed != null) {
+      flush(view);
+    }
+  }
+
   private void drainLater() {
     agenda.after(agenda.hasBacklog() ? BACKLOG_PAUSE_NANOS : 0, this::drain);
   }

@@ -15,8 +15,11 @@ import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Stream;
 
 /**
  * Forced recovery: asks the live nodes what they hold, says what would be lost, and only then acts.
@@ -180,10 +183,58 @@ final class Recoveries {
         found -> {
           if (accepted == 0) {
             planner.afterFreshCommit(() -> then.accept(found, offer(found)));
+          } else if (found.stream()
+              .anyMatch(each -> mayForce(each, accepted) && mayBeOutdated(each))) {
+            forceWhileStill(found, accepted, latest -> then.accept(latest, accepted));
           } else {
             force(found, accepted, FORCE_ATTEMPTS, () -> then.accept(found, accepted));
           }
         });
+  }
+
+  /**
+   * A takeover may replace the entry with which a log ended when it was inspected, and no term
+   * could begin if that were the floor. So the nodes are asked again, while their partitions have
+   * no primary.
+   */
+  private void forceWhileStill(
+      List<Inspection> found, long accepted, Consumer<List<Inspection>> then) {
+    List<Integer> due =
+        found.stream()
+            .filter(each -> mayForce(each, accepted))
+            .map(each -> each.config.partition())
+            .toList();
+    planner.still(
+        due,
+        () ->
+            inspector.inspect(
+                due,
+                afresh ->
+                    force(
+                        afresh,
+                        accepted,
+                        FORCE_ATTEMPTS,
+                        () -> {
+                          planner.release(due);
+                          then.accept(updated(found, afresh));
+                        })));
+  }
+
+  /** Whether a primary may have been at work since the inspection began. */
+  private boolean mayBeOutdated(Inspection found) {
+    Config config = state.config(found.config.partition());
+    NodeView primary = fleet.find(config.primary().node());
+    return config.term() != found.config.term()
+        || (primary != null
+            && ((primary.health().isAlive() && primary.life().equals(config.primary()))
+                || hasJustChanged(primary)));
+  }
+
+  private static List<Inspection> updated(List<Inspection> found, List<Inspection> afresh) {
+    Map<Integer, Inspection> latest = new TreeMap<>();
+    Stream.concat(found.stream(), afresh.stream())
+        .forEach(each -> latest.put(each.config.partition(), each));
+    return List.copyOf(latest.values());
   }
 
   private long offer(List<Inspection> found) {
@@ -225,11 +276,13 @@ final class Recoveries {
 
   /** A node that came too late to be inspected may hold more, and may be about to serve it. */
   private boolean hasSomeoneReturned(Inspection found) {
-    long sinceNanos = agenda.now() - 2 * Inspector.INSPECTION_NANOS;
     return found.absent().stream()
         .map(fleet::find)
-        .anyMatch(
-            node -> node != null && node.health().isAlive() && node.changedNanos() > sinceNanos);
+        .anyMatch(node -> node != null && node.health().isAlive() && hasJustChanged(node));
+  }
+
+  private boolean hasJustChanged(NodeView node) {
+    return node.changedNanos() > agenda.now() - 2 * Inspector.INSPECTION_NANOS;
   }
 
   /** For an empty start, one of the partition's own nodes if it can be, or else the emptiest. */
