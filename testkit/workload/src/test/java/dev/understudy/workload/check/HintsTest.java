@@ -1,6 +1,7 @@
 package dev.understudy.workload.check;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -45,6 +46,47 @@ class HintsTest {
     assertTrue(finding != null && finding.certain());
   }
 
+  @Test
+  void onePassExplainsASoundHistoryByItsTrueOrder() {
+    for (long seed = 1; seed <= 200; seed++) {
+      Histories histories = new Histories();
+      histories.unknown = 0.2;
+      List<Request> requests = histories.make(seed);
+      assertTrue(inOnePass(histories, requests), "seed " + seed);
+    }
+  }
+
+  @Test
+  void onePassAcceptsNothingThatTheSearchRejects() {
+    int rejected = 0;
+    for (int seed = 1; seed <= 3000; seed++) {
+      Histories histories = new Histories();
+      histories.unknown = 0.1;
+      histories.delay = histories.jitter = 1 + seed % 7 * 500;
+      int step = 5 + seed % 20;
+      switch (seed % 3) {
+        case 0 -> histories.lose = step;
+        case 1 -> histories.twice = step;
+        default -> histories.stale = step;
+      }
+      List<Request> requests = histories.make(seed);
+      Finding finding = new InboxJudge(histories.keep).judge(requests);
+      if (finding != null && finding.certain()) {
+        rejected++;
+        assertFalse(inOnePass(histories, requests), "seed " + seed);
+        // The hint that best hides a stale read puts the write that it missed after it.
+        histories.tookEffectNanos.put("r" + (step - 1), requests.get(step).endNanos() + 1);
+        assertFalse(inOnePass(histories, requests), "seed " + seed + " with a false hint");
+      }
+    }
+    assertTrue(rejected > 1500, rejected + " rejected");
+  }
+
+  private static boolean inOnePass(Histories histories, List<Request> requests) {
+    return HintedOrder.explainsAll(
+        requests, hintsOf(histories), Reruns.unknown(histories.service()));
+  }
+
   private static Histories manyUnknown() {
     Histories histories = new Histories();
     histories.requests = 2000;
@@ -54,12 +96,14 @@ class HintsTest {
   }
 
   private static List<Request> hinted(Histories histories, List<Request> requests) {
-    Hints truth =
-        request ->
-            histories.tookEffectNanos.containsKey(request.id())
-                ? OptionalLong.of(histories.tookEffectNanos.get(request.id()))
-                : OptionalLong.empty();
-    return HintedOrder.narrow(requests, truth, Reruns.unknown(histories.service()));
+    return HintedOrder.narrow(requests, hintsOf(histories), Reruns.unknown(histories.service()));
+  }
+
+  private static Hints hintsOf(Histories histories) {
+    return request ->
+        histories.tookEffectNanos.containsKey(request.id())
+            ? OptionalLong.of(histories.tookEffectNanos.get(request.id()))
+            : OptionalLong.empty();
   }
 
   private static Hints at(long nanos) {
