@@ -2,6 +2,7 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.service.Dropped;
 import dev.understudy.service.KeptMessage;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.state.machine.Deliver;
@@ -99,7 +100,18 @@ public final class MessagesOnce {
       if (message != null) {
         add(followed.ran, message);
       }
+      if (isDroppedForBacklog(each) && !followed.hasBeenFull && !followed.hasForked) {
+        verdicts.broken(
+            RULE, partition, "entry " + entry.index() + " blames a backlog that was never full");
+      }
     }
+  }
+
+  private static boolean isDroppedForBacklog(Entry write) {
+    byte[] result = write.effect() == null ? null : write.effect().result();
+    return result != null
+        && Dropped.is(result)
+        && new String(result, StandardCharsets.UTF_8).contains(Dropped.BY_BACKLOG);
   }
 
   /** The message whose call a command makes, at its arrival or after it was put off. */
