@@ -31,7 +31,7 @@ class RecoverBesideATakeoverTest {
     try (Story story = story(seed)) {
       Cast cast = leaveALoneOpening(story);
       StoryOperator operator = new StoryOperator(story);
-      Recover accept = dryRun(story, operator, cast);
+      Recover accept = dryRun(operator, cast);
       beginATakeoverThatWaits(story, cast);
 
       Seen opens = Seen.became(Activity.LEADING).on(story.node(cast.former));
@@ -57,7 +57,7 @@ class RecoverBesideATakeoverTest {
     try (Story story = story(seed)) {
       Cast cast = leaveALoneOpening(story);
       StoryOperator operator = new StoryOperator(story);
-      Recover accept = dryRun(story, operator, cast);
+      Recover accept = dryRun(operator, cast);
       beginATakeoverThatWaits(story, cast);
 
       assertTrue(operator.ask(accept, Recovery.class).done());
@@ -104,7 +104,7 @@ class RecoverBesideATakeoverTest {
     story.world.cutOneWay(List.of(story.node(cast.former)), List.of(story.node(cast.standIn)));
   }
 
-  private static Recover dryRun(Story story, StoryOperator operator, Cast cast) {
+  private static Recover dryRun(StoryOperator operator, Cast cast) {
     Recovery offer = operator.ask(new Recover(0, 0), Recovery.class);
     assertEquals(cast.former, offer.source());
     return new Recover(0, offer.version());
