@@ -376,3 +376,40 @@ A model that wrote none of these changes read them. It found no changed test tha
 These fixes were undone, once each, and their tests failed: the wait for a lost witness, the wait after a rebuild with no manager left, incarnations, going on from what was loaded, dropping a write that cannot be saved, logging a large state, naming the jar that ran a log, an id on every write, telling no unsettled failure, and starting nothing behind one.
 
 Not read: most new tests, and the product's changes beyond excerpts. The model's changes were read in part, and not run.
+
+## Since 041f1554
+
+A model that wrote none of these changes read them, through b6e762a4. It found none that hides a loss or a wrong answer of the inbox. The looser checks all concern
+features that are new: messages, and reads of the clock.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| The history's check excuses a write that is dropped for a full backlog | **It was too wide, and is narrowed.** Nothing asked whether a backlog was full. `MessagesOnce` now objects if none of that partition's has ever been. |
+| A read that asks the `Clock` is not judged | **Looser.** Its whole answer passes, even a stale one, and its key is not counted as undecided. Such a read used to fail as a misuse, so no service has lost a check. |
+| P4 is not demanded of a write in a partition whose backlog has been full, in a run with a fault | **Wider than the rule.** It excuses every write of that partition, at any time in the run. Reads, and the rule that a partition must commit, are still judged. Only services with an outbox are affected. |
+| A timer's or message's call that throws is left out of the history | **Looser** for a user's service: the model no longer has to throw the same. For the inbox, the alarm of that drop now fails the run. |
+| Outside the emulator, no finding on a service with an outbox is certain | **Looser,** and reported as undecided. A real history does not hold the deliveries. |
+| `ReplayRulesTest` lets `Coroutine` use a thread | **Looser, and right.** It runs only while the loop waits, and `ApplicationTest` replays a seed. |
+| Exploration | Seeds that end in 92 to 94 now fill disks in place of a storm, and others gain upgrades, zones, events or messages. So an old seed may not stand for its old scenario. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `HintedOrder.explainsAll` accepts a busy key in one pass | **Sound.** It can only accept. Each write is placed within its own time, and each read at its start or at a write before its end. It had no test of its own, so `HintsTest` now holds it against the search on 3,000 histories with a lost, doubled or stale request, with true and false hints. It keeps one instance of the service, so unlike the search it does not test saving and loading. |
+| `RecoverTest`'s source that is damaged at the last moment gets more bad blocks and spread writes | **As strict,** though its workload changed after it failed. What failed was its proof that the damage had been met. It runs eight seeds for three. |
+| `ManagerEvidenceTest` and `RebuildTroublesTest` keep the old nodes from an empty cluster | **As strict.** A new veto would otherwise act before the guard that each tests. |
+| `ReadinessTest`'s new group waits for `awaitsFounders` | **As strict together with** `InitLeftOnTest`, which demands readiness in turn of whole managers, with nodes. |
+| `SharedLogTest` tells the idle log of the full disk itself | **As strict together with** `DiskSpaceTest`, which gives no such help. |
+| `StoreFaultsTest` and `WorkersTest` list 40 messages for 5 | **As strict.** Five are now cached, and each still asserts that the read hangs. |
+| `TakeoverTest`, `LastDiskTest`, `DeadlineTest`, the seeds of timers, the model | **Stricter.** The old cases remain, and marks are gone. |
+| `OverloadScenariosTest` and `RestoredManagersTest` | Still marked. Each was changed to keep showing its bug. |
+| `Alarms` on failed and put-off calls | **Stricter.** They were always excused. |
+| `LookAheadTest`, `ReadAheadTest` | Deleted with what they tested. |
+| The rest | Names, arguments and limits that the product has changed. |
+
+The three stories with a new set-up fail when their fixes are undone, as do those of the three moved bugs of timers and of the lost fetch. `checks/planted/guards` runs them all.
+
+Not read by anyone else: the narrowed check of backlogs, and `RecoverBesideATakeoverTest`, which replaces a marked seed that no longer met its bug. The model's changes were read and not run.
