@@ -9,6 +9,8 @@
 | Writes' p99, ms | 124; 90; 97 | 166; 136; 179 |
 | Reconfigurations | 83,218; 83,041; 97,568 | 65,915; 66,182; 66,055 |
 
-**Cause.** Not traced. Each new run reports 47,000 to 53,000 refusals for overload, so clients may back off from a successor that is only working off its backlog. Configurations are now also applied in slices, and compactions run at normal priority.
+**Cause.** A node took 128 configurations a turn, whatever the turn's length and whoever waited. Removing the refusals or lowering the compactions' priority gained nothing.
 
-**Not fixed.** Time each of the three by itself.
+**Fix.** See [A failover among thousands of partitions](../dense-failover.md).
+
+**Tests.** `DenseFailoverTest` and `ManyRolesTest`.
