@@ -45,10 +45,6 @@ final class Farewell extends SimpleChannelInboundHandler<ByteBuf> {
     channel.config().setAutoRead(true);
   }
 
-  boolean hasDroppedInput() {
-    return droppedBytes > 0;
-  }
-
   /** Whether the kernel has all replies. */
   boolean isAllWritten() {
     return allWritten;
