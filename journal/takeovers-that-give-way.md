@@ -40,7 +40,7 @@ Old seed 7300464132 is `ManagerEvidenceTest.aRestoredManagerGivesTheOtherSideOfA
 
 ## Wrong guesses
 
-- For 30918231 we blamed a batch that is mended in memory, and landed that. The guard passed with the fix out, which is how we found the real cause.
+- For 30918231 we blamed a batch that is mended in memory, and committed a fix for that. The guard passed with the fix out, which is how we found the real cause.
 - A node that waits to register first said so every 2 s. Such a word lapses after 1.5 s, so a patient follower never acted on it (47085856).
 - A shorter limit for every disk that hangs suddenly broke the test in which all syncs take 5 s.
 - Three versions of the story for the copy passed with the fix out. A full disk does not stop a preallocated log, and with the memory store the copy was not ahead of the log.
