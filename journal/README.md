@@ -77,6 +77,8 @@ One file for each design decision: the problem, the options tried with their num
 - [One write path](one-write-path.md)
 - [Events, cursors and watches](events-and-watches.md)
 - [Messages between keys](messages.md)
+- [Rows cached by group, outside the heap](row-cache.md)
+- [A disk store of our own, which was not taken](store-of-runs.md)
 
 ## The cost of a write
 

@@ -18,6 +18,7 @@
         <include>bin/*.options</include>
         <include>deploy/**</include>
         <include>docs/**</include>
+        <include>examples/chat/src/main/**</include>
         <include>examples/wallet/pom.xml</include>
         <include>examples/wallet/src/**</include>
         <include>scenarios/**</include>
