@@ -12,4 +12,4 @@ With this one alarm taken out, the first two seeds pass, and read every key back
 
 **Not fixed.** A node that stores nothing may also have lost what it had acknowledged. To count it as an answer, the rebuild needs proof that it has not.
 
-**Test.** `RebuildBesideAnEmptyLearnerTest`, which is expected to fail.
+**Tests.** `RebuildBesideAnEmptyLearnerTest` has a seed and a story, both expected to fail. In the story a manager is left and every node has its disk, so this is the only reason to wait.
