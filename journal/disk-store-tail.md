@@ -73,12 +73,12 @@ save perhaps 4%, by the profile, and would make each takeover apply seconds of w
 I do not know what the first one met. Its load generator had a heap that could grow from 16 to 60 GB into untouched memory, and the second a fixed one. The rule that moves primaries off a saturated node changed in between,
 and each move leaves the receiver with no windows. It could also have been the disk. The first build did not fall behind in 190 s on the busy machine.
 
-Offered 90,000 writes/s from a cold start, the nodes took 30 s to work off a backlog of 5 s, while every group's first scans went to RocksDB. The seconds' p99s were then 21 to 97 ms.
+Offered 90,000 writes/s from a cold start, the nodes took 30 s to work off a backlog of 5 s, while every group's first scans went to RocksDB. The seconds' p99s were then 21 to 97 ms. Its 40 s gave 95,215 writes/s, and a longest wait of 5.4 s.
 
 ## Beside JRaft
 
 Before this work, six rounds gave JRaft 25,005 to 33,348 writes/s and Understudy 47,466 to 87,460: ratios of 2.40, 2.39, 2.06, 1.90, 2.63 and 1.48.
-[Now](../docs/performance.md#the-disk-store-beside-jraft) they are 3.1 to 3.6, on another machine. In two more rounds my script cut off JRaft's figure, and Understudy gave 104,456 and 121,016.
+[Now](../docs/performance.md#many-users-beside-jraft-and-cassandra) they are 3.1 to 3.6, on another machine. In two more rounds my script cut off JRaft's figure, and Understudy gave 104,456 and 121,016.
 The first of those moved 62 primaries during its preload. With 2,048 in flight on the quiet machine, one loop gave 126,129 on disk at a p99 of about 37 ms, and two loops 138,769 on tmpfs at about 52.
 
 ## Wrong guesses
@@ -90,6 +90,9 @@ The first of those moved 62 primaries during its preload. With 2,048 in flight o
 
 A pinned node's heap is 1 GB a core, not half of one. With 7,200 partitions and 500,000 users, at 22,500 writes/s, G1 pauses for 55 ms every 7 s (70 ms with the old promotion), and the p99 is 58 ms.
 There workers spend a third of their time opening iterators for lists, and a quarter writing back. A filter on groups would let a scan skip most tables, but RocksDB's Java interface has only prefixes of fixed length.
+
+Single runs on a busy machine gave, in writes/s (p99, ms): queues 115,436 (22), counters 185,571 (29), conversations 64,450 (23), 500,000 inboxes of 3 messages 82,655 (71),
+and 7,527 (25) for 200,000 inboxes of 40 that were drawn evenly, kept out of the page cache and offered 10,000 calls a second.
 
 At 50,000 calls a second on a busy machine, the build before the throttle and the promotion and the one after ran in turn, three times. Longest waits, in ms:
 

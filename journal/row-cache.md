@@ -19,7 +19,7 @@ Three times the old rate leaves 12 µs for a whole write, and the loop, the log 
 | One value for each group and write-back, joined by a merge operator | 0.3 keys a write for 1.3, which saves 1.7 µs | Not built. It gains only for short groups, needs a migration, and deleted rows would stay until someone read the group |
 | **Rows as before, with a larger window** | A summary row is written once in four writes | Chosen. No format changes |
 
-So only the cache is packed. A store of whole groups was built beside this one.
+So only the cache is packed. [A store of whole groups](store-of-runs.md) was built beside this one.
 
 ## The cache
 
