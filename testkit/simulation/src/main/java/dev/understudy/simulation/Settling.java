@@ -100,7 +100,12 @@ final class Settling {
   private void awaitReaders(EventReaders all) {
     world.deliverKeyed();
     IntPredicate owed = circumstances::canCommit;
-    world.runUntil(() -> mustStop() || all.objection(owed) == null, LIMIT);
+    BooleanSupplier isOver = () -> mustStop() || all.objection(owed) == null;
+    long endNanos = world.nanos() + LIMIT.toNanos();
+    // The readers' last notes arrive as a run ends, and may undo what ended it.
+    while (!isOver.getAsBoolean() && world.nanos() < endNanos) {
+      world.runUntil(isOver, Duration.ofNanos(endNanos - world.nanos()));
+    }
     String objection = mustStop() ? null : all.objection(owed);
     if (objection != null && wasAllOwed()) {
       watch.verdicts.broken(EventsInOrder.RULE, -1, objection);
