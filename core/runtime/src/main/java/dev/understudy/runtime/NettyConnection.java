@@ -369,7 +369,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     for (int length; isListening() && (length = small.wholeFrameAt(at, count)) >= 0; ) {
       receiver.onFrame(small.received, at + Integer.BYTES, length);
       at += Integer.BYTES + length;
-      postponeIfLate(at < count);
+      postponeIfLate(count - at);
     }
     if (at < count && !closed && ending == null) {
       unread =
@@ -416,7 +416,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       unread.skipBytes(Integer.BYTES).readBytes(frame, 0, length);
       stopWaitingForFirstFrame();
       receiver.onFrame(frame, 0, length);
-      postponeIfLate(unread != null && unread.isReadable());
+      postponeIfLate(unread == null ? 0 : unread.readableBytes());
     }
     keepUnfinishedFrame();
     if (reading && !postponed && ending != null && !closed && !loop.isStopped()) {
@@ -426,8 +426,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  private void postponeIfLate(boolean hasMore) {
-    if (hasMore && network.budget.isTurnLong()) {
+  private void postponeIfLate(int leftBytes) { if (leftBytes > 0 && network.budget.isTurnLong()) { network.budget.onPostponed(sizes.isRationed() ? leftBytes : 0);
       postponed = true;
       updateInterest();
       loop.atEndOfTurn(() -> loop.execute(this::resume));

@@ -26,6 +26,7 @@ final class ReadBudget {
   private int crowd = 1;
   private boolean endDue;
   private int spentBytes;
+private int postponedBytes;
   private long heldBytes;
   private long turnStartNanos;
 
@@ -63,7 +64,10 @@ final class ReadBudget {
     endTurnSoon();
   }
 
-  /** See {@link Network#LONG_TURN_NANOS}. */
+  /** What a long turn leaves of a client's frames is part of the next turn's ration. */
+void onPostponed(int bytes) { postponedBytes += bytes; }
+
+/** See {@link Network#LONG_TURN_NANOS}. */
   boolean isTurnLong() {
     return System.nanoTime() - turnStartNanos >= Network.LONG_TURN_NANOS;
   }
@@ -83,7 +87,7 @@ final class ReadBudget {
       waiting.remove().onCalled(crowded);
     }
     hungry = 0;
-    spentBytes = 0;
+    spentBytes = postponedBytes; postponedBytes = 0;
     endDue = false;
     if (!waiting.isEmpty()) {
       loop.execute(this::endTurnSoon);

@@ -1,5 +1,7 @@
 package dev.understudy.runtime;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.understudy.runtime.Loops.next;
 import static dev.understudy.runtime.Loops.on;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -246,8 +248,9 @@ class NetworkTest {
     assertEquals(100, next(afterFirstTurn));
   }
 
-  @Test
-  void floodingClientsShareOneBoundedRationPerTurn() throws Exception {
+  @ParameterizedTest
+@ValueSource(booleans = {false, true})
+void floodingClientsShareOneBoundedRationPerTurn(boolean stalls) throws Exception {
     int clients = 100;
     int framesEach = 2000;
     RealEnvironment server = loops.start(address);
@@ -262,7 +265,8 @@ class NetworkTest {
             if (turnBytes[0] == 0) {
               server.atEndOfTurn(() -> turnBytes[0] = 0);
             }
-            turnBytes[0] += length;
+            if (stalls && left.get() % (clients * framesEach / 20) == 0) { LockSupport.parkNanos(Network.LONG_TURN_NANOS); }
+turnBytes[0] += length;
             turnBytes[1] = Math.max(turnBytes[1], turnBytes[0]);
             if (left.decrementAndGet() == 0) {
               busiestTurnBytes.complete(turnBytes[1]);
