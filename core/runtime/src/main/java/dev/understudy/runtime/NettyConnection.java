@@ -426,7 +426,9 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     }
   }
 
-  private void postponeIfLate(int leftBytes) { if (leftBytes > 0 && network.budget.isTurnLong()) { network.budget.onPostponed(sizes.isRationed() ? leftBytes : 0);
+  private void postponeIfLate(int leftBytes) {
+    if (leftBytes > 0 && network.budget.isTurnLong()) {
+      network.budget.onPostponed(sizes.isRationed() ? leftBytes : 0);
       postponed = true;
       updateInterest();
       loop.atEndOfTurn(() -> loop.execute(this::resume));

@@ -26,7 +26,7 @@ final class ReadBudget {
   private int crowd = 1;
   private boolean endDue;
   private int spentBytes;
-private int postponedBytes;
+  private int postponedBytes;
   private long heldBytes;
   private long turnStartNanos;
 
@@ -65,9 +65,11 @@ private int postponedBytes;
   }
 
   /** What a long turn leaves of a client's frames is part of the next turn's ration. */
-void onPostponed(int bytes) { postponedBytes += bytes; }
+  void onPostponed(int bytes) {
+    postponedBytes += bytes;
+  }
 
-/** See {@link Network#LONG_TURN_NANOS}. */
+  /** See {@link Network#LONG_TURN_NANOS}. */
   boolean isTurnLong() {
     return System.nanoTime() - turnStartNanos >= Network.LONG_TURN_NANOS;
   }
@@ -87,7 +89,8 @@ void onPostponed(int bytes) { postponedBytes += bytes; }
       waiting.remove().onCalled(crowded);
     }
     hungry = 0;
-    spentBytes = postponedBytes; postponedBytes = 0;
+    spentBytes = postponedBytes;
+    postponedBytes = 0;
     endDue = false;
     if (!waiting.isEmpty()) {
       loop.execute(this::endTurnSoon);

@@ -1,7 +1,5 @@
 package dev.understudy.runtime;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.understudy.runtime.Loops.next;
 import static dev.understudy.runtime.Loops.on;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -38,6 +36,8 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NetworkTest {
   @AutoClose private final Loops loops = new Loops();
@@ -249,8 +249,8 @@ class NetworkTest {
   }
 
   @ParameterizedTest
-@ValueSource(booleans = {false, true})
-void floodingClientsShareOneBoundedRationPerTurn(boolean stalls) throws Exception {
+  @ValueSource(booleans = {false, true})
+  void floodingClientsShareOneBoundedRationPerTurn(boolean stalls) throws Exception {
     int clients = 100;
     int framesEach = 2000;
     RealEnvironment server = loops.start(address);
@@ -265,8 +265,10 @@ void floodingClientsShareOneBoundedRationPerTurn(boolean stalls) throws Exceptio
             if (turnBytes[0] == 0) {
               server.atEndOfTurn(() -> turnBytes[0] = 0);
             }
-            if (stalls && left.get() % (clients * framesEach / 20) == 0) { LockSupport.parkNanos(Network.LONG_TURN_NANOS); }
-turnBytes[0] += length;
+            if (stalls && left.get() % (clients * framesEach / 20) == 0) {
+              LockSupport.parkNanos(Network.LONG_TURN_NANOS);
+            }
+            turnBytes[0] += length;
             turnBytes[1] = Math.max(turnBytes[1], turnBytes[0]);
             if (left.decrementAndGet() == 0) {
               busiestTurnBytes.complete(turnBytes[1]);

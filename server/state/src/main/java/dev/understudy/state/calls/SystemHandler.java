@@ -50,7 +50,7 @@ interface SystemHandler {
     } else if (command instanceof ListDue list) {
       return new ListDueHandler(list);
     } else if (command instanceof ExpireEvents expire) {
-      return onRows(expire::runOn);
+      return onRowsAt(expire::runOn);
     } else if (command instanceof Fire fire) {
       return new FireHandler(fire);
     } else if (command instanceof Deliver deliver) {

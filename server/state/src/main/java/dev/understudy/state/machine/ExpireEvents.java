@@ -5,8 +5,9 @@ import dev.understudy.service.events.EventWriter;
 
 /** Removes the first of the events whose time is over by then. Its result is empty. */
 public record ExpireEvents(long nowMillis) implements SystemCommand {
-  public byte[] runOn(SystemRows rows) {
-    new EventWriter(rows).expire(nowMillis);
+  /** The clock may have gone back between the listing and the entry. */
+  public byte[] runOn(SystemRows rows, long loggedMillis) {
+    new EventWriter(rows).expire(Math.min(nowMillis, loggedMillis));
     return new byte[0];
   }
 }
