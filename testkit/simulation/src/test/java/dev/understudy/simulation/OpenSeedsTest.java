@@ -6,12 +6,37 @@ import dev.understudy.simulation.explore.Explorer;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failures from exploration, as drawn. A change of timing can hide one without mending it. */
 class OpenSeedsTest {
   @Test
   void aTimerSetByARunThatARecoveryBringsBackIsNotBlamed() {
     assertHold(1_200_019_262, 1_200_035_530, 1_300_000_317);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the role goes round the members for 27 s",
+      withExceptions = AssertionError.class)
+  void aNodeThatIsCutFromAllOthersAfterRebootsHoldsNothingUp() {
+    assertHold(2_100_042_341);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the archive stands still for 33 s",
+      withExceptions = AssertionError.class)
+  void anArchiveKeepsUpOverLinksThatLoseTwoPacketsInFive() {
+    assertHold(2_100_044_841);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "writes are refused for 35 s after the join",
+      withExceptions = AssertionError.class)
+  void aFullClusterTakesWritesSoonAfterNodesJoin() {
+    assertHold(2_100_042_194);
   }
 
   private static void assertHold(long... seeds) {
