@@ -15,5 +15,5 @@
 
 **Tests.** `DenseFailoverTest` and `ManyRolesTest`.
 
-**The suspects, each by itself.** 5c0ae184 has a switch for each. These are single runs of a shorter form whose warm-up of 15 s left the cluster saturated, so they show only that none of the three was the cause. The longest wait after the kill was 3,533 and 4,961 ms with no switch,
+**The suspects, each by itself.** 5c0ae184 has a switch for each. These are single runs of a shorter form whose warm-up of 15 s left the cluster saturated, so they are only leads. The longest wait after the kill was 3,533 and 4,961 ms with no switch,
 7,115 without refusals, 1,843 with each delta taken whole, 3,176 with compactions at a low priority, and 2,173 with all three. [Faults](../../docs/faults.md#dense-nodes-under-load) has the present figures.
