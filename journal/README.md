@@ -51,6 +51,7 @@ One file for each design decision: the problem, the options tried with their num
 - [A failover's timeline](failover-timeline.md)
 - [A store that hangs](hung-stores.md)
 - [Obituaries](obituaries.md)
+- [A failover among thousands of partitions](dense-failover.md)
 
 ## Services and stores
 

@@ -248,7 +248,7 @@ public final class StandInFleet {
             nanos - loop.nanos() + loop.random().nextLong(SPREAD_NANOS),
             () -> {
               complaining = true;
-              managers.suspect(suspicions());
+              managers.suspect(suspicions(), true);
             });
       }
       return affected;
@@ -281,7 +281,7 @@ public final class StandInFleet {
       if (complaining) {
         List<Suspicion> left = suspicions();
         complaining = !left.isEmpty();
-        managers.suspect(left);
+        managers.suspect(left, false);
       }
     }
 

@@ -298,12 +298,18 @@ public final class Links {
     }
     if (!suspicions.equals(reported)) {
       suspicions.forEach(suspicion -> noteIfNew(suspicion.suspect(), awake));
+      boolean isNews = !suspicions.equals(reported.stream().filter(this::isOfAPeer).toList());
       reported = suspicions;
-      managers.suspect(suspicions);
+      managers.suspect(suspicions, isNews);
     }
     if (nextAt < clock.awakeNanos() + timing.tickNanos()) {
       complainAt(nextAt, nextAt - awake);
     }
+  }
+
+  private boolean isOfAPeer(Suspicion suspicion) {
+    Link link = byPeer.get(suspicion.suspect());
+    return link != null && link.isNeeded();
   }
 
   private void noteIfNew(int suspect, long awake) {

@@ -168,8 +168,8 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
-  public void suspect(List<Suspicion> suspicions) {
-    petitions.suspect(suspicions);
+  public void suspect(List<Suspicion> suspicions, boolean isNews) {
+    petitions.suspect(suspicions, isNews);
   }
 
   @Override

@@ -18,8 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's side of its conversation with the managers. It finds the leader and retries. */
 public interface Managers {
-  /** Replaces the node's complaints. They are repeated until they are replaced. */
-  void suspect(List<Suspicion> suspicions);
+  /**
+   * Replaces the node's complaints. They are repeated until they are replaced.
+   *
+   * @param isNews false if they only leave out nodes that the managers have taken away as peers
+   */
+  void suspect(List<Suspicion> suspicions, boolean isNews);
 
   /** Repeats a proposal until it is withdrawn or replaced by another for its partition. */
   void propose(Proposal proposal);

@@ -55,7 +55,7 @@ final class Petitions {
     isBacked = since -> group.hearsMajoritySince(since) || env.nanos() - since >= UNBACKED_NANOS;
   }
 
-  void suspect(List<Suspicion> replacement) {
+  void suspect(List<Suspicion> replacement, boolean isNews) {
     if (!replacement.equals(suspicions)) {
       List<Integer> known = silentAmong(suspicions);
       List<Integer> silent = silentAmong(replacement);
@@ -67,7 +67,12 @@ final class Petitions {
         }
       }
       releaseBacked();
-      complain(group.allUrgently());
+      if (isNews || group.lullNanos() < FIRST_REPEAT_NANOS) {
+        complain(group.allUrgently());
+      } else {
+        // The leader of a large fleet is still telling the other nodes.
+        env.schedule(group.lullNanos(), () -> complain(group.allUrgently()));
+      }
       repeatSoon();
     }
   }
