@@ -67,6 +67,11 @@ public interface Environment {
     offload(work, then);
   }
 
+  /** As {@link #offload}, for a read that waits for the disk. Many run at once, in any order. */
+  default <T> void offloadRead(Supplier<T> work, Consumer<T> then) {
+    offloadBulk(work, then);
+  }
+
   /**
    * Leaves the work that is running to finish by itself, and goes on with the rest on a new thread.
    * The caller must keep that work from returning meanwhile. Emulated work is never seen running.

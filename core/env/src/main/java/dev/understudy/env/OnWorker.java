@@ -17,6 +17,11 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
+  public <T> void offloadRead(Supplier<T> work, Consumer<T> then) {
+    loop.offloadRead(work, then);
+  }
+
+  @Override
   public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
     loop.offloadBulk(work, then);
   }

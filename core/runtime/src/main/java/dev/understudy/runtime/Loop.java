@@ -88,6 +88,10 @@ final class Loop {
     return Executors.newSingleThreadExecutor(OwnThreads.factory(name + "-" + job));
   }
 
+  ExecutorService newHelpers(String job, int count) {
+    return Executors.newFixedThreadPool(count, OwnThreads.factory(name + "-" + job));
+  }
+
   /** Hands a task to the loop, from any thread. A stopped loop drops it. */
   void execute(Runnable task) {
     try {

@@ -34,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 public final class RealEnvironment implements Environment, Executor, AutoCloseable {
   private static final long WATCH_PAUSE_NANOS = 100_000_000;
 
+  /** Enough to keep a solid-state disk busy. Each starts when it is first needed. */
+  private static final int READERS = 16;
+
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   final Loop loop;
   private final NettyNetwork network;
@@ -43,6 +46,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final String name;
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private final ExecutorService bulkWorker;
+  private final ExecutorService readers;
   private final ExecutorService watcher;
 
   private RealEnvironment(
@@ -54,6 +58,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     bootMemory = openBootMemory(options);
     name = options.name();
     bulkWorker = loop.newHelper("copies");
+    readers = loop.newHelpers("reads", READERS);
     watcher = loop.newHelper("directory");
   }
 
@@ -189,6 +194,11 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
+  public <T> void offloadRead(Supplier<T> work, Consumer<T> then) {
+    runOn(readers, work, then);
+  }
+
+  @Override
   public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
     runOn(bulkWorker, work, then);
   }
@@ -259,6 +269,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     loop.close();
     workers.forEach(Worker::shutdown);
     bulkWorker.shutdown();
+    readers.shutdown();
     watcher.shutdownNow();
     network.close();
     bootMemory.close();

@@ -4,34 +4,32 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/**
- * Tells whether this process really reads from a disk. Where processors are scarce, lookups are
- * slow without that, and threads that read ahead would only make them scarcer.
- */
+/** Tells whether this process has lately read from a disk, and not only from the page cache. */
 final class DiskReads {
   private static final Path COUNTERS = Path.of("/proc/self/io");
   private static final String READ_BYTES = "read_bytes:";
-  private static final long LOOK_NANOS = 100_000_000;
+  private static final long LOOK_NANOS = 20_000_000;
+  private static final long MEMORY_NANOS = 500_000_000;
 
-  private String count = "";
-  private boolean grew;
-  private long nextLookNanos;
+  private String count = read();
+  private long lookedNanos = System.nanoTime();
+  private long grewNanos = lookedNanos - MEMORY_NANOS;
 
-  boolean wereLately(long nowNanos) {
-    if (nowNanos >= nextLookNanos) {
-      nextLookNanos = nowNanos + LOOK_NANOS;
+  /** Where the kernel keeps no count, every read may be slow. */
+  synchronized boolean wereLately(long nowNanos) {
+    if (nowNanos - lookedNanos >= LOOK_NANOS) {
+      lookedNanos = nowNanos;
       String now = read();
-      grew = !now.equals(count);
+      grewNanos = now.equals(count) ? grewNanos : nowNanos;
       count = now;
     }
-    return grew;
+    return count.isEmpty() || nowNanos - grewNanos < MEMORY_NANOS;
   }
 
   private static String read() {
     try (var lines = Files.lines(COUNTERS)) {
       return lines.filter(line -> line.startsWith(READ_BYTES)).findFirst().orElse("");
     } catch (IOException uncounted) {
-      // A kernel need not count this, and reading ahead is only for speed.
       return "";
     }
   }

@@ -12,6 +12,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.IngestExternalFileOptions;
@@ -40,7 +42,6 @@ public final class RocksStore implements DiskStore {
   private @Nullable Environment env;
   private @Nullable Tuning tuning;
   private volatile @Nullable RocksDB db;
-  private ReadAhead readAhead = new ReadAhead();
   private Unflushed unflushed = new Unflushed(null);
   private final DiskReads diskReads = new DiskReads();
   private final Throttle throttle =
@@ -56,6 +57,9 @@ public final class RocksStore implements DiskStore {
   /** Keeps the database from being closed under a view or a load beside the worker. */
   private final Object closing = new Object();
 
+  /** Keeps reads beside the worker from a database that is closed, or not yet up to date. */
+  private final ReadWriteLock reopening = new ReentrantReadWriteLock();
+
   private final AtomicInteger closings = new AtomicInteger();
 
   /** What the worker found: a failure, or the flush that is still under way, or neither. */
@@ -64,7 +68,7 @@ public final class RocksStore implements DiskStore {
   private record Flush(RocksDB of, long throughBatch) {}
 
   public RocksStore(Path directory) {
-    this(directory, Tuning.MOST_BYTES);
+    this(directory, Tuning.USUAL_BYTES);
   }
 
   /**
@@ -207,6 +211,19 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public void startOver(List<Range> kept) {
+    withoutReads(() -> replaceKeeping(kept));
+  }
+
+  private void withoutReads(Runnable work) {
+    reopening.writeLock().lock();
+    try {
+      work.run();
+    } finally {
+      reopening.writeLock().unlock();
+    }
+  }
+
+  private void replaceKeeping(List<Range> kept) {
     Path fresh = directory.resolveSibling(directory.getFileName() + "-mended");
     if (!kept.isEmpty()) {
       StoreCopy.make(db(), kept, fresh, tuning());
@@ -235,9 +252,12 @@ public final class RocksStore implements DiskStore {
    */
   @Override
   public void resume() {
-    if (!Directories.takesFiles(directory)) {
-      return;
+    if (Directories.takesFiles(directory)) {
+      withoutReads(this::reopenPatiently);
     }
+  }
+
+  private void reopenPatiently() {
     while (true) {
       try {
         reopen();
@@ -310,11 +330,16 @@ public final class RocksStore implements DiskStore {
   @Override
   public byte @Nullable [] get(byte[] key) {
     for (int tries = 1; ; tries++) {
+      RocksDBException failure;
+      reopening.readLock().lock();
       try {
-        return timedGet(db(), readAhead, key);
+        return db().get(key);
       } catch (RocksDBException e) {
-        awaitRetry(e, tries);
+        failure = e;
+      } finally {
+        reopening.readLock().unlock();
       }
+      awaitRetry(failure, tries);
     }
   }
 
@@ -327,37 +352,14 @@ public final class RocksStore implements DiskStore {
     LockSupport.parkNanos(RETRY_NANOS);
   }
 
-  private static byte @Nullable [] timedGet(RocksDB db, ReadAhead judge, byte[] key)
-      throws RocksDBException {
-    long start = System.nanoTime();
-    byte[] value = db.get(key);
-    judge.onLookup(start, System.nanoTime());
-    return value;
-  }
-
   @Override
   public boolean isCold() {
-    long now = System.nanoTime();
-    return readAhead.isCold(now) && diskReads.wereLately(now);
+    return diskReads.wereLately(System.nanoTime());
   }
 
   @Override
-  public void readAhead(byte[] key) {
-    RocksDB open = db();
-    ReadAhead threads = readAhead;
-    threads.start(() -> timedGet(open, threads, key));
-  }
-
-  @Override
-  public void readAhead(byte[] from, byte[] to, boolean descending, int rows) {
-    RocksDB open = db();
-    readAhead.start(
-        () -> {
-          int[] left = {rows};
-          try (ReadOptions options = new ReadOptions()) {
-            RangeScan.run(open, options, from, to, descending, (key, value) -> --left[0] > 0);
-          }
-        });
+  public long offHeapBytes() {
+    return Tuning.rowCacheBytes(memoryBytes);
   }
 
   @Override
@@ -365,6 +367,8 @@ public final class RocksStore implements DiskStore {
     byte[] @Nullable [] last = {null};
     for (int tries = 1; ; tries++) {
       byte[] visited = last[0];
+      RocksDBException failure;
+      reopening.readLock().lock();
       try (ReadOptions options = new ReadOptions()) {
         RangeScan.run(
             db(),
@@ -378,8 +382,11 @@ public final class RocksStore implements DiskStore {
             });
         return;
       } catch (RocksDBException e) {
-        awaitRetry(e, tries);
+        failure = e;
+      } finally {
+        reopening.readLock().unlock();
       }
+      awaitRetry(failure, tries);
     }
   }
 
@@ -426,7 +433,7 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public void close() {
-    closeDatabase();
+    withoutReads(this::closeDatabase);
     unflushed.close();
     if (tuning != null) {
       tuning.close();
@@ -436,8 +443,6 @@ public final class RocksStore implements DiskStore {
 
   private void closeDatabase() {
     if (db != null) {
-      readAhead.stop();
-      readAhead = new ReadAhead();
       synchronized (closing) {
         closings.incrementAndGet();
         db.close();

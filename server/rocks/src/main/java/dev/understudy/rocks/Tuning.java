@@ -19,13 +19,14 @@ import org.rocksdb.WriteOptions;
 
 /** RocksDB's options, and the native objects behind them. */
 final class Tuning implements AutoCloseable {
-  /** More memory than this is left unused. */
-  static final long MOST_BYTES = 384 << 20;
+  static final long USUAL_BYTES = 384 << 20;
 
   /** As a divisor of the memory. There are up to three, and a copy of each in {@link Unflushed}. */
-  private static final int MEMTABLE_SHARE = 8;
+  private static final int MEMTABLE_SHARE = 16;
 
-  private static final int CACHE_SHARE = 6;
+  private static final long LARGEST_MEMTABLE_BYTES = 128 << 20;
+
+  private static final int CACHE_SHARE = 8;
 
   /**
    * A scan that misses the cache waits for each block in turn, and the index shrinks as they grow.
@@ -100,11 +101,19 @@ final class Tuning implements AutoCloseable {
 
   /** Takes what the store may use outside the heap. */
   Tuning(long memoryBytes) {
-    long usedBytes = Math.min(memoryBytes, MOST_BYTES);
-    cache = new LRUCache(usedBytes / CACHE_SHARE, 2, false, INDEX_SHARE);
-    options.setTableFormatConfig(tables()).setWriteBufferSize(usedBytes / MEMTABLE_SHARE);
-    checkedUnflushedBytes = usedBytes / MEMTABLE_SHARE * 4 / 3;
+    cache = new LRUCache(memoryBytes / CACHE_SHARE, 2, false, INDEX_SHARE);
+    options.setTableFormatConfig(tables()).setWriteBufferSize(Math.min(LARGEST_MEMTABLE_BYTES, memoryBytes / MEMTABLE_SHARE));
+    checkedUnflushedBytes = memoryBytes / MEMTABLE_SHARE * 4 / 3;
+    if (Boolean.getBoolean("x.universal")) {
+      options.setCompactionStyle(org.rocksdb.CompactionStyle.UNIVERSAL);
+      options.setCompactionOptionsUniversal(new org.rocksdb.CompactionOptionsUniversal().setSizeRatio(Integer.getInteger("x.ratio", 50)).setMinMergeWidth(Integer.getInteger("x.width", 4)).setMaxSizeAmplificationPercent(Integer.getInteger("x.amp", 100)));
+    }
     countStores(1);
+  }
+
+  /** What is left for the engine's cache of rows, beside two memtables with their copies. */
+  static long rowCacheBytes(long memoryBytes) {
+    return memoryBytes - memoryBytes / CACHE_SHARE - 4 * (memoryBytes / MEMTABLE_SHARE);
   }
 
   /** Whether flushes or compactions have more waiting than their usual round. */

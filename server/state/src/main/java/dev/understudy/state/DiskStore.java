@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * last flush.
  *
  * <p>{@link #open} and {@link #flush} are called on the loop. All else may block, is called on the
- * store's worker, and throws {@link Failure}.
+ * store's worker, and throws {@link Failure}. Other threads may {@link #get} and {@link #scan} too.
  */
 public interface DiskStore extends AutoCloseable {
   /** Opens the store. One that is too damaged to open is set aside, and starts empty. */
@@ -34,14 +34,13 @@ public interface DiskStore extends AutoCloseable {
   /** Visits the keys with {@code from <= key < to}. The visitor may read this store. */
   void scan(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor);
 
-  /** Whether reads have been waiting for the disk, so that reading ahead would pay. */
+  /** Whether reads have lately been waiting for the disk. */
   boolean isCold();
 
-  /** Starts bringing a row into the cache, and returns at once. It may do nothing. */
-  default void readAhead(byte[] key) {}
-
-  /** The same for the first rows of a scan. */
-  default void readAhead(byte[] from, byte[] to, boolean descending, int rows) {}
+  /** What the cache of rows may take outside the heap. With 0, it keeps a small one on the heap. */
+  default long offHeapBytes() {
+    return 0;
+  }
 
   /** Applies all of the changes, or none. */
   void write(Consumer<Batch> changes);
@@ -63,7 +62,7 @@ public interface DiskStore extends AutoCloseable {
 
   /**
    * Tries to take writes again after they have failed, keeping every batch. It may block until the
-   * cause has passed. No read may be under way, and open views may afterwards only be closed.
+   * cause has passed. Open views may afterwards only be closed.
    */
   default void resume() {}
 

@@ -123,6 +123,11 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
+  public <T> void offloadRead(Supplier<T> work, Consumer<T> then) {
+    real.offloadRead(work, then);
+  }
+
+  @Override
   public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
     real.offloadBulk(work, then);
   }

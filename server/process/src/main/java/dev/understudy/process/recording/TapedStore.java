@@ -103,13 +103,8 @@ final class TapedStore implements DiskStore {
   }
 
   @Override
-  public void readAhead(byte[] key) {
-    attempt(() -> world.get().readAhead(key));
-  }
-
-  @Override
-  public void readAhead(byte[] from, byte[] to, boolean descending, int rows) {
-    attempt(() -> world.get().readAhead(from, to, descending, rows));
+  public long offHeapBytes() {
+    return tape.number(Item.READ_STORE, () -> world.get().offHeapBytes());
   }
 
   /** The changes are gathered first, as a replay must run them whatever became of the batch. */

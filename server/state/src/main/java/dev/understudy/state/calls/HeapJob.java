@@ -51,7 +51,7 @@ abstract class HeapJob extends StoreJob {
     ended.settle();
     stateBytes = ended.stateBytes();
     Throwable failure = ended.failure();
-    backing().afterCall(failure != null);
+    backing().afterCall();
     if (by.isAbandoned()) {
       return;
     }

@@ -20,11 +20,18 @@ import org.jspecify.annotations.Nullable;
  * again: its fields may hold what was dropped, and its thread may still be running.
  */
 final class Instance {
+  private static final int DEAR_BYTES = 64 << 10;
+
   final Uncommitted rows;
   private final Service service;
   private final GuardedStore store = new GuardedStore(CallRows::new, () -> call().key());
   private @Nullable StateMachine machine;
   private Seat seat = new Seat();
+
+  /** Whether its first call read much, as one that fills the service's fields does. */
+  boolean isDear;
+
+  private boolean hasRun;
 
   Instance(Service service, Groups applied, Pending pending, long tableSeed) {
     this.service = service;
@@ -59,6 +66,14 @@ final class Instance {
       throw new UnreadableState(thrown);
     }
     return result;
+  }
+
+  /** A call has ended, after reading so many bytes of rows. */
+  void onRan(long readBytes) {
+    if (!hasRun) {
+      hasRun = true;
+      isDear = readBytes > DEAR_BYTES;
+    }
   }
 
   /** Says where its next call will be found. */

@@ -84,6 +84,7 @@ final class StoreCall extends RowCall {
     if (!hasReturned()) {
       return;
     }
+    instance.onRan(readBytes);
     boolean isLarge = changedBytes + result.length > CallHost.SMALL_WRITE_BYTES;
     if (failure == null && request.isWrite() && isLarge && !runner.shared.hasRoomForLarge(0)) {
       failure = new Crowded();

@@ -10,6 +10,7 @@ import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Changes;
+import dev.understudy.state.rows.Miss;
 import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
 import java.util.ArrayDeque;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 public final class StoreCalls {
   private static final byte[] NOTHING = {};
   private static final int JOB_BYTES = 256;
+
+  /** Each repeats the work before it, so after so many a call waits for the disk on the worker. */
+  private static final int MOST_MISSES = 4;
 
   public final Track track;
   final CallHost shared;
@@ -46,12 +50,10 @@ public final class StoreCalls {
   public interface Backing {
     PartitionMachine machine();
 
-    default void beforeCall(Request request) {}
+    /** Says whether the call's rows may end it with a {@link Miss}. */
+    default void beforeCall(boolean mayMiss) {}
 
-    default void afterCall(boolean dropped) {}
-
-    /** No call will come for a while. */
-    default void afterTerm() {}
+    default void afterCall() {}
 
     default void afterApplying(Entry entry) {}
 
@@ -194,7 +196,6 @@ public final class StoreCalls {
     }
     if (runner != null) {
       shared.queue.add(track, runner::end);
-      shared.queue.add(track, backing::afterTerm);
       runner = null;
       shared.running.remove(this);
     }
@@ -232,12 +233,9 @@ public final class StoreCalls {
     @Override
     @Nullable Invocation begin(PartitionMachine machine) {
       Request request = request();
-      if (request != null) {
-        backing.beforeCall(request);
-      }
       result = machine.apply(entry);
       if (request != null) {
-        backing.afterCall(false);
+        backing.afterCall();
       }
       afterApplying(entry, ranBy);
       status = machine.status();
@@ -340,6 +338,9 @@ public final class StoreCalls {
     private @Nullable String warning;
     private int cost = 1;
     private boolean late;
+    private @Nullable Miss miss;
+    private boolean isMissNew;
+    private byte misses;
 
     Call(Runner by, Request request, long deadlineNanos) {
       super(StoreCalls.this);
@@ -393,13 +394,32 @@ public final class StoreCalls {
         onOutcome(instead);
         return null;
       }
-      backing.beforeCall(request);
       Instance instance = by.instance(machine);
+      if (miss != null) {
+        miss.deliver();
+        miss = null;
+      }
+      backing.beforeCall(mayMiss(instance));
       call =
           shared.host.service().usesStore()
               ? new StoreCall(by, instance, request)
               : new HeapCall(by, instance, List.of(request), enabledVersion);
       return by.seat(call);
+    }
+
+    /** A call that has missed runs again on a new instance, as the old may be half changed. */
+    private boolean mayMiss(Instance instance) {
+      return misses < MOST_MISSES
+          && request.handler() == null
+          && shared.host.service().usesStore()
+          && !instance.isDear;
+    }
+
+    @Override
+    public final @Nullable Miss takeMiss() {
+      boolean isNew = isMissNew;
+      isMissNew = false;
+      return isNew ? miss : null;
     }
 
     @Override
@@ -409,9 +429,15 @@ public final class StoreCalls {
       ended.settle();
       cost = ended.cost();
       Throwable failure = ended.failure();
-      backing.afterCall(failure != null);
+      backing.afterCall();
       if (by.isAbandoned()) {
         // It may have been revoked for that alone, and can be tried on the next primary.
+        return;
+      } else if (failure instanceof Miss missed) {
+        by.discard(ended);
+        miss = missed;
+        isMissNew = true;
+        misses++;
         return;
       }
       onOutcome(

@@ -3,220 +3,174 @@ package dev.understudy.state.disk;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Text;
 import dev.understudy.state.DiskStore;
-import dev.understudy.state.rows.GroupTable;
+import dev.understudy.state.cache.Group;
+import dev.understudy.state.cache.RowCache;
+import dev.understudy.state.cache.Scan;
+import dev.understudy.state.cache.Stretch;
 import dev.understudy.state.rows.Groups;
-import dev.understudy.state.rows.Layer;
-import dev.understudy.state.rows.LayeredRows;
-import dev.understudy.state.rows.RowSource;
-import dev.understudy.state.rows.Slabs;
-import dev.understudy.state.rows.Slot;
-import java.util.Arrays;
-import java.util.Objects;
+import dev.understudy.state.rows.Miss;
+import dev.understudy.state.rows.Words;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's rows: those changed lately in memory, over the rest in the disk store. A row that
- * changes again before it is written back costs the store nothing.
- *
- * <p>The tables in memory hold each value as a {@link Slot}.
+ * One partition's rows: its {@link RowCache} over the disk store. A row that changes again before
+ * it is written back costs the store nothing.
  */
 final class CachedRows implements Groups {
-  private static final byte[] NO_KEY = {};
-  private static final byte[] ASKED_KEY = {0};
+  /** What a call's first read of a range takes. Each further one takes four times as many. */
+  private static final int FIRST_ROWS = 32;
 
-  /** Finding a group's highest key costs about as much as storing this many deletes. */
-  private static final int DELETES_WORTH_A_SCAN = 8;
+  private static final int MOST_ROWS = 512;
 
-  final HotRows hot;
+  /** A call that reads more of the store leaves the rest uncached, and so displaces little. */
+  private static final int MOST_KEPT_BYTES = 1 << 20;
 
-  Windows windows;
+  private static final int MOST_KEPT_READS = 64;
 
   /** A read that failed, which the service may have caught. */
   DiskStore.@Nullable Failure failure;
 
-  private final DiskStore store;
-  private final LookAhead lookAhead;
-  private final Slabs slabs;
-  private final int area;
-  private final long tableSeed;
-  private Layer changes;
+  /** Whether the running call may be ended by a {@link Miss}. */
+  boolean mayMiss;
 
-  /** For some groups, the highest key that the store has, or how often it was wanted. */
-  private GroupTable highestStored;
+  private final DiskEngine engine;
+  private final StoredRows stored;
+  private final RowCache cache;
 
-  /** Until then, the store may hold rows of an earlier life of the partition. */
-  private boolean stored;
+  /** What has been read for the running call. The cache learns it afterwards. */
+  private @Nullable List<Stretch> fetched;
 
-  CachedRows(DiskEngine engine, int area, boolean stored) {
-    store = engine.store;
-    lookAhead = engine.lookAhead;
-    slabs = engine.slabs;
-    tableSeed = engine.tableSeed;
-    this.area = area;
-    this.stored = stored;
-    changes = new Layer(tableSeed);
-    changes.slots.use(slabs);
-    highestStored = new GroupTable(tableSeed);
-    hot = new HotRows(tableSeed);
-    windows = new Windows(tableSeed);
+  private long fetchedBytes;
+  private int nextRows = FIRST_ROWS;
+
+  CachedRows(DiskEngine engine, int area, boolean isStored) {
+    this.engine = engine;
+    stored = new StoredRows(engine.store, area, isStored);
+    cache = new RowCache(engine.arena, engine.tableSeed, !isStored);
   }
 
-  void clearWindows() {
-    windows = new Windows(tableSeed);
+  /** About what a write-back would write. */
+  long dirtyBytes() {
+    return cache.dirtyBytes() + stored.deletedBytes();
   }
 
-  long memoryBytes() {
-    return changes.memoryBytes() + highestStored.memoryBytes();
-  }
-
-  boolean isStored() {
-    return stored;
-  }
-
-  /** Whether a read of that row would not go to the store. */
-  boolean isOnHeap(byte[] name, byte[] key) {
-    return changes.slots.rows(name).contains(key) || hot.group(name).contains(key);
-  }
-
-  /** Adds the changes to a batch, in key order, which the store takes much faster. */
   void addChangesTo(DiskStore.Batch batch) {
-    changes.giveRangesTo(
-        (name, from, end) -> {
-          byte[] group = Keys.group(area, name);
-          batch.deleteRange(Keys.row(group, from), Keys.row(group, end));
-        });
-    RowSource source = changes.slots.freeze();
-    try {
-      source.giveTo(new Writer(batch));
-    } finally {
-      changes.slots.thaw();
-    }
+    learnFetched();
+    stored.addDeletionsTo(batch);
+    cache.addChangesTo(batch, stored::prefixOf);
   }
 
   void onWrittenBack() {
-    dropChanges();
-    stored = true;
+    cache.onWrittenBack();
+    stored.onWrittenBack();
   }
 
-  /** Gives their room back to the slabs. */
-  void dropChanges() {
-    changes.slots.clear();
-    changes = new Layer(tableSeed);
-    changes.slots.use(slabs);
-    highestStored = new GroupTable(tableSeed);
+  /** Gives the cache's room back, with all changes. */
+  void forget() {
+    fetched = null;
+    cache.forget();
   }
 
-  private byte @Nullable [] storedValue(byte[] key) {
+  void afterCall() {
+    mayMiss = false;
+    nextRows = FIRST_ROWS;
+    learnFetched();
+  }
+
+  private void learnFetched() {
+    if (fetched != null) {
+      fetched.forEach(cache::learn);
+      fetched = null;
+      fetchedBytes = 0;
+    }
+  }
+
+  /** What has been fetched of a key, or with {@code below} of the keys just under it. */
+  private @Nullable Stretch fetchedAt(Group group, byte[] key, boolean below) {
+    for (int i = fetched == null ? -1 : fetched.size() - 1; fetched != null && i >= 0; i--) {
+      if (fetched.get(i).covers(group.name(), key, below)) {
+        return fetched.get(i);
+      }
+    }
+    return null;
+  }
+
+  private Stretch fetch(Supplier<Stretch> read) {
+    if (mayMiss && stored.exists() && engine.fetches.areWorthWaitingFor()) {
+      throw new Fetch(read);
+    }
     try {
-      return store.get(key);
+      return keep(read.get());
     } catch (DiskStore.Failure e) {
       failure = e;
       throw e;
     }
   }
 
-  private void scanStored(byte[] from, byte[] to, boolean descending, Rows.Visitor visitor) {
-    try {
-      store.scan(from, to, descending, visitor);
-    } catch (DiskStore.Failure e) {
-      failure = e;
-      throw e;
+  private Stretch keep(Stretch stretch) {
+    fetched = fetched == null ? new ArrayList<>() : fetched;
+    if (fetched.size() < MOST_KEPT_READS && fetchedBytes < MOST_KEPT_BYTES) {
+      fetched.add(stretch);
+      stretch.values().forEach(value -> fetchedBytes += value.length);
     }
+    return stretch;
   }
 
-  private final class Writer implements RowSource.Taker {
-    private final DiskStore.Batch batch;
-    private GroupTable.Group hotGroup = hot.group(NO_KEY);
+  /** Its partition is parked until it has ended, so nothing changes what it reads. */
+  private final class Fetch extends Miss {
+    private static final long serialVersionUID = 1;
 
-    /** Starts with the group's part of a key, and has room for a row's. */
-    private byte[] stored = NO_KEY;
+    private final transient Supplier<Stretch> read;
+    private final int rowsOfRerun = nextRows;
+    private transient @Nullable Stretch result;
 
-    private int groupLength;
-
-    Writer(DiskStore.Batch batch) {
-      this.batch = batch;
+    Fetch(Supplier<Stretch> read) {
+      this.read = read;
     }
 
     @Override
-    public void group(byte[] name) {
-      stored = Keys.group(area, name);
-      groupLength = stored.length;
-      hotGroup = hot.group(name);
+    public void fetch(Runnable done) {
+      engine.fetches.start(() -> result = read.get(), done);
     }
 
     @Override
-    public void row(byte[] keys, int keyStart, int keyLength, byte[] slots, int start, int length) {
-      int storedLength = groupLength + keyLength;
-      if (storedLength > stored.length) {
-        stored = Arrays.copyOf(stored, storedLength);
+    public void deliver() {
+      nextRows = rowsOfRerun;
+      if (result != null) {
+        keep(result);
       }
-      System.arraycopy(keys, keyStart, stored, groupLength, keyLength);
-      if (length == 0) {
-        batch.delete(stored, storedLength);
-      } else {
-        batch.put(stored, storedLength, slots, start, length - 1);
-      }
-      if (!hot.isEmpty()) {
-        keepHot(Arrays.copyOfRange(keys, keyStart, keyStart + keyLength), slots, start, length);
-      }
-    }
-
-    /** If the batch fails, the caller clears the hot rows. */
-    private void keepHot(byte[] key, byte[] slots, int start, int length) {
-      if (hotGroup.contains(key)) {
-        HotRows.keep(hotGroup, key, Arrays.copyOfRange(slots, start, start + length));
-      }
-    }
-
-    @Override
-    public boolean isFull() {
-      return false;
     }
   }
 
   @Override
   public Rows rows(byte[] name) {
-    return new Group(name);
+    return new GroupRows(cache.group(name));
   }
 
-  private final class Group extends LayeredRows implements WindowScan.Source {
-    private int gets;
+  private final class GroupRows implements Rows {
+    private final Group group;
 
-    Group(byte[] name) {
-      super(name, changes);
-    }
-
-    @Override
-    protected Layer layer() {
-      return changes;
+    GroupRows(Group group) {
+      this.group = group;
     }
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      gets++;
-      return super.get(key);
-    }
-
-    @Override
-    protected byte @Nullable [] getBelow(byte[] key) {
-      GroupTable.Group hotGroup = hot.group(name);
-      byte[] kept = hotGroup.get(key);
-      if (kept != null) {
-        return Slot.value(kept);
+      byte[] value = cache.get(group, key);
+      if (value != RowCache.UNKNOWN) {
+        return value;
       }
-      Windows.Group scanned = windows.find(name);
-      if (scanned != null && scanned.around(key) != null) {
-        return scanned.rows.get(key);
+      Stretch stretch = fetchedAt(group, key, false);
+      if (stretch == null) {
+        byte[] own = key.clone();
+        stretch = fetch(() -> stored.get(group, own));
       }
-      byte[] value = null;
-      if (stored) {
-        if (gets == 1) {
-          lookAhead.onFirstRead(key);
-        }
-        value = storedValue(Keys.row(Keys.group(area, name), key));
-      }
-      HotRows.keep(hotGroup, key, Slot.of(value));
-      return value;
+      int row = Collections.binarySearch(stretch.keys(), key, Words::compare);
+      return row < 0 ? null : stretch.values().get(row).clone();
     }
 
     @Override
@@ -226,101 +180,115 @@ final class CachedRows implements Groups {
 
     @Override
     public void put(byte[] key, Text value) {
-      super.put(key, value);
-      Windows.Group scanned = windows.find(name);
-      if (scanned != null) {
-        scanned.onPut(key, value);
-      }
+      cache.put(group, key, value);
     }
 
     @Override
     public void delete(byte[] key) {
-      Windows.Group scanned = windows.find(name);
-      if (scanned != null) {
-        scanned.rows.delete(key);
-      }
-      if (!stored || (slots().contains(key) && isAboveStored(key))) {
-        slots().delete(key);
-      } else {
-        super.delete(key);
+      if (cache.delete(group, key) && !engine.fetches.areWorthWaitingFor()) {
+        fetch(() -> stored.last(group, key.clone()));
+        learnFetched();
       }
     }
 
     @Override
     public void deleteRange(byte[] from, byte[] to) {
-      hot.group(name).deleteRange(from, to);
-      Windows.Group scanned = windows.find(name);
-      if (scanned != null) {
-        scanned.rows.deleteRange(from, to);
-      }
-      super.deleteRange(from, to);
-    }
-
-    @Override
-    protected void scan(byte[] from, byte[] end, boolean descending, Visitor visitor) {
-      Windows used = windows;
-      if (used.scanning || !stored) {
-        scanRange(from, end, descending, visitor);
-        return;
-      }
-      used.scanning = true;
-      try {
-        byte[] low = from.clone();
-        new WindowScan(used.forScan(name), this, descending, visitor)
-            .run(descending ? end : low, descending ? low : end);
-      } finally {
-        used.scanning = false;
+      if (Words.compare(from, to) <= 0) {
+        learnFetched();
+        byte[] end = DiskStore.after(to);
+        cache.clear(group, from, end);
+        stored.deleteRange(group.name(), from.clone(), end);
       }
     }
 
     @Override
-    public void scanRange(byte[] from, byte[] end, boolean descending, Visitor visitor) {
-      super.scan(from, end, descending, visitor);
+    public void ascend(byte[] from, byte[] to, Visitor visitor) {
+      scan(from, DiskStore.after(to), false, visitor);
     }
 
-    /** A busy queue's rows come and go between write-backs, and the store need never see them. */
-    private boolean isAboveStored(byte[] key) {
-      Rows known = highestStored.rows(name);
-      byte[] slot = known.get(NO_KEY);
-      if (slot == null) {
-        byte[] asked = Objects.requireNonNullElse(known.get(ASKED_KEY), new byte[1]);
-        if (asked[0]++ < DELETES_WORTH_A_SCAN) {
-          known.put(ASKED_KEY, asked);
-          return false;
+    @Override
+    public void descend(byte[] from, byte[] to, Visitor visitor) {
+      scan(from, DiskStore.after(to), true, visitor);
+    }
+
+    private void scan(byte[] from, byte[] end, boolean descending, Visitor visitor) {
+      Scan scan = new Scan(group, from, end, descending);
+      Gaps gaps = null;
+      while (scan.hasMore()) {
+        cache.step(scan);
+        for (int i = 0; i < scan.rows.size(); i += 2) {
+          if (!visitor.visit(scan.rows.get(i), scan.rows.get(i + 1))) {
+            return;
+          }
         }
-        byte[] group = Keys.group(area, name);
-        byte[][] highest = {Slot.of(null)};
-        scanStored(
-            group,
-            Keys.afterGroup(group),
-            true,
-            (row, value) -> {
-              highest[0] = Slot.of(Arrays.copyOfRange(row, group.length, row.length));
-              return false;
-            });
-        slot = highest[0];
-        known.put(NO_KEY, slot);
+        Scan.Unknown unknown = scan.unknown();
+        if (unknown != null) {
+          gaps = gaps == null ? new Gaps(group, from, end, descending) : gaps;
+          if (!gaps.visit(unknown, visitor)) {
+            return;
+          }
+        }
       }
-      return slot.length == 0
-          || Arrays.compareUnsigned(key, 0, key.length, slot, 0, slot.length - 1) > 0;
+    }
+  }
+
+  /** Fills in what the cache does not know of one scan. One read mostly serves many gaps. */
+  private final class Gaps {
+    private final Group group;
+    private final byte[] from;
+    private final byte[] end;
+    private final boolean descending;
+    private @Nullable Stretch last;
+
+    Gaps(Group group, byte[] from, byte[] end, boolean descending) {
+      this.group = group;
+      this.from = from;
+      this.end = end;
+      this.descending = descending;
     }
 
-    @Override
-    protected void scanBelow(byte[] from, byte[] end, boolean descending, Visitor visitor) {
-      if (!stored) {
-        return;
+    /** Returns whether the visitor wants more. */
+    boolean visit(Scan.Unknown gap, Rows.Visitor visitor) {
+      byte[] low = gap.from();
+      byte[] high = gap.end();
+      while (low != null && Words.compare(low, high) < 0) {
+        Stretch stretch = stretchAt(descending ? high : low);
+        int first = lowerBound(stretch, low);
+        int count = lowerBound(stretch, high) - first;
+        for (int i = 0; i < count; i++) {
+          int row = first + (descending ? count - 1 - i : i);
+          if (!visitor.visit(stretch.keys().get(row).clone(), stretch.values().get(row).clone())) {
+            return false;
+          }
+        }
+        if (descending) {
+          high = stretch.from();
+        } else {
+          low = stretch.end();
+        }
       }
-      byte[] group = Keys.group(area, name);
-      int[] rows = {0};
-      scanStored(
-          Keys.row(group, from),
-          Keys.row(group, end),
-          descending,
-          (row, value) -> {
-            rows[0]++;
-            return visitor.visit(Arrays.copyOfRange(row, group.length, row.length), value);
-          });
-      lookAhead.onScan(descending, rows[0]);
+      return true;
     }
+
+    private Stretch stretchAt(byte[] position) {
+      Stretch stretch = last;
+      if (stretch == null || !stretch.covers(group.name(), position, descending)) {
+        stretch = fetchedAt(group, position, descending);
+      }
+      if (stretch == null) {
+        byte[] low = (descending ? from : position).clone();
+        byte[] high = (descending ? position : end).clone();
+        int rows = nextRows;
+        nextRows = Math.min(MOST_ROWS, 4 * rows);
+        stretch = fetch(() -> stored.scan(group, low, high, descending, rows));
+      }
+      last = stretch;
+      return stretch;
+    }
+  }
+
+  private static int lowerBound(Stretch stretch, byte[] key) {
+    int found = Collections.binarySearch(stretch.keys(), key, Words::compare);
+    return found >= 0 ? found : ~found;
   }
 }

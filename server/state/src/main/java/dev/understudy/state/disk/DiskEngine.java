@@ -3,6 +3,7 @@ package dev.understudy.state.disk;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.cache.Arena;
 import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
@@ -10,7 +11,6 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.rows.Slabs;
 import dev.understudy.state.work.Ailment;
 import dev.understudy.state.work.Backpressure;
 import dev.understudy.state.work.WorkQueue;
@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class DiskEngine implements Engine {
   private static final long RETRY_NANOS = 1_000_000_000;
 
+  /** Changed rows may take one of so many shares of the cache, or two if the store fails. */
+  private static final int CACHE_SHARES = 4;
+
   final Host host;
   final DiskStore store;
   final WorkQueue queue;
@@ -41,11 +44,8 @@ public final class DiskEngine implements Engine {
   /** For the worker only. */
   final WriteBack writeBack;
 
-  /** For the worker only. */
-  final LookAhead lookAhead;
-
-  /** For the worker only. Changed rows live just long enough for the collector to copy them. */
-  final Slabs slabs = new Slabs();
+  final Arena arena;
+  final Fetches fetches;
 
   /** The loop sets it before any work on a state, since a node joins its cluster while open. */
   volatile Owner owner = Owner.UNKNOWN;
@@ -69,8 +69,13 @@ public final class DiskEngine implements Engine {
     this.store = store;
     env = host.env();
     tableSeed = env.random().nextLong();
-    writeBack = new WriteBack(store, host.settings().writeBackBytes());
-    lookAhead = new LookAhead(store);
+    long offHeapBytes = store.offHeapBytes();
+    long cacheBytes =
+        offHeapBytes > 0 ? offHeapBytes : CACHE_SHARES * host.settings().writeBackBytes();
+    arena = new Arena(cacheBytes, offHeapBytes > 0);
+    writeBack =
+        new WriteBack(store, Math.min(host.settings().writeBackBytes(), cacheBytes / CACHE_SHARES));
+    fetches = new Fetches(env, store);
     queue = new WorkQueue(env, host.settings().calls().timeNanos(), new AroundBatches());
     callHost = new CallHost(host, queue, tableSeed);
     busy = new Backpressure(this::isSaturated);
@@ -210,7 +215,7 @@ public final class DiskEngine implements Engine {
 
   @Override
   public long stalledNanos() {
-    return full ? env.nanos() - fullSinceNanos : queue.stalledNanos();
+    return full ? env.nanos() - fullSinceNanos : Math.max(queue.stalledNanos(), fetches.stalledNanos());
   }
 
   @Override
@@ -293,11 +298,6 @@ public final class DiskEngine implements Engine {
     @Override
     public void begin(long nanos) {
       writeBack.beforeBatch(nanos);
-    }
-
-    @Override
-    public void lookAhead(List<WorkQueue.Task> tasks, int next) {
-      lookAhead.before(tasks, next);
     }
 
     @Override

@@ -49,6 +49,7 @@ public final class EmulatedStore implements DiskStore {
   private long journalEnd;
 
   private long rewrittenBytes;
+  private int askedIfCold;
   private int startsOver;
   private volatile boolean flushFailed;
 
@@ -230,7 +231,8 @@ public final class EmulatedStore implements DiskStore {
 
   @Override
   public boolean isCold() {
-    return faults.isSlow();
+    // By turns, so that every run takes both paths.
+    return faults.isSlow() || askedIfCold++ % 4 > 0;
   }
 
   @Override

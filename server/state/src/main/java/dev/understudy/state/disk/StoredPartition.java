@@ -2,7 +2,6 @@ package dev.understudy.state.disk;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
-import dev.understudy.state.calls.Request;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
@@ -34,12 +33,6 @@ final class StoredPartition implements StoreCalls.Backing {
   /** The part of the cache that this partition is charged with. */
   long chargedBytes;
 
-  /** The same for its hot rows. */
-  long chargedHotBytes;
-
-  /** The same for its windows. */
-  long chargedWindowBytes;
-
   /** Why the state is of no more use, if it is not. */
   private @Nullable String damage;
 
@@ -68,30 +61,18 @@ final class StoredPartition implements StoreCalls.Backing {
   }
 
   @Override
-  public void beforeCall(Request request) {
-    if (request.length() > 0) {
-      engine.lookAhead.onCall(request.bytes()[request.offset()]);
-    }
+  public void beforeCall(boolean mayMiss) {
+    rows().mayMiss = mayMiss;
   }
 
   @Override
-  public void afterCall(boolean dropped) {
+  public void afterCall() {
     // A service that catches everything would go on without a row.
-    if (rows != null && rows.failure != null) {
-      throw rows.failure;
+    DiskStore.Failure failure = rows().failure;
+    if (failure != null) {
+      throw failure;
     }
-    if (dropped) {
-      // Its stack may have overflowed in the middle of a change to these.
-      clearHotRows();
-      rows().clearWindows();
-    }
-    engine.writeBack.onCalled(this);
-  }
-
-  @Override
-  public void afterTerm() {
-    rows().clearWindows();
-    engine.writeBack.onCalled(this);
+    rows().afterCall();
   }
 
   @Override
@@ -136,24 +117,8 @@ final class StoredPartition implements StoreCalls.Backing {
     return machine == null ? 0 : machine.idBytes();
   }
 
-  long hotBytes() {
-    return rows == null ? 0 : rows.hot.memoryBytes();
-  }
-
-  long windowBytes() {
-    return rows == null ? 0 : rows.windows.memoryBytes();
-  }
-
-  void dropChanges() {
-    rows().dropChanges();
-  }
-
-  void clearHotRows() {
-    rows().hot.clear();
-  }
-
-  long memoryBytes() {
-    return rows == null ? 0 : rows.memoryBytes();
+  long dirtyBytes() {
+    return rows == null ? 0 : rows.dirtyBytes();
   }
 
   /** The rows, the request ids and the position go into one batch, so a crash keeps all or none. */

@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The worker's side of the disk engine: it decides when changed rows leave the heap for the store,
+ * The worker's side of the disk engine: it decides when changed rows go from the cache to the store,
  * and outlasts a store that takes no writes.
  */
 final class WriteBack {
@@ -37,10 +37,7 @@ final class WriteBack {
 
   private final LinkedHashSet<StoredPartition> unflushed = new LinkedHashSet<>();
   private final TreeSet<Integer> toErase = new TreeSet<>();
-  private final LinkedHashSet<StoredPartition> warm = new LinkedHashSet<>();
-  private final WindowBudget windows;
-  private long hotBytes;
-  private long memoryBytes;
+  private long dirtyBytes;
   private long erasures;
   private long nowNanos;
   private long appliedBytes;
@@ -59,7 +56,6 @@ final class WriteBack {
   WriteBack(DiskStore store, long limitBytes) {
     this.store = store;
     this.limitBytes = limitBytes;
-    windows = new WindowBudget(limitBytes);
   }
 
   void beforeBatch(long nanos) {
@@ -73,28 +69,13 @@ final class WriteBack {
       changed.add(partition);
     }
     appliedBytes += entryBytes;
-    windows.charge(partition);
-    charge(partition, partition.memoryBytes());
+    charge(partition, partition.dirtyBytes());
     if (partition.chargedBytes > PARTITION_LIMIT_BYTES && partition.isWorthWritingBack()) {
       writeBack(partition);
     }
   }
 
-  /** Keeps all hot rows within half the limit, by dropping one partition's after another. */
-  void onCalled(StoredPartition partition) {
-    windows.charge(partition);
-    long bytes = partition.hotBytes();
-    if (bytes != partition.chargedHotBytes) {
-      warm.add(partition);
-      hotBytes += bytes - partition.chargedHotBytes;
-      partition.chargedHotBytes = bytes;
-      while (hotBytes > limitBytes / 2 && firstAtHand(warm) != null) {
-        cool(Objects.requireNonNull(firstAtHand(warm)));
-      }
-    }
-  }
-
-  /** Bounds the heap, and the part of the log that a restart has to replay. */
+  /** Bounds the changed rows, and the part of the log that a restart has to replay. */
   Report afterBatch() {
     long agedBytes = 0;
     for (StoredPartition oldest = firstAtHand(changed);
@@ -102,14 +83,14 @@ final class WriteBack {
         oldest = firstAtHand(changed)) {
       boolean early = nowNanos - oldest.changedNanos > AGED_NANOS && oldest.isWorthWritingBack();
       boolean aged = appliedBytes - oldest.changedAt > (early ? limitBytes / 8 : 2 * limitBytes);
-      if (memoryBytes <= limitBytes && !(aged && agedBytes < AGED_BYTES_A_BATCH)) {
+      if (dirtyBytes <= limitBytes && !(aged && agedBytes < AGED_BYTES_A_BATCH)) {
         break;
       }
       agedBytes += oldest.chargedBytes + oldest.idBytes() + 4096;
       writeBack(oldest);
     }
     boolean flushDue = appliedBytes - appliedBytesAtFlush > limitBytes && !unflushed.isEmpty();
-    return new Report(flushDue, failure != null && memoryBytes > 2 * limitBytes, failure);
+    return new Report(flushDue, failure != null && dirtyBytes > 2 * limitBytes, failure);
   }
 
   private static @Nullable StoredPartition firstAtHand(LinkedHashSet<StoredPartition> partitions) {
@@ -133,29 +114,16 @@ final class WriteBack {
         partition.onWrittenBack();
         markUnchanged(partition);
         unflushed.add(partition);
-      } else {
-        cool(partition);
       }
     }
     return partition.changedAt < 0 && partition.damage() == null;
   }
 
-  /** Drops a partition's changes, hot rows and windows. */
+  /** Drops a partition's changes and cached rows. */
   void forget(StoredPartition partition) {
     markUnchanged(partition);
-    partition.dropChanges();
+    partition.rows().forget();
     unflushed.remove(partition);
-    partition.rows().clearWindows();
-    windows.charge(partition);
-    cool(partition);
-  }
-
-  private void cool(StoredPartition partition) {
-    if (warm.remove(partition)) {
-      hotBytes -= partition.chargedHotBytes;
-      partition.chargedHotBytes = 0;
-      partition.clearHotRows();
-    }
   }
 
   private void markUnchanged(StoredPartition partition) {
@@ -248,7 +216,7 @@ final class WriteBack {
   }
 
   private void charge(StoredPartition partition, long bytes) {
-    memoryBytes += bytes - partition.chargedBytes;
+    dirtyBytes += bytes - partition.chargedBytes;
     partition.chargedBytes = bytes;
   }
 }

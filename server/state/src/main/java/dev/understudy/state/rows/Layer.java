@@ -1,5 +1,6 @@
 package dev.understudy.state.rows;
 
+import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,14 @@ public final class Layer {
     return ranges == null ? null : ranges.get(name);
   }
 
-  void addRange(byte[] name, byte[] from, byte[] end) {
+  /** The start and the end of the deleted range that holds a key, if one does. */
+  public Map.@Nullable Entry<byte[], byte[]> rangeOver(byte[] name, byte[] key) {
+    TreeMap<byte[], byte[]> ofGroup = rangesOf(name);
+    Map.Entry<byte[], byte[]> range = ofGroup == null ? null : ofGroup.floorEntry(key);
+    return range != null && Words.compare(key, range.getValue()) < 0 ? range : null;
+  }
+
+  public void addRange(byte[] name, byte[] from, byte[] end) {
     if (ranges == null) {
       ranges = new TreeMap<>(Words::compare);
     }

@@ -44,9 +44,7 @@ public abstract class LayeredRows implements Rows {
     if (slot != null) {
       return Slot.value(slot);
     }
-    TreeMap<byte[], byte[]> ranges = layer.rangesOf(name);
-    Map.Entry<byte[], byte[]> range = ranges == null ? null : ranges.floorEntry(key);
-    return range != null && Words.compare(key, range.getValue()) < 0 ? null : getBelow(key);
+    return layer.rangeOver(name, key) != null ? null : getBelow(key);
   }
 
   @Override

@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Eight bytes as one number, which sorts as they do if it is taken to have no sign. */
-final class Words {
+public final class Words {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
@@ -17,24 +17,33 @@ final class Words {
   }
 
   static void set(byte[] bytes, long word) {
-    WORD.set(bytes, 0, word);
+    set(bytes, 0, word);
+  }
+
+  public static void set(byte[] bytes, int at, long word) {
+    WORD.set(bytes, at, word);
   }
 
   /** The first eight bytes, filled up with zeros. */
-  static long prefix(byte[] bytes) {
-    return bytes.length >= Long.BYTES ? get(bytes, 0) : shortPrefix(bytes);
+  public static long prefix(byte[] bytes) {
+    return from(bytes, 0);
   }
 
-  private static long shortPrefix(byte[] bytes) {
-    long prefix = 0;
-    for (byte next : bytes) {
-      prefix = (prefix << 8) | (next & 0xFF);
+  /** The same from a place on. */
+  public static long from(byte[] bytes, int at) {
+    return bytes.length - at >= Long.BYTES ? get(bytes, at) : rest(bytes, at);
+  }
+
+  private static long rest(byte[] bytes, int at) {
+    long word = 0;
+    for (int next = at; next < bytes.length; next++) {
+      word = (word << 8) | (bytes[next] & 0xFF);
     }
-    return prefix << (8 * (Long.BYTES - bytes.length));
+    return word << (8 * (Long.BYTES - (bytes.length - at)));
   }
 
   /** In unsigned byte order. */
-  static int compare(byte[] left, byte[] right) {
+  public static int compare(byte[] left, byte[] right) {
     int order = Long.compareUnsigned(prefix(left), prefix(right));
     return order != 0 ? order : Arrays.compareUnsigned(left, right);
   }

@@ -2,6 +2,7 @@ package dev.understudy.state.work;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
+import dev.understudy.state.rows.Miss;
 import dev.understudy.state.work.WorkQueue.Task;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ final class Agenda {
   private final WorkQueue.Batches batches;
   private final List<Task> tasks = new ArrayList<>();
   private List<Task> done = new ArrayList<>();
+  private List<Missed> missed = new ArrayList<>(0);
   private int next;
 
   /** The call that the worker is in, for the watchdog. */
@@ -30,11 +32,14 @@ final class Agenda {
     }
   }
 
+  /** A track that is parked, with the call that is to run again at its front. */
+  record Missed(Track track, Miss miss) {}
+
   /** How a batch ended for the thread that began it. */
   sealed interface Outcome {}
 
   /** Every task has run, or is parked. */
-  record Ended(List<Task> done, List<Running> delayed, Runnable report) implements Outcome {}
+  record Ended(List<Task> done, List<Running> delayed, List<Missed> missed, Runnable report) implements Outcome {}
 
   /** This call was set aside and has now returned. Another thread took over the batch. */
   record Late(Running returned) implements Outcome {}
@@ -75,11 +80,13 @@ final class Agenda {
           delayed = List.of(watched);
           continue;
         }
-        task.conclude();
+        conclude(task);
+      } else {
+        done.add(task);
       }
-      done.add(task);
     }
-    Ended ended = new Ended(done, delayed, batches.end());
+    Ended ended = new Ended(done, delayed, missed, batches.end());
+    missed = new ArrayList<>(0);
     done = new ArrayList<>();
     tasks.clear();
     next = 0;
@@ -102,10 +109,24 @@ final class Agenda {
 
   /** Goes on with a partition whose call has returned or been revoked. */
   void resume(Running ended) {
-    Track track = Objects.requireNonNull(ended.task.track());
+    unpark(Objects.requireNonNull(ended.task.track()));
+    conclude(ended.task);
+  }
+
+  void unpark(Track track) {
     tasks.addAll(next, Objects.requireNonNull(track.parked));
     track.parked = null;
-    ended.task.conclude();
-    done.add(ended.task);
+  }
+
+  private void conclude(Task call) {
+    call.conclude();
+    Miss miss = call.takeMiss();
+    if (miss == null) {
+      done.add(call);
+    } else {
+      Track track = Objects.requireNonNull(call.track());
+      track.parked = new ArrayList<>(List.of(call));
+      missed.add(new Missed(track, miss));
+    }
   }
 }

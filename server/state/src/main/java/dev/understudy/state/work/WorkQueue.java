@@ -1,6 +1,7 @@
 package dev.understudy.state.work;
 
 import dev.understudy.env.Environment;
+import dev.understudy.state.rows.Miss;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,6 +93,11 @@ public final class WorkQueue {
 
     /** Runs on the worker once that code has returned, thrown or been revoked. */
     default void conclude() {}
+
+    /** Comes after that. With a miss, its track waits for the fetch, and it then runs again. */
+    default @Nullable Miss takeMiss() {
+      return null;
+    }
 
     /** Reads what {@link #finish} leads to into the cache. The caller must keep the sum. */
     default int warmOutcome() {
@@ -191,31 +197,7 @@ public final class WorkQueue {
   }
 
   public <T> void add(@Nullable Track track, Supplier<T> work, Consumer<T> then) {
-    add(
-        new Task() {
-          private @Nullable T result;
-
-          @Override
-          public @Nullable Track track() {
-            return track;
-          }
-
-          @Override
-          public @Nullable Invocation run() {
-            result = work.get();
-            return null;
-          }
-
-          @Override
-          public void finish() {
-            then.accept(Objects.requireNonNull(result));
-          }
-
-          @Override
-          public int weightBytes() {
-            return 0;
-          }
-        });
+    add(new Errand<>(track, work, then));
   }
 
   public boolean isFull() {
@@ -269,6 +251,12 @@ public final class WorkQueue {
 
   void resume(Agenda.Running ended) {
     add(() -> agenda.resume(ended));
+  }
+
+  /** Its tasks have waited their turn once, so this goes ahead of the others. */
+  private void unpark(Track track) {
+    waiting.addFirst(new Errand<>(null, () -> { agenda.unpark(track); return track; }, unused -> {}));
+    sendSoon();
   }
 
   private void sendSoon() {
@@ -382,6 +370,9 @@ public final class WorkQueue {
     pace.onBatch(endedCalls, tookNanos);
     for (Agenda.Running delayed : ended.delayed()) {
       env.schedule(env.random().nextLong(LONGEST_PRETENDED_NANOS), () -> resume(delayed));
+    }
+    for (Agenda.Missed missed : ended.missed()) {
+      missed.miss().fetch(() -> unpark(missed.track()));
     }
     ended.report().run();
     sendSoon();

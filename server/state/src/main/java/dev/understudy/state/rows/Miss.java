@@ -1,0 +1,19 @@
+package dev.understudy.state.rows;
+
+/**
+ * Ends a call whose rows are on the disk, so that the worker need not wait for them. The call runs
+ * again once they have been fetched. It is an error, so that services do not catch it by chance.
+ */
+public abstract class Miss extends Error {
+  private static final long serialVersionUID = 1;
+
+  protected Miss() {
+    super("needs rows from the disk, and will run again", null, false, false);
+  }
+
+  /** Starts the read, and calls back however it ends. Both happen on the loop. */
+  public abstract void fetch(Runnable done);
+
+  /** Hands over what was read, on the worker, just before the call runs again. */
+  public abstract void deliver();
+}
