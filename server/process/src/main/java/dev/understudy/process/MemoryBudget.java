@@ -31,7 +31,6 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
   // As divisors of a loop's heap.
   private static final int ID_SHARE = 8;
   private static final int LOG_CACHE_SHARE = 16;
-  private static final int WRITE_BACK_SHARE = 16;
 
   /** More would make a restart replay for long. */
   private static final long MAX_WRITE_BACK_BYTES = 256 * MIB;
@@ -87,20 +86,12 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
         Math.min(log.cacheBytes(), heapBytes / loops / LOG_CACHE_SHARE));
   }
 
-  /**
-   * Each write-back of a partition stores all its request ids, so thousands of partitions need more
-   * than the usual room. They get it from the heap with which the process starts.
-   */
-  StateSettings fit(StateSettings state, long startingHeapBytes) {
+  /** Changed rows lie in the store's own share, which bounds them too. */
+  StateSettings fit(StateSettings state) {
     long workerHeapBytes = heapBytes / loops / workers;
-    long roomyBytes =
-        Math.min(MAX_WRITE_BACK_BYTES, startingHeapBytes / loops / workers / WRITE_BACK_SHARE);
-    long wantedBytes =
-        state.writeBackBytes() == StateSettings.DEFAULTS.writeBackBytes()
-            ? Math.max(state.writeBackBytes(), roomyBytes)
-            : state.writeBackBytes();
+    boolean isUsual = state.writeBackBytes() == StateSettings.DEFAULTS.writeBackBytes();
     return state
-        .withWriteBackBytes(Math.min(wantedBytes, workerHeapBytes / WRITE_BACK_SHARE))
+        .withWriteBackBytes(isUsual ? MAX_WRITE_BACK_BYTES : state.writeBackBytes())
         .withCalls(state.calls().within(workerHeapBytes))
         .withIdBytes(heapBytes / loops / ID_SHARE);
   }

@@ -96,7 +96,7 @@ public final class NodeCommand implements Callable<Integer> {
     memory.requireEnough(onDisk);
     StateSettings state =
         memory
-            .fit(Tuning.state(settings), Runtime.getRuntime().totalMemory())
+            .fit(Tuning.state(settings))
             .withLoggedBy(loggedBy);
     List<NodeOptions> options =
         IntStream.range(0, loops)

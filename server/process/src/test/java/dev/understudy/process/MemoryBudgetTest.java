@@ -21,11 +21,11 @@ class MemoryBudgetTest {
     long storesMib = budget.storeBytes() * loops * workers / MIB;
     assertTrue(storesMib <= heapMib && heapMib + storesMib + 160 < limitMib, storesMib + " MiB");
 
-    StateSettings state = budget.fit(StateSettings.DEFAULTS, heapMib * MIB);
+    StateSettings state = budget.fit(StateSettings.DEFAULTS);
     long loopBytes =
         state.idBytes()
             + budget.fit(LogSettings.DEFAULTS).cacheBytes()
-            + workers * (state.writeBackBytes() * 5 / 2 + state.calls().readBytes());
+            + workers * (budget.storeBytes() / 8 + state.calls().readBytes());
     assertTrue(loops * loopBytes < heapMib * MIB / 2, loopBytes + " bytes");
   }
 
@@ -33,7 +33,7 @@ class MemoryBudgetTest {
   void aSmallWriteBackThatWasSetIsKept() {
     MemoryBudget budget = new MemoryBudget(8192 * MIB, 2048 * MIB, 1, 1);
     StateSettings set = StateSettings.DEFAULTS.withWriteBackBytes(MIB);
-    assertEquals(MIB, budget.fit(set, 2048 * MIB).writeBackBytes());
+    assertEquals(MIB, budget.fit(set).writeBackBytes());
   }
 
   @ParameterizedTest

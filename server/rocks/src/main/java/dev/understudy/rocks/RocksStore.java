@@ -354,7 +354,7 @@ public final class RocksStore implements DiskStore {
 
   @Override
   public boolean isCold() {
-    return diskReads.wereLately(System.nanoTime());
+    return diskReads.areCold(System.nanoTime());
   }
 
   @Override

@@ -21,10 +21,13 @@ import org.rocksdb.WriteOptions;
 final class Tuning implements AutoCloseable {
   static final long USUAL_BYTES = 384 << 20;
 
-  /** As a divisor of the memory. There are up to three, and a copy of each in {@link Unflushed}. */
-  private static final int MEMTABLE_SHARE = 16;
+  /**
+   * As a divisor of the memory. The engine flushes one at two thirds of this. Mostly there are one
+   * or two, and {@link Unflushed} has a copy of each.
+   */
+  private static final int MEMTABLE_SHARE = 10;
 
-  private static final long LARGEST_MEMTABLE_BYTES = 128 << 20;
+  private static final long LARGEST_MEMTABLE_BYTES = 160 << 20;
 
   private static final int CACHE_SHARE = 8;
 
@@ -103,17 +106,13 @@ final class Tuning implements AutoCloseable {
   Tuning(long memoryBytes) {
     cache = new LRUCache(memoryBytes / CACHE_SHARE, 2, false, INDEX_SHARE);
     options.setTableFormatConfig(tables()).setWriteBufferSize(Math.min(LARGEST_MEMTABLE_BYTES, memoryBytes / MEMTABLE_SHARE));
-    checkedUnflushedBytes = memoryBytes / MEMTABLE_SHARE * 4 / 3;
-    if (Boolean.getBoolean("x.universal")) {
-      options.setCompactionStyle(org.rocksdb.CompactionStyle.UNIVERSAL);
-      options.setCompactionOptionsUniversal(new org.rocksdb.CompactionOptionsUniversal().setSizeRatio(Integer.getInteger("x.ratio", 50)).setMinMergeWidth(Integer.getInteger("x.width", 4)).setMaxSizeAmplificationPercent(Integer.getInteger("x.amp", 100)));
-    }
+    checkedUnflushedBytes = options.writeBufferSize() * 4 / 3;
     countStores(1);
   }
 
-  /** What is left for the engine's cache of rows, beside two memtables with their copies. */
+  /** What is left for the engine's cache of rows, beside the memtables and their copies. */
   static long rowCacheBytes(long memoryBytes) {
-    return memoryBytes - memoryBytes / CACHE_SHARE - 4 * (memoryBytes / MEMTABLE_SHARE);
+    return memoryBytes - memoryBytes / CACHE_SHARE - memoryBytes / MEMTABLE_SHARE * 5 / 2;
   }
 
   /** Whether flushes or compactions have more waiting than their usual round. */

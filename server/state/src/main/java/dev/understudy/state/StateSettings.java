@@ -12,8 +12,7 @@ import dev.understudy.state.copy.CopySettings;
  * @param idWindowMillis for how long request ids are remembered in the terms that this node leads.
  *     It decides what a write does, so replicas take it from the log.
  * @param idBytes beyond this weight of request ids in all partitions, the window is shortened
- * @param writeBackBytes how much of the heap the disk store's changed rows may take. Rows that were
- *     read take up to half as much again.
+ * @param writeBackBytes how much may change before the disk store is given it
  * @param loggedBy the version of the service that ran the calls in the first release's logs, or
  *     empty
  */

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * holds this object's lock.
  */
 public final class Arena {
-  /** What a read gives a page. A write gives 1, so that a backup's pages go first. */
-  static final int FULL_CREDIT = 4;
+  /** What a page gets when it is used. A backup's get 1, so that they go first. */
+  static final int FULL_CREDIT = 15;
 
   private static final int OFFSET_BITS = 16;
   private static final int LARGEST_SEGMENT_BYTES = Page.ALIGNMENT << OFFSET_BITS;
@@ -34,8 +34,17 @@ public final class Arena {
   /** Segments are mapped this many at a time, so that they can lie in huge pages. */
   private static final int SEGMENTS_IN_A_CHUNK = 8;
 
-  /** Each frees a quarter of itself or more, and a call may be waiting behind them. */
+  /**
+   * As a divisor of the limit. Wanted pages come to lie side by side, and this much room lets them
+   * pass the oldest end without any being dropped.
+   */
+  private static final int RESERVE_SHARE = 8;
+
+  /** At the limit each frees a quarter of itself or more. A call may be waiting behind them. */
   private static final int EMPTIED_AT_ONCE = 6;
+
+  /** A head and some twenty slots. */
+  private static final int WARMED_BYTES = 7 * Page.LINE_BYTES;
 
   /** A page is split when its entries would take more. */
   final int pageBytes;
@@ -119,6 +128,17 @@ public final class Arena {
     return new Page(memory, (address & ((1 << OFFSET_BITS) - 1)) * Page.ALIGNMENT, address);
   }
 
+  /** Reads the start of a page into the processor's cache. The caller must keep the sum. */
+  int warm(int address) {
+    ByteBuffer memory = Objects.requireNonNull(segments.get(address >>> OFFSET_BITS)).memory;
+    int base = (address & ((1 << OFFSET_BITS) - 1)) * Page.ALIGNMENT;
+    int sum = 0;
+    for (int at = base; at < Math.min(base + WARMED_BYTES, memory.limit()); at += Page.LINE_BYTES) {
+      sum += memory.get(at);
+    }
+    return sum;
+  }
+
   /** It moves no page, so views stay valid until {@link #trim}. */
   Block allocate(int leastBytes) {
     int size = (leastBytes + Page.ALIGNMENT - 1) & -Page.ALIGNMENT;
@@ -185,11 +205,14 @@ public final class Arena {
       release(outsize.remove());
     }
     for (int left = Math.min(EMPTIED_AT_ONCE, inUse.size() - 1); left > 0; left--) {
-      boolean isFull = inUse.size() >= segmentLimit;
       boolean isSparse =
           inUse.size() > LEAST_SEGMENTS && liveBytes < (long) inUse.size() * segmentBytes / 2;
-      if (isFull || isSparse) {
-        empty(inUse.remove(), isFull);
+      if (inUse.size() >= segmentLimit) {
+        empty(inUse.remove(), 1, segmentBytes / 4 * 3);
+      } else if (isSparse) {
+        empty(inUse.remove(), 0, segmentBytes);
+      } else if (inUse.size() >= segmentLimit - segmentLimit / RESERVE_SHARE) {
+        empty(inUse.remove(), 1, segmentBytes);
       }
     }
     hasGrown = false;
@@ -209,7 +232,8 @@ public final class Arena {
     unusedNumbers.add(large.number);
   }
 
-  private void empty(Segment oldest, boolean isFull) {
+  /** Keeps the pages that can pay the rent, those with most credit first, up to so many bytes. */
+  private void empty(Segment oldest, int rent, int keptBytes) {
     List<Page> pages = new ArrayList<>();
     int[] room = new int[FULL_CREDIT + 1];
     for (int base = 0; base < oldest.usedBytes; ) {
@@ -220,15 +244,15 @@ public final class Arena {
         room[page.credit()] += page.size();
       }
     }
-    int left = isFull ? segmentBytes / 4 * 3 : segmentBytes;
+    int left = keptBytes;
     for (int credit = FULL_CREDIT; credit >= 0; credit--) {
-      room[credit] = Math.min(room[credit], left);
+      room[credit] = credit < rent ? 0 : Math.min(room[credit], left);
       left -= room[credit];
     }
     for (Page page : pages) {
       RowCache owner = Objects.requireNonNull(owners.get(page.owner()));
       int credit = page.credit();
-      page.setCredit(isFull ? Math.max(0, credit - 1) : credit);
+      page.setCredit(Math.max(0, credit - rent));
       if (room[credit] >= page.size()) {
         room[credit] -= page.size();
         owner.move(page);

@@ -10,6 +10,11 @@ final class GroupIndex {
     return from(hash, hash);
   }
 
+  /** The value in the cell where the search for a hash starts. It is mostly the right one. */
+  int likelyValue(int hash) {
+    return value(hash & (cells.length - 1));
+  }
+
   int next(int hash, int cell) {
     return from(hash, cell + 1);
   }

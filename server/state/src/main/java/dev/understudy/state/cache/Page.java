@@ -26,6 +26,7 @@ final class Page {
   static final int FRESH = 16;
 
   static final int ALIGNMENT = 16;
+  static final int LINE_BYTES = 64;
   static final byte[] NO_VALUE = {};
 
   private static final int SIZE = 0;
@@ -157,6 +158,16 @@ final class Page {
 
   int freeBytes() {
     return memory.getInt(base + DATA_START) - headBytes() - count() * SLOT_BYTES;
+  }
+
+  /** Reads the first row, which is often a summary, and the room that the next will take. */
+  int warmEnds() {
+    int start = base + memory.getInt(base + DATA_START);
+    int sum = memory.get(Math.min(dataAt(Math.min(1, count() - 1)), memory.limit() - 1));
+    for (int at = start - 1; at > Math.max(slots, start - 3 * LINE_BYTES); at -= LINE_BYTES) {
+      sum += memory.get(at);
+    }
+    return sum;
   }
 
   /** The key's index, or the complement of where it would be inserted. */

@@ -37,17 +37,24 @@ public final class RowCache {
   /** Finding a group's highest key costs about as much as storing this many tombstones. */
   private static final int TOMBSTONES_WORTH_A_READ = 16;
 
+  /** After so many changes without a read, the partition is taken for a backup. */
+  private static final int CHANGES_AFTER_A_READ = 1024;
+
   private static final long SCRAMBLE = 0x9E3779B97F4A7C15L;
 
-  private final Arena arena;
+  final Arena arena;
   private final long seed;
-  private Pages pages;
+  Pages pages;
 
   /** Of each group with a dirty page. Some come twice. */
   private int[] dirtyHashes = new int[0];
 
+  private int changesUntilUnread;
   private int dirtyCount;
   private long dirtyBytes;
+
+  @SuppressWarnings("UnusedVariable") // Unless it is kept, the compiler drops the reads.
+  private int warmth;
 
   /** A group's dirty pages, in order, and what its rows' keys start with in the store. */
   private record Changed(byte[] prefix, List<Page> pages) {}
@@ -88,6 +95,7 @@ public final class RowCache {
   public byte @Nullable [] get(Group group, byte[] rowKey) {
     Key key = new Key(rowKey);
     synchronized (arena) {
+      changesUntilUnread = CHANGES_AFTER_A_READ;
       Spot spot = pages.locate(group, key, false);
       Page page = spot.page();
       if (page == null) {
@@ -103,6 +111,7 @@ public final class RowCache {
   /** Takes the next step of a scan that has more. */
   public void step(Scan scan) {
     synchronized (arena) {
+      changesUntilUnread = CHANGES_AFTER_A_READ;
       Spot spot = pages.locate(scan.group, scan.position(), scan.descending);
       if (spot.page() != null) {
         spot.page().setCredit(Arena.FULL_CREDIT);
@@ -175,9 +184,8 @@ public final class RowCache {
 
   private void markDirty(Spot spot) {
     Page page = Objects.requireNonNull(spot.page());
-    if (page.credit() == 0) {
-      page.setCredit(1);
-    }
+    changesUntilUnread -= changesUntilUnread > 0 ? 1 : 0;
+    page.setCredit(Math.max(page.credit(), changesUntilUnread > 0 ? Arena.FULL_CREDIT : 1));
     if (!page.isDirty()) {
       page.setDirty(true);
       if (spot.directory() != null) {
@@ -303,6 +311,7 @@ public final class RowCache {
    */
   public void addChangesTo(DiskStore.Batch batch, UnaryOperator<byte[]> prefixOf) {
     synchronized (arena) {
+      warmth += Warming.ofHashes(arena, pages.index, dirtyHashes, dirtyCount);
       List<Changed> groups = new ArrayList<>(dirtyCount);
       forEachDirtyGroup(dirty -> groups.add(new Changed(prefixOf.apply(dirty.get(0).name()), dirty)));
       groups.sort(Comparator.comparing(Changed::prefix, Arrays::compareUnsigned));

@@ -50,6 +50,11 @@ public final class StoreCalls {
   public interface Backing {
     PartitionMachine machine();
 
+    /** The same, or null if that would have to read the disk. */
+    default @Nullable PartitionMachine machineAtHand() {
+      return machine();
+    }
+
     /** Says whether the call's rows may end it with a {@link Miss}. */
     default void beforeCall(boolean mayMiss) {}
 

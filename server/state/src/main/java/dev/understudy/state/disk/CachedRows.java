@@ -37,9 +37,9 @@ final class CachedRows implements Groups {
   /** Whether the running call may be ended by a {@link Miss}. */
   boolean mayMiss;
 
-  private final DiskEngine engine;
+  final RowCache cache;
+  private final Fetches fetches;
   private final StoredRows stored;
-  private final RowCache cache;
 
   /** What has been read for the running call. The cache learns it afterwards. */
   private @Nullable List<Stretch> fetched;
@@ -47,10 +47,10 @@ final class CachedRows implements Groups {
   private long fetchedBytes;
   private int nextRows = FIRST_ROWS;
 
-  CachedRows(DiskEngine engine, int area, boolean isStored) {
-    this.engine = engine;
-    stored = new StoredRows(engine.store, area, isStored);
-    cache = new RowCache(engine.arena, engine.tableSeed, !isStored);
+  CachedRows(RowCache cache, StoredRows stored, Fetches fetches) {
+    this.cache = cache;
+    this.stored = stored;
+    this.fetches = fetches;
   }
 
   /** About what a write-back would write. */
@@ -100,7 +100,7 @@ final class CachedRows implements Groups {
   }
 
   private Stretch fetch(Supplier<Stretch> read) {
-    if (mayMiss && stored.exists() && engine.fetches.areWorthWaitingFor()) {
+    if (mayMiss && stored.exists() && fetches.areWorthWaitingFor()) {
       throw new Fetch(read);
     }
     try {
@@ -134,7 +134,7 @@ final class CachedRows implements Groups {
 
     @Override
     public void fetch(Runnable done) {
-      engine.fetches.start(() -> result = read.get(), done);
+      fetches.start(() -> result = read.get(), done);
     }
 
     @Override
@@ -185,7 +185,7 @@ final class CachedRows implements Groups {
 
     @Override
     public void delete(byte[] key) {
-      if (cache.delete(group, key) && !engine.fetches.areWorthWaitingFor()) {
+      if (cache.delete(group, key) && !fetches.areWorthWaitingFor()) {
         fetch(() -> stored.last(group, key.clone()));
         learnFetched();
       }

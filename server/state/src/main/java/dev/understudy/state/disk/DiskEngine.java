@@ -6,6 +6,7 @@ import dev.understudy.state.DiskStore;
 import dev.understudy.state.cache.Arena;
 import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.calls.Prefetch;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
@@ -251,7 +252,7 @@ public final class DiskEngine implements Engine {
       recover(failure);
     }
     if (!flusher.isRunning() && (report.flushDue() || env.rarely("disk store flushes early"))) {
-      flusher.flush();
+      flusher.onFilled();
     }
     busy.wake();
     behind.wake();
@@ -295,6 +296,13 @@ public final class DiskEngine implements Engine {
   }
 
   private final class AroundBatches implements WorkQueue.Batches {
+    private final Prefetch prefetch = new Prefetch(StoredPartition::warm);
+
+    @Override
+    public void lookAhead(List<WorkQueue.Task> tasks, int next) {
+      prefetch.before(tasks, next);
+    }
+
     @Override
     public void begin(long nanos) {
       writeBack.beforeBatch(nanos);

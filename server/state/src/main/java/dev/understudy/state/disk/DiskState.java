@@ -112,7 +112,7 @@ final class DiskState implements LiveState {
       onDurable(durable);
     } else {
       engine.queue.add(
-          stored.track, () -> engine.writeBack.writeBack(stored), unused -> engine.flusher.flush());
+          stored.track, () -> engine.writeBack.writeBack(stored), unused -> engine.flusher.flushSoon());
     }
   }
 

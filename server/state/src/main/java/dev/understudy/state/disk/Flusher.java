@@ -2,6 +2,7 @@ package dev.understudy.state.disk;
 
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Flusher {
   private static final long GAP_NANOS = 250_000_000;
+  private static final long LONGEST_FILLING_NANOS = 10_000_000_000L;
 
   private final DiskEngine engine;
   private final Environment env;
@@ -26,6 +28,9 @@ final class Flusher {
   private List<Completion> waiting = new ArrayList<>();
   private boolean wanted;
   private boolean running;
+  private long filledNanos = -LONGEST_FILLING_NANOS;
+  private long patientUntilNanos;
+  private @Nullable Timer patience;
 
   Flusher(DiskEngine engine) {
     this.engine = engine;
@@ -44,12 +49,35 @@ final class Flusher {
     }
   }
 
+  /** Enough has been written for a file of the usual size. */
+  void onFilled() {
+    long now = env.nanos();
+    long tookNanos = now - filledNanos;
+    filledNanos = now;
+    patientUntilNanos = tookNanos > LONGEST_FILLING_NANOS ? now : now + tookNanos + tookNanos / 4;
+    flush();
+  }
+
+  /** As {@link #flush()}, but under load it waits for the flush that is about to come anyway. */
+  void flushSoon() {
+    long leftNanos = patientUntilNanos - env.nanos();
+    if (leftNanos <= 0) {
+      flush();
+    } else if (patience == null) {
+      patience = env.schedule(leftNanos, this::flush);
+    }
+  }
+
   void flush(Completion done) {
     waiting.add(done);
     flush();
   }
 
   private void start() {
+    if (patience != null) {
+      patience.cancel();
+      patience = null;
+    }
     running = true;
     wanted = false;
     List<Completion> served = waiting;

@@ -2,6 +2,8 @@ package dev.understudy.state.disk;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.cache.RowCache;
+import dev.understudy.state.cache.Warming;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
@@ -58,6 +60,20 @@ final class StoredPartition implements StoreCalls.Backing {
       machine = engine.host.machine(this::rows, written, ids);
     }
     return machine;
+  }
+
+  @Override
+  public @Nullable PartitionMachine machineAtHand() {
+    return machine;
+  }
+
+  /** A {@link dev.understudy.state.calls.Prefetch.GroupWarmer}. */
+  static int warm(StoreCalls.Backing[] backings, byte[][] names, int count) {
+    RowCache[] caches = new RowCache[count];
+    for (int i = 0; i < count; i++) {
+      caches[i] = ((StoredPartition) backings[i]).rows().cache;
+    }
+    return Warming.ofGroups(caches, names, count);
   }
 
   @Override
@@ -136,7 +152,8 @@ final class StoredPartition implements StoreCalls.Backing {
 
   CachedRows rows() {
     if (rows == null) {
-      rows = new CachedRows(engine, area, written.index() > 0);
+      boolean isStored = written.index() > 0;
+      rows = new CachedRows(new RowCache(engine.arena, engine.tableSeed, !isStored), new StoredRows(engine.store, area, isStored), engine.fetches);
     }
     return rows;
   }

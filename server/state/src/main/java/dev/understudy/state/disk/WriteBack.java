@@ -27,7 +27,7 @@ final class WriteBack {
    * Changes gather so that a row is written once for many of them, which matters only near peak
    * load. Below it they go to the store after this long, and a restart has less to replay.
    */
-  private static final long AGED_NANOS = 1_500_000_000L;
+  private static final long AGED_NANOS = 10_000_000_000L;
 
   private final DiskStore store;
   private final long limitBytes;
@@ -42,6 +42,7 @@ final class WriteBack {
   private long nowNanos;
   private long appliedBytes;
   private long appliedBytesAtFlush;
+  private long unflushedBytes;
 
   /** Why the last write failed. No more are tried until {@link #retry}. */
   private DiskStore.@Nullable Failure failure;
@@ -82,14 +83,16 @@ final class WriteBack {
         failure == null && oldest != null;
         oldest = firstAtHand(changed)) {
       boolean early = nowNanos - oldest.changedNanos > AGED_NANOS && oldest.isWorthWritingBack();
-      boolean aged = appliedBytes - oldest.changedAt > (early ? limitBytes / 8 : 2 * limitBytes);
+      boolean aged = appliedBytes - oldest.changedAt > (early ? limitBytes / 8 : limitBytes);
       if (dirtyBytes <= limitBytes && !(aged && agedBytes < AGED_BYTES_A_BATCH)) {
         break;
       }
       agedBytes += oldest.chargedBytes + oldest.idBytes() + 4096;
       writeBack(oldest);
     }
-    boolean flushDue = appliedBytes - appliedBytesAtFlush > limitBytes && !unflushed.isEmpty();
+    boolean flushDue =
+        (appliedBytes - appliedBytesAtFlush > limitBytes || unflushedBytes > limitBytes / 3)
+            && !unflushed.isEmpty();
     return new Report(flushDue, failure != null && dirtyBytes > 2 * limitBytes, failure);
   }
 
@@ -111,6 +114,7 @@ final class WriteBack {
     }
     if (partition.changedAt >= 0 && failure == null) {
       if (write(partition::addChangesTo)) {
+        unflushedBytes += partition.chargedBytes + partition.idBytes();
         partition.onWrittenBack();
         markUnchanged(partition);
         unflushed.add(partition);
@@ -172,6 +176,7 @@ final class WriteBack {
     unflushed.forEach(partition -> positions.put(partition.state, partition.written()));
     unflushed.clear();
     appliedBytesAtFlush = appliedBytes;
+    unflushedBytes = 0;
     return positions;
   }
 

@@ -55,6 +55,15 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
     return this;
   }
 
+  /** A {@link dev.understudy.state.calls.Prefetch.GroupWarmer}. */
+  static int warm(StoreCalls.Backing[] backings, byte[][] names, int count) {
+    GroupTable[] tables = new GroupTable[count];
+    for (int i = 0; i < count; i++) {
+      tables[i] = ((Contents) backings[i]).get();
+    }
+    return GroupTable.warm(tables, names, count);
+  }
+
   void end() {
     if (table != null) {
       table.clear();

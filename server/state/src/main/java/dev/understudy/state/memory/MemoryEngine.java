@@ -4,6 +4,7 @@ import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.calls.Prefetch;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
@@ -113,7 +114,7 @@ public final class MemoryEngine implements Engine {
   }
 
   private final class AroundBatches implements WorkQueue.Batches {
-    private final Prefetch prefetch = new Prefetch();
+    private final Prefetch prefetch = new Prefetch(Contents::warm);
 
     @Override
     public void lookAhead(List<WorkQueue.Task> tasks, int next) {

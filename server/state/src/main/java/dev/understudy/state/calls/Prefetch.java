@@ -1,8 +1,7 @@
-package dev.understudy.state.memory;
+package dev.understudy.state.calls;
 
-import dev.understudy.state.calls.StoreCalls;
-import dev.understudy.state.calls.StoreJob;
-import dev.understudy.state.rows.GroupTable;
+import dev.understudy.state.calls.StoreCalls.Backing;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.work.WorkQueue;
 import java.util.List;
 
@@ -13,23 +12,34 @@ import java.util.List;
  * first read for all of them in one short loop, where the misses overlap. That changes nothing, and
  * only wastes time if a service does not name its groups after its keys.
  */
-final class Prefetch implements StoreJob.Foresight {
+public final class Prefetch implements StoreJob.Foresight {
   /** How many writes and calls are fetched together. */
   private static final int TOGETHER = 64;
 
   private static final int WORTHWHILE = 4;
 
+  private final GroupWarmer groups;
   private int fetchedTasks;
   private int count;
   private long[] clients = {};
-  private Contents[] contents = {};
+  private Backing[] backings = {};
   private byte[][] names = {};
 
   /** The sum of what was read ahead. Unless it is kept, the compiler drops the reads. */
   @SuppressWarnings("UnusedVariable")
   private int warmth;
 
-  void before(List<WorkQueue.Task> tasks, int next) {
+  /** Knows where a store keeps its groups. */
+  public interface GroupWarmer {
+    /** Reads the first so many groups, each of its partition. The caller must keep the sum. */
+    int warm(Backing[] backings, byte[][] names, int count);
+  }
+
+  public Prefetch(GroupWarmer groups) {
+    this.groups = groups;
+  }
+
+  public void before(List<WorkQueue.Task> tasks, int next) {
     if (next != 0 && next < fetchedTasks) {
       return;
     }
@@ -48,8 +58,8 @@ final class Prefetch implements StoreJob.Foresight {
   }
 
   @Override
-  public void expect(StoreCalls.Backing backing, long client, byte[] group) {
-    contents[count] = (Contents) backing;
+  public void expect(Backing backing, long client, byte[] group) {
+    backings[count] = backing;
     clients[count] = client;
     names[count++] = group;
   }
@@ -61,21 +71,21 @@ final class Prefetch implements StoreJob.Foresight {
     }
     count = 0;
     clients = new long[room];
-    contents = new Contents[room];
+    backings = new Backing[room];
     names = new byte[room][];
     for (int i = 0; i < found; i++) {
       jobs[i].foresee(this);
     }
-    GroupTable[] tables = new GroupTable[count];
+    PartitionMachine[] machines = new PartitionMachine[count];
     for (int i = 0; i < count; i++) {
-      tables[i] = contents[i].get();
+      machines[i] = backings[i].machineAtHand();
     }
     for (int i = 0; i < count; i++) {
-      sum += contents[i].machine.warm(clients[i]);
+      sum += machines[i] == null ? 0 : machines[i].warm(clients[i]);
     }
     for (int i = 0; i < count; i++) {
-      sum += contents[i].machine.warmResults(clients[i]);
+      sum += machines[i] == null ? 0 : machines[i].warmResults(clients[i]);
     }
-    warmth += sum + GroupTable.warm(tables, names, count);
+    warmth += sum + groups.warm(backings, names, count);
   }
 }
