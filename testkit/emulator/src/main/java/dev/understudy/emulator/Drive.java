@@ -13,6 +13,7 @@ public final class Drive {
   final Bandwidth bandwidth;
   FileSystem files = new FileSystem();
   boolean full;
+  long blockingReadNanos;
 
   private final Hardware hardware;
   private final SeededRandom random;
@@ -45,6 +46,11 @@ public final class Drive {
   /** Makes each sync take about this long. */
   public void slow(Duration sync) {
     syncNanos = sync.toNanos();
+  }
+
+  /** Makes each read by a worker block it for this long. */
+  public void slowBlockingReads(Duration each) {
+    blockingReadNanos = each.toNanos();
   }
 
   /** While stalled, no operation completes. */
@@ -80,6 +86,7 @@ public final class Drive {
   public void heal() {
     syncNanos = hardware.syncNanos();
     syncsToFail = 0;
+    blockingReadNanos = 0;
     unreadable = name -> false;
     badSectors.clear();
     fill(false);

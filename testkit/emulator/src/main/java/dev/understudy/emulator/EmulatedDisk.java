@@ -1,5 +1,6 @@
 package dev.understudy.emulator;
 
+import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
@@ -53,6 +54,29 @@ final class EmulatedDisk implements Disk {
           }
         });
     return handle;
+  }
+
+  @Override
+  public BlockingReads blockingReads() {
+    return new BlockingReads() {
+      @Override
+      public int read(String name, long position, byte[] into, int offset, int length)
+          throws IOException {
+        machine.blockWorker(drive.blockingReadNanos);
+        if (drive.failsRead(name, position, length)) {
+          throw new IOException("Input/output error");
+        }
+        StoredFile file = drive.files.files.get(name);
+        byte[] bytes = file == null ? new byte[0] : file.read(position, length);
+        System.arraycopy(bytes, 0, into, offset, bytes.length);
+        return bytes.length;
+      }
+
+      @Override
+      public boolean areSlow() {
+        return drive.blockingReadNanos > 0;
+      }
+    };
   }
 
   @Override

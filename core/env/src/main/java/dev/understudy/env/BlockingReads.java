@@ -1,0 +1,20 @@
+package dev.understudy.env;
+
+import java.io.IOException;
+
+/**
+ * Reads a {@link Disk}'s files from offloaded work, on any number of workers at once. Such a file
+ * must no longer change, and may be deleted only when nobody will read it again.
+ */
+public interface BlockingReads {
+  /** Returns how many bytes it read: fewer only at the end of the file, and none if that is gone. */
+  int read(String name, long position, byte[] into, int offset, int length) throws IOException;
+
+  /** Whether reads have lately waited for the device, so that reading ahead would pay. */
+  default boolean areSlow() {
+    return false;
+  }
+
+  /** Starts what a later read of those bytes would wait for, and returns. It may do nothing. */
+  default void readAhead(String name, long position, int length) {}
+}
