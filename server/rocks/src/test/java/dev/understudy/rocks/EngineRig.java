@@ -18,6 +18,7 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
+import dev.understudy.state.runs.RunEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -36,7 +37,8 @@ final class EngineRig implements Host.Events, AutoCloseable {
   enum Kind {
     MEMORY,
     EMULATED,
-    ROCKS
+    ROCKS,
+    RUNS
   }
 
   final World world = new World(1);
@@ -63,14 +65,18 @@ final class EngineRig implements Host.Events, AutoCloseable {
   /** Null for an engine that keeps its own files. */
   static DiskStore storeOf(Kind kind, Path directory) {
     return switch (kind) {
-      case MEMORY -> null;
+      case MEMORY, RUNS -> null;
       case EMULATED -> new EmulatedStore();
       case ROCKS -> new RocksStore(directory);
     };
   }
 
   static Engine engineOf(Kind kind, Host host, DiskStore store) {
-    return kind == Kind.MEMORY ? new MemoryEngine(host) : new DiskEngine(host, store);
+    return switch (kind) {
+      case MEMORY -> new MemoryEngine(host);
+      case RUNS -> new RunEngine(host, 2);
+      case EMULATED, ROCKS -> new DiskEngine(host, store);
+    };
   }
 
   void start() {

@@ -15,13 +15,13 @@ import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
-import dev.understudy.state.disk.SpreadEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
 import dev.understudy.state.released.Converter;
+import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.work.Ailment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -80,7 +80,7 @@ public final class NodeStates implements NodeState {
               () -> {
                 if (stores != null) {
                   boolean lacking = states.lacksStates(found);
-                  stores.forEach(store -> store.settleLeftovers(lacking));
+                  
                 }
                 states.reconcile(found);
                 env.atEndOfTurn(() -> ready.accept(states));
@@ -113,7 +113,7 @@ public final class NodeStates implements NodeState {
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
     Host host = new Host(env, service, settings, observer, new EngineEvents());
-    engine = diskStores == null ? new MemoryEngine(host) : new SpreadEngine(host, diskStores);
+    engine = diskStores == null ? new MemoryEngine(host) : new RunEngine(host, diskStores.size());
 
     converter = new Converter(host, engine);
     copies =
@@ -337,7 +337,7 @@ public final class NodeStates implements NodeState {
           Environment.Level.ALARM,
           "The state of partition " + partition + " is damaged, and needs a full copy: " + reason);
       boolean countedOn = !partition(partition).isShelved();
-      if (countedOn && engine instanceof SpreadEngine) {
+      if (countedOn && engine instanceof RunEngine) {
         partition(partition).abandon();
       } else {
         // A damaged checkpoint has been set aside, and a shelved state would lack its log.
