@@ -10,11 +10,8 @@ public interface BlockingReads {
   /** Returns how many bytes it read: fewer only at the end of the file, and none if that is gone. */
   int read(String name, long position, byte[] into, int offset, int length) throws IOException;
 
-  /** Whether reads have lately waited for the device, so that reading ahead would pay. */
+  /** Whether reads have lately waited for the device, so that they had better not block a worker. */
   default boolean areSlow() {
     return false;
   }
-
-  /** Starts what a later read of those bytes would wait for, and returns. It may do nothing. */
-  default void readAhead(String name, long position, int length) {}
 }

@@ -10,11 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
@@ -29,8 +26,6 @@ final class SharedReads implements BlockingReads {
   private static final int TRIES = 60;
 
   private static final long RETRY_NANOS = 1_000_000_000;
-  private static final int THREADS = 16;
-  private static final int MOST_WAITING = 512;
 
   /** A read from the page cache takes a few microseconds, and one from a fast disk this long. */
   private static final long SLOW_NANOS = 40_000;
@@ -45,20 +40,9 @@ final class SharedReads implements BlockingReads {
   private static final int HIGHEST_SCORE = 1024;
   private static final long MEMORY_NANOS = 100_000_000;
 
-  private static final ThreadLocal<ByteBuffer> DISCARDED =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocateDirect(JUDGED_BYTES));
-
   private final Function<String, Path> paths;
   private final Map<String, FileChannel> open = new ConcurrentHashMap<>();
-  private final ThreadPoolExecutor ahead =
-      new ThreadPoolExecutor(
-          THREADS,
-          THREADS,
-          5,
-          TimeUnit.SECONDS,
-          new ArrayBlockingQueue<>(MOST_WAITING),
-          OwnThreads.factory("read-ahead"),
-          new ThreadPoolExecutor.DiscardPolicy());
+  private volatile boolean closed;
 
   // Threads race for these two, which only blurs a judgement.
   private volatile int score;
@@ -66,7 +50,6 @@ final class SharedReads implements BlockingReads {
 
   SharedReads(Function<String, Path> paths) {
     this.paths = paths;
-    ahead.allowCoreThreadTimeOut(true);
   }
 
   @Override
@@ -84,7 +67,7 @@ final class SharedReads implements BlockingReads {
       } catch (NoSuchFileException gone) {
         break;
       } catch (IOException failure) {
-        if (++failures == TRIES || ahead.isShutdown()) {
+        if (++failures == TRIES || closed) {
           throw failure;
         }
         LockSupport.parkNanos(RETRY_NANOS);
@@ -105,7 +88,7 @@ final class SharedReads implements BlockingReads {
           int count = channel.read(into.mark(), position);
           judge(start, count);
           return count;
-        } catch (ClosedChannelException closed) {
+        } catch (ClosedChannelException underfoot) {
           into.reset();
           open.remove(name, channel);
         }
@@ -135,7 +118,7 @@ final class SharedReads implements BlockingReads {
   private synchronized FileChannel openAnew(String name) throws IOException {
     FileChannel channel = open.get(name);
     if (channel == null) {
-      if (ahead.isShutdown()) {
+      if (closed) {
         throw new IOException("the directory is closed");
       }
       if (open.size() >= MOST_OPEN) {
@@ -161,20 +144,8 @@ final class SharedReads implements BlockingReads {
     return score >= SLOW_SCORE && System.nanoTime() - lastSlowNanos < MEMORY_NANOS;
   }
 
-  @Override
-  public void readAhead(String name, long position, int length) {
-    ahead.execute(
-        () -> {
-          try {
-            readOnce(name, DISCARDED.get().clear().limit(Math.min(length, JUDGED_BYTES)), position);
-          } catch (IOException forTheReaderToFind) {
-            // Only the read that needs these bytes can say what their loss means.
-          }
-        });
-  }
-
   synchronized void close() throws IOException {
-    ahead.shutdownNow();
+    closed = true;
     for (String name : open.keySet()) {
       forget(name);
     }

@@ -79,7 +79,7 @@ final class TapedDisk implements Disk {
     tape.act(() -> operation.accept(taped));
   }
 
-  /** Reading ahead changes no answer, so a recorded process does without. */
+  /** They never count as slow, so a recorded call waits for the disk on its worker. */
   private final class TapedReads implements BlockingReads {
     @Override
     public int read(String name, long position, byte[] into, int offset, int length)

@@ -39,10 +39,6 @@ final class BlockCache {
     next = 2 * capacity;
   }
 
-  synchronized boolean contains(RunFile file, long offset) {
-    return find(file, offset) >= 0;
-  }
-
   /** Copies a block out, if it is here. */
   synchronized boolean get(RunFile file, long offset, byte[] into, int at, int length) {
     long address = find(file, offset);

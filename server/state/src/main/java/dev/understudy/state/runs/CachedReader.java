@@ -13,10 +13,20 @@ final class CachedReader implements BlockSource {
   private final Pool pool;
   private final byte[] room = new byte[ROOM_BYTES];
   private int used;
+  private boolean waits;
+
+  /** A reader that does not wait has met a block that is not cached, while the disk is slow. */
+  static final class Uncached extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    private Uncached() {
+      super(null, null, false, false);
+    }
+  }
 
   /** One worker's readers. */
   static final class Pool {
-    private static final int MOST_FREE = 8;
+    private static final int MOST_FREE = 24;
 
     final BlockingReads reads;
     final BlockCache cache;
@@ -27,9 +37,10 @@ final class CachedReader implements BlockSource {
       cache = new BlockCache(cacheBytes);
     }
 
-    synchronized CachedReader take() {
-      CachedReader reader = free.pollLast();
-      return reader == null ? new CachedReader(this) : reader;
+    synchronized CachedReader take(boolean waits) {
+      CachedReader reader = free.isEmpty() ? new CachedReader(this) : free.removeLast();
+      reader.waits = waits;
+      return reader;
     }
 
     private synchronized void giveBack(CachedReader reader) {
@@ -52,6 +63,9 @@ final class CachedReader implements BlockSource {
     int blockLength = length - Run.CHECKSUM_BYTES;
     if (pool.cache.get(run.file, offset, into, at, blockLength)) {
       return new Block(into, at, at + blockLength);
+    }
+    if (!waits && pool.reads.areSlow()) {
+      throw new Uncached();
     }
     run.fill(pool.reads, offset, into, at, length);
     Block block = run.checked(offset, into, at, length);

@@ -46,22 +46,29 @@ final class GroupRows implements Rows {
   }
 
   private byte @Nullable [] stored(Cut row, Item item) {
-    CachedReader reader = layers.worker.readers.take();
+    CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
     try {
-      Cut name = Cut.before(groupKey);
-      for (Run run : layers.runs) {
-        if (run.find(run.root(reader), name, reader, item)
-            && run.find(Block.inside(item), row, reader, item)) {
-          return valueOf(item);
-        }
-      }
-      return null;
+      return isStored(row, reader, item) ? valueOf(item) : null;
+    } catch (CachedReader.Uncached uncached) {
+      Cut kept = row.copy();
+      throw new Fetch(layers.worker, source -> isStored(kept, source, new Item()));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
     } finally {
       reader.close();
     }
+  }
+
+  private boolean isStored(Cut row, BlockSource source, Item into) {
+    Cut name = Cut.before(groupKey);
+    for (Run run : layers.runs) {
+      if (run.find(run.root(source), name, source, into)
+          && run.find(Block.inside(into), row, source, into)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static byte @Nullable [] valueOf(Item item) {
@@ -116,7 +123,7 @@ final class GroupRows implements Rows {
 
   /** It reads only the blocks at the two ends. */
   private long storedBytesBetween(Cut low, Cut high) {
-    CachedReader reader = layers.worker.readers.take();
+    CachedReader reader = layers.worker.readers.take(true);
     try {
       long bytes = 0;
       for (Run run : layers.runs) {
@@ -150,10 +157,20 @@ final class GroupRows implements Rows {
   }
 
   private void scan(Cut start, Cut limit, boolean descending, Visitor visitor) {
-    CachedReader reader = layers.worker.readers.take();
+    RunWorker worker = layers.worker;
+    CachedReader reader = worker.readers.take(!layers.mayMiss);
+    Cut lastRow = new Cut().set(start);
+    int rows = 0;
     try {
-      int rows = visit(merge(start, limit, descending, reader), start, descending, visitor);
-      layers.worker.lookAhead.onScan(descending, rows);
+      Merge items = merge(start, limit, descending, reader);
+      for (boolean wanted = true; wanted && nextRow(items, lastRow, descending); rows++) {
+        wanted = visitor.visit(items.item().low.key(), items.item().value());
+      }
+      worker.onScanned(descending, rows);
+    } catch (CachedReader.Uncached uncached) {
+      int more = Math.max(1, worker.likelyRows(descending) - rows);
+      Cut from = lastRow.copy();
+      throw new Fetch(worker, source -> skim(merge(from, limit, descending, source), more));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
@@ -162,27 +179,24 @@ final class GroupRows implements Rows {
     }
   }
 
-  /** Returns how many rows it has shown. */
-  private int visit(Merge items, Cut start, boolean descending, Visitor visitor) {
-    Cut lastRow = new Cut().set(start);
+  private static void skim(Merge items, int rows) {
+    for (int left = rows; left > 0 && items.next(); ) {
+      left -= items.item().kind == Item.ROW ? 1 : 0;
+    }
+  }
+
+  /** Takes where the last row ended, and moves that on. */
+  private boolean nextRow(Merge items, Cut lastRow, boolean descending) {
     int deletions = 0;
-    int rows = 0;
-    while (items.next(false)) {
-      Item item = items.item();
-      if (item.kind != Item.ROW) {
-        deletions++;
-        continue;
-      }
-      noteDeletions(deletions, lastRow, items.near, descending);
-      deletions = 0;
-      lastRow.set(items.far);
-      rows++;
-      if (!visitor.visit(item.low.key(), item.value())) {
-        return rows;
+    for (; items.next(); deletions++) {
+      if (items.item().kind == Item.ROW) {
+        noteDeletions(deletions, lastRow, items.near, descending);
+        lastRow.set(items.far);
+        return true;
       }
     }
     noteDeletions(deletions, lastRow, items.far, descending);
-    return rows;
+    return false;
   }
 
   /** A queue would otherwise step over all that it has ever popped, at each pop. */
@@ -194,7 +208,7 @@ final class GroupRows implements Rows {
     }
   }
 
-  Merge merge(Cut start, @Nullable Cut limit, boolean descending, BlockSource source) {
+  private Merge merge(Cut start, Cut limit, boolean descending, BlockSource source) {
     Cursor[] cursors = new Cursor[1 + layers.frozen.length + layers.runs.length];
     int count = 0;
     for (int i = -1; i < layers.frozen.length; i++) {

@@ -3,7 +3,6 @@ package dev.understudy.state.runs;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.DiskStore;
-import dev.understudy.state.calls.Request;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
@@ -43,6 +42,9 @@ final class Layers implements StoreCalls.Backing, Groups {
   /** A read that failed, which the service may have caught. */
   DiskStore.@Nullable Failure failure;
 
+  /** Whether a read may end the running call with a {@link Fetch}. */
+  boolean mayMiss;
+
   private final Position found;
   private @Nullable PartitionMachine machine;
   private @Nullable String damage;
@@ -61,11 +63,16 @@ final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public PartitionMachine machine() {
     if (machine == null) {
-      CachedReader reader = worker.readers.take();
+      CachedReader reader = worker.readers.take(true);
       byte[] ids = runs.length == 0 ? NO_IDS : runs[0].ids(reader);
       reader.close();
       machine = worker.host.machine(() -> this, found, ids);
     }
+    return machine;
+  }
+
+  @Override
+  public @Nullable PartitionMachine machineAtHand() {
     return machine;
   }
 
@@ -92,12 +99,13 @@ final class Layers implements StoreCalls.Backing, Groups {
   }
 
   @Override
-  public void beforeCall(Request request) {
-    worker.lookAhead.onCall(request);
+  public void beforeCall(boolean mayMissNow) {
+    mayMiss = mayMissNow;
   }
 
   @Override
-  public void afterCall(boolean dropped) {
+  public void afterCall() {
+    mayMiss = false;
     // A service that catches everything would go on without a row.
     if (failure != null) {
       throw failure;
@@ -105,10 +113,8 @@ final class Layers implements StoreCalls.Backing, Groups {
     List<Runnable> due = shortcuts;
     if (due != null) {
       shortcuts = null;
-      if (!dropped) {
-        due.forEach(Runnable::run);
-        worker.charge(this);
-      }
+      due.forEach(Runnable::run);
+      worker.charge(this);
     }
   }
 

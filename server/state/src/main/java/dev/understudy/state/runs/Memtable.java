@@ -25,8 +25,8 @@ final class Memtable {
 
   boolean isExported;
 
-  private final Pages pages;
-  private final Slots slots;
+  final Pages pages;
+  final Slots slots;
 
   /** Open addressing: a group's hash, which is never 0, in the high half, and its address. */
   private long[] groups = new long[16];
@@ -73,6 +73,17 @@ final class Memtable {
         if (Arrays.equals(array, from, from + keyLengthOf(group), key, 0, key.length)) {
           return group;
         }
+      }
+    }
+    return ABSENT;
+  }
+
+  /** The group that {@link #find} would most likely give, without reading any. */
+  int guess(int hash) {
+    int mask = groups.length - 1;
+    for (int at = hash & mask; groups[at] != 0; at = (at + 1) & mask) {
+      if ((int) (groups[at] >>> 32) == hash) {
+        return (int) groups[at];
       }
     }
     return ABSENT;

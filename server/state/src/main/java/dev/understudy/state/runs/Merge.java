@@ -35,8 +35,8 @@ final class Merge {
     return Objects.requireNonNull(item);
   }
 
-  /** Goes to the next item. It is a child only if that is asked for, and must then be settled. */
-  boolean next(boolean showsChildren) {
+  /** Goes to the next item, which is never a child. */
+  boolean next() {
     Cursor last = item;
     if (last != null && last.kind <= Item.DELETED) {
       last.advance();
@@ -53,23 +53,11 @@ final class Merge {
       if (first.kind != Item.CHILD) {
         take(first);
         return true;
-      } else if (showsChildren) {
-        return true;
       }
       first.open(far);
     }
     item = null;
     return false;
-  }
-
-  /** Goes on inside the child that is shown, or else past it. */
-  void settleChild(boolean opens) {
-    if (opens) {
-      item().open(far);
-    } else {
-      item().advance();
-    }
-    item = null;
   }
 
   private @Nullable Cursor choose() {

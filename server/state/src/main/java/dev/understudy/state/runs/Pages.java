@@ -56,6 +56,16 @@ final class Pages {
     return pages[address >>> PagePool.PAGE_BITS];
   }
 
+  /** Reads a byte into the processor's cache. */
+  int touch(int address) {
+    return array(address)[offset(address)];
+  }
+
+  /** The same for where the next allocation goes. */
+  int touchRoom() {
+    return room > 0 ? touch(next) : 0;
+  }
+
   static int offset(int address) {
     return address & (PagePool.PAGE_BYTES - 1);
   }

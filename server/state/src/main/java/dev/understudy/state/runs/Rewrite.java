@@ -53,7 +53,7 @@ final class Rewrite {
   private boolean copy(Walk from, RunBuilder builder, int fullBytes) {
     for (int left = ITEMS_A_STEP; left > 0 && builder.output().length() < fullBytes; left--) {
       Merge items = from.items();
-      if (!items.next(false)) {
+      if (!items.next()) {
         builder.endGroup(from.group);
         if (!from.nextGroup()) {
           return true;

@@ -86,7 +86,7 @@ final class RunExport implements Snapshots.Export {
     walk = from;
     do {
       boolean named = false;
-      for (Merge items = from.items(); items.next(false); ) {
+      for (Merge items = from.items(); items.next(); ) {
         Item item = items.item();
         if (item.kind == Item.ROW) {
           if (!named) {

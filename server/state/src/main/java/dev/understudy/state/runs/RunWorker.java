@@ -2,6 +2,7 @@ package dev.understudy.state.runs;
 
 import dev.understudy.env.Environment;
 import dev.understudy.state.calls.CallHost;
+import dev.understudy.state.calls.Prefetch;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.work.Backpressure;
 import dev.understudy.state.work.WorkQueue;
@@ -20,6 +21,7 @@ final class RunWorker implements WorkQueue.Batches {
   /** No one memtable takes more than this share, so others have room while it is written. */
   private static final int LARGEST_SHARE = 4;
 
+  private static final int MOST_FETCHED_ROWS = 128;
   private static final long LEAST_SPARE_BYTES = 1 << 20;
 
   /** A memtable is frozen at up to twice this age, so deletions reach the files of an idle node. */
@@ -32,7 +34,6 @@ final class RunWorker implements WorkQueue.Batches {
   final Backpressure behind;
   final long tableSeed;
   final CachedReader.Pool readers;
-  final LookAhead lookAhead = new LookAhead();
 
   private final RunEngine engine;
   private final Environment env;
@@ -42,6 +43,9 @@ final class RunWorker implements WorkQueue.Batches {
   private final PagePool pages;
   private final LinkedHashSet<Layers> changed = new LinkedHashSet<>();
   private List<Freeze> newlyFrozen = new ArrayList<>();
+  private final Prefetch prefetch = new Prefetch(new Warming(this));
+  private int ascendedRows;
+  private int descendedRows;
   private long activeBytes;
   private long frozenBytes;
   private long nowNanos;
@@ -98,6 +102,20 @@ final class RunWorker implements WorkQueue.Batches {
     charge(layers);
   }
 
+  /** A call that runs aside may race with the worker, which only spoils a guess. */
+  void onScanned(boolean descending, int rows) {
+    if (descending) {
+      descendedRows = rows;
+    } else {
+      ascendedRows = rows;
+    }
+  }
+
+  /** How far to fetch for a scan, whose visitor does not say when it will stop. */
+  int likelyRows(boolean descending) {
+    return Math.min(MOST_FETCHED_ROWS, descending ? descendedRows : ascendedRows);
+  }
+
   /** A frozen memtable no longer takes room. */
   void onLeft(Freeze frozen) {
     frozenBytes -= frozen.bytes();
@@ -110,7 +128,7 @@ final class RunWorker implements WorkQueue.Batches {
 
   @Override
   public void lookAhead(List<WorkQueue.Task> tasks, int next) {
-    lookAhead.before(tasks, next);
+    prefetch.before(tasks, next);
   }
 
   @Override

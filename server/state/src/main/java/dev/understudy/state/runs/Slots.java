@@ -38,6 +38,17 @@ final class Slots {
     setHead(group, newLeaf(FIRST_SLOTS));
   }
 
+  /** The address of a group's first leaf. */
+  int firstLeaf(int group) {
+    return leafOf(group, 0);
+  }
+
+  /** The address of a leaf's first item, or its own if it is empty. */
+  int firstItem(int leaf) {
+    int at = slotAt(leaf, 0) + ADDRESS;
+    return countOf(leaf) == 0 ? leaf : Pages.getInt(pages.array(leaf), at) & ~IS_GAP;
+  }
+
   /** The last item that starts before the cut, or at it if that is allowed. */
   int floor(int group, Cut cut, boolean orAt, Item probe) {
     int head = headOf(group);
