@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One process's view of its machine's drive. */
 final class EmulatedDisk implements Disk {
+  private final EmulatedProcess process;
   private final Machine machine;
   private final Drive drive;
   private final TreeMap<String, Long> filesAtStart;
@@ -19,6 +20,7 @@ final class EmulatedDisk implements Disk {
   private final DiskLane bulk;
 
   EmulatedDisk(EmulatedProcess process) {
+    this.process = process;
     machine = process.machine;
     drive = machine.drive();
     filesAtStart = drive.list();
@@ -74,7 +76,7 @@ final class EmulatedDisk implements Disk {
 
       @Override
       public boolean areSlow() {
-        return drive.blockingReadNanos > 0;
+        return drive.blockingReadNanos > 0 || process.rarely("a read counts as slow");
       }
     };
   }

@@ -59,9 +59,9 @@ final class RunWorker implements WorkQueue.Batches {
     this.host = host;
     env = host.env();
     tableSeed = env.random().nextLong();
-    roomBytes = Long.getLong("p.room", 2) * host.settings().writeBackBytes();
+    roomBytes = host.settings().writeBackBytes();
     pages = new PagePool(roomBytes / 2);
-    readers = new CachedReader.Pool(env.disk().blockingReads(), Long.getLong("p.cache", 8) * host.settings().writeBackBytes());
+    readers = new CachedReader.Pool(env.disk().blockingReads(), host.settings().cacheBytes());
     queue = new WorkQueue(env, host.settings().calls().timeNanos(), this);
     callHost = new CallHost(host, queue, tableSeed);
     busy = new Backpressure(this::isSaturated);
