@@ -1,7 +1,6 @@
 package dev.understudy.state.runs;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -28,7 +27,7 @@ final class Slots {
   private static final int IS_GAP = 1 << 31;
 
   private final Pages pages;
-  private final List<int[]> lists = new ArrayList<>(0);
+  private final List<Leaves> lists = new ArrayList<>(0);
 
   Slots(Pages pages) {
     this.pages = pages;
@@ -54,21 +53,22 @@ final class Slots {
     int head = headOf(group);
     int number = 0;
     if (head < 0) {
-      int[] leaves = lists.get(~head);
-      for (int high = leaves.length - 1; number < high; ) {
+      Leaves leaves = lists.get(~head);
+      for (int high = leaves.count - 1; number < high; ) {
         int middle = (number + high + 1) >>> 1;
-        if (startsBy(leaves[middle], 0, cut, orAt, probe)) {
+        int order = Long.compareUnsigned(leaves.prefixes[middle], cut.prefix);
+        if (order < 0 || (order == 0 && startsBy(leaves.addresses[middle], 0, cut, orAt, probe))) {
           number = middle;
         } else {
           high = middle - 1;
         }
       }
-      head = leaves[number];
+      head = leaves.addresses[number];
     }
     int low = 0;
     int high = countOf(head) - 1;
-    while (low <= high) {
-      int middle = (low + high) >>> 1;
+    // Most new keys are the highest.
+    for (int middle = high; low <= high; middle = (low + high) >>> 1) {
       if (startsBy(head, middle, cut, orAt, probe)) {
         low = middle + 1;
       } else {
@@ -113,7 +113,7 @@ final class Slots {
     }
     int head = headOf(group);
     int number = (place >>> SLOT_BITS) + 1;
-    return head < 0 && number < lists.get(~head).length ? number << SLOT_BITS : NONE;
+    return head < 0 && number < lists.get(~head).count ? number << SLOT_BITS : NONE;
   }
 
   int before(int group, int place) {
@@ -140,6 +140,7 @@ final class Slots {
       int kept = slot == count ? count : count / 2;
       int next = split(group, number, leaf, kept);
       leaf = slot >= kept ? next : leaf;
+      number += slot >= kept ? 1 : 0;
       slot = slot >= kept ? slot - kept : slot;
       count = countOf(leaf);
     } else if (count == Pages.getInt(pages.array(leaf), Pages.offset(leaf) + CAPACITY)) {
@@ -154,6 +155,9 @@ final class Slots {
     Pages.setLong(array, at, prefix);
     Pages.setInt(array, at + ADDRESS, isGap ? item | IS_GAP : item);
     setCount(leaf, count + 1);
+    if (slot == 0 && headOf(group) < 0) {
+      lists.get(~headOf(group)).prefixes[number] = prefix;
+    }
   }
 
   private int split(int group, int number, int leaf, int kept) {
@@ -161,13 +165,10 @@ final class Slots {
     setCount(leaf, kept);
     if (headOf(group) >= 0) {
       setHead(group, ~lists.size());
-      lists.add(new int[] {leaf});
+      lists.add(new Leaves());
+      lists.get(~headOf(group)).insert(0, leaf, firstPrefixOf(leaf));
     }
-    int[] leaves = lists.get(~headOf(group));
-    int[] more = Arrays.copyOf(leaves, leaves.length + 1);
-    System.arraycopy(leaves, number + 1, more, number + 2, leaves.length - number - 1);
-    more[number + 1] = next;
-    lists.set(~headOf(group), more);
+    lists.get(~headOf(group)).insert(number + 1, next, firstPrefixOf(next));
     return next;
   }
 
@@ -179,13 +180,15 @@ final class Slots {
     System.arraycopy(array, at + SLOT_BYTES, array, at, (left - slotOf(place)) * SLOT_BYTES);
     setCount(leaf, left);
     int head = headOf(group);
-    if (left == 0 && head < 0 && lists.get(~head).length > 1) {
-      int[] leaves = lists.get(~head);
-      int number = place >>> SLOT_BITS;
-      int[] fewer = Arrays.copyOf(leaves, leaves.length - 1);
-      System.arraycopy(leaves, number + 1, fewer, number, fewer.length - number);
-      lists.set(~head, fewer);
+    if (left == 0 && head < 0 && lists.get(~head).count > 1) {
+      lists.get(~head).remove(place >>> SLOT_BITS);
+    } else if (head < 0) {
+      lists.get(~head).prefixes[place >>> SLOT_BITS] = firstPrefixOf(leaf);
     }
+  }
+
+  private long firstPrefixOf(int leaf) {
+    return Pages.getLong(pages.array(leaf), slotAt(leaf, 0));
   }
 
   private int copy(int leaf, int first, int count, int capacity) {
@@ -209,7 +212,7 @@ final class Slots {
 
   private int leafOf(int group, int place) {
     int head = headOf(group);
-    return head >= 0 ? head : lists.get(~head)[place >>> SLOT_BITS];
+    return head >= 0 ? head : lists.get(~head).addresses[place >>> SLOT_BITS];
   }
 
   private int headOf(int group) {
