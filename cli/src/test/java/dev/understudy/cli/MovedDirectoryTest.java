@@ -31,7 +31,7 @@ class MovedDirectoryTest {
 
       while (!hasTable(moved)) {
         assertFalse(
-            Files.readString(cluster.directory.resolve("logs/node-0.log")).contains(".sst"));
+            Files.readString(cluster.directory.resolve("logs/node-0.log")).contains("cannot be flushed"));
         Waiting.millis(50);
       }
     } finally {
@@ -41,7 +41,7 @@ class MovedDirectoryTest {
 
   private static boolean hasTable(Path directory) throws Exception {
     try (Stream<Path> files = Files.walk(directory)) {
-      return files.anyMatch(file -> file.toString().endsWith(".sst"));
+      return files.anyMatch(file -> file.toString().contains("store-runs-"));
     }
   }
 }

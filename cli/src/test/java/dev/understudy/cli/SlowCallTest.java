@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.runs.RunEngine;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
@@ -17,7 +19,6 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
-import dev.understudy.rocks.RocksStore;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
@@ -29,7 +30,6 @@ import dev.understudy.service.Versions;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.calls.CallLimits;
-import dev.understudy.state.disk.DiskEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
@@ -73,7 +73,6 @@ class SlowCallTest implements Host.Events {
   private final CompletableFuture<String> stayAlarm = new CompletableFuture<>();
   private final long[] lastIndex = new long[2];
   private RealEnvironment env;
-  private @Nullable RocksStore store;
   private List<LiveState> partitions;
 
   public interface Counting {
@@ -550,7 +549,6 @@ class SlowCallTest implements Host.Events {
         RealEnvironment.start(
             RuntimeOptions.server(
                 "slow", new Address("127.0.0.1", 0), directory, Security.LOOPBACK));
-    store = disk ? new RocksStore(directory.resolve("store")) : null;
     Environment gauged =
         (Environment)
             Proxy.newProxyInstance(
@@ -570,7 +568,7 @@ class SlowCallTest implements Host.Events {
     CompletableFuture<List<LiveState>> opened = new CompletableFuture<>();
     env.execute(
         () -> {
-          Engine engine = store == null ? new MemoryEngine(host) : new DiskEngine(host, store);
+          Engine engine = disk ? new RunEngine(host, new DiskStore(1)) : new MemoryEngine(host);
           engine.open(
               none ->
                   opened.complete(
@@ -616,9 +614,6 @@ class SlowCallTest implements Host.Events {
   @AfterEach
   void stop() {
     env.close();
-    if (store != null) {
-      store.close();
-    }
   }
 
   @Override

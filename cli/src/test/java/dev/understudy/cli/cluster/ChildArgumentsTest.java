@@ -39,12 +39,4 @@ class ChildArgumentsTest {
 
     assertTrue(String.valueOf(refusal.getMessage()).contains("LC_ALL"));
   }
-
-  @Test
-  void aDirectoryThatTheDiskStoreWouldSpellOtherwiseIsRefused() {
-    SharedFiles.requireRocksDbFinds("/srv/grüß", UTF_8);
-    SharedFiles.requireRocksDbFinds("/srv/plain", ISO_8859_1);
-
-    assertThrows(Failure.class, () -> SharedFiles.requireRocksDbFinds("/srv/grüß", ISO_8859_1));
-  }
 }

@@ -1,5 +1,7 @@
 package dev.understudy.process;
 
+import dev.understudy.rocks.Migration;
+import org.slf4j.LoggerFactory;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
@@ -56,12 +58,9 @@ public final class Server implements Endpoints.Roles {
   private volatile boolean leaving;
   private BiConsumer<Environment, Role> onReady = (loop, role) -> {};
 
-  /**
-   * Says what a loop is to run. It is asked on that loop, with {@link
-   * RealEnvironment#holdDirectory}.
-   */
+  /** Says what a loop is to run. It is asked on that loop. */
   public interface Starter {
-    Program prepare(Environment env, int loop, Path directory);
+    Program prepare(int loop);
   }
 
   private record Hosted(RealEnvironment loop, Role role) {}
@@ -119,6 +118,8 @@ public final class Server implements Endpoints.Roles {
     }
     for (int loop = 0; loop < subdirectories.size(); loop++) {
       Path directory = options.directory.resolve(subdirectories.get(loop));
+      Migration.run(
+          directory, options.directory.resolve("native"), LoggerFactory.getLogger(name)::warn);
       String loopName = subdirectories.size() == 1 ? name : name + "." + loop;
       Address listen = options.listening(options.address(loop).port());
       host(
@@ -168,11 +169,11 @@ public final class Server implements Endpoints.Roles {
     if (companion != null) {
       real.setCompanion(companion);
     }
-    Path directory = real.holdDirectory();
+    real.holdDirectory();
     Environment env = faulty == null ? real : faulty;
     Supplier<Role> start =
         () -> {
-          Program program = starter.prepare(env, loop, directory);
+          Program program = starter.prepare(loop);
           return options.record == null
               ? program.start(env, null)
               : Recorder.start(

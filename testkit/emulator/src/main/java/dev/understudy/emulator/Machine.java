@@ -1,5 +1,6 @@
 package dev.understudy.emulator;
 
+import java.util.function.IntPredicate;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
@@ -15,6 +16,10 @@ public final class Machine {
 
   /** A machine outside the zones is as near to all as they are within one. */
   private static final int NO_ZONE = -1;
+
+
+  /** Stands for a worker's number where a thread that only reads is meant. */
+  public static final int READER = -1;
 
   private static final int PORT = 7000;
   private static final long LONG_BLOCK_NANOS = 1_000_000_000;
@@ -50,6 +55,8 @@ public final class Machine {
   long busyNanos;
   long longestTurnNanos;
   long turnGapNanos;
+  long workerDelayNanos;
+  IntPredicate slowedWorkers = number -> true;
   long processorPercent = 100;
 
   private final int index;
@@ -206,6 +213,17 @@ public final class Machine {
   /** Makes the kernel show such waits to be for the disk, as when a read hangs. */
   public void blameDiskForBlocks() {
     diskBlocksWorkers = true;
+  }
+
+  /** Blocks a worker for this long in each piece of work, and again in each read of the disk. */
+  public void slowWorkers(long nanos) {
+    slowWorkers(number -> true, nanos);
+  }
+
+  /** The same for only some. */
+  public void slowWorkers(IntPredicate numbers, long nanos) {
+    slowedWorkers = numbers;
+    workerDelayNanos = nanos;
   }
 
   /** Ends such a wait early. */

@@ -14,6 +14,7 @@ final class Workers {
   private final EmulatedProcess process;
   private final List<Worker> workers = new ArrayList<>(1);
   private Worker running;
+  private int runningNumber;
 
   Workers(EmulatedProcess process) {
     this.process = process;
@@ -25,7 +26,7 @@ final class Workers {
     while (workers.size() <= number) {
       workers.add(new Worker(process));
     }
-    offload(workers.get(number), work, then);
+    offload(workers.get(number), number, work, then);
   }
 
   /** Takes a reader that is not blocked, if there is one. */
@@ -34,13 +35,20 @@ final class Workers {
       readers.add(new Worker(process));
     }
     Worker reader = readers.stream().filter(Worker::isFree).findFirst().orElse(readers.get(0));
-    offload(reader, work, then);
+    offload(reader, Machine.READER, work, then);
   }
 
-  private <T> void offload(Worker worker, Supplier<T> work, Consumer<T> then) {
+  /** By how much the running worker is slowed. */
+  long delayNanos() {
+    return process.machine.slowedWorkers.test(runningNumber) ? process.machine.workerDelayNanos : 0;
+  }
+
+  private <T> void offload(Worker worker, int number, Supplier<T> work, Consumer<T> then) {
     worker.offload(
         () -> {
           running = worker;
+          runningNumber = number;
+          block(delayNanos());
           return work.get();
         },
         then);

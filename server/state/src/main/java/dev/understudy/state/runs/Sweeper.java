@@ -1,0 +1,71 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.env.Environment;
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * Gives space back. A shared file goes only with its last run, so this dooms those that hold too
+ * little, and their runs are then merged into other files. It is for the loop.
+ */
+final class Sweeper {
+  private static final long PERIOD_NANOS = 10_000_000_000L;
+
+  /** Under load, most such files lose their last run by themselves within this time. */
+  private static final long PATIENCE_NANOS = 25_000_000_000L;
+
+  /** An erased byte counts as so many dead ones, since no merge is on its way to free it. */
+  private static final int ERASED_WEIGHT = 4;
+
+  private static final long SMALL_FILE_BYTES = 1 << 20;
+  private static final int MOST_SMALL_FILES = 64;
+
+  private final RunEngine engine;
+  private final Environment env;
+  private long reviewedHour = Long.MIN_VALUE;
+
+  Sweeper(RunEngine engine) {
+    this.engine = engine;
+    env = engine.host.env();
+  }
+
+  void start() {
+    env.schedule(PERIOD_NANOS, this::sweep);
+  }
+
+  private void sweep() {
+    Collection<RunFile> files = engine.catalog.files();
+    boolean tooManySmall = files.stream().filter(Sweeper::isSmall).count() > MOST_SMALL_FILES;
+    boolean doomed = false;
+    long now = env.nanos();
+    for (RunFile file : files) {
+      long deadBytes = file.length - file.liveBytes + (ERASED_WEIGHT - 1) * file.erasedBytes;
+      boolean sparse = deadBytes > file.length / 2 || (tooManySmall && isSmall(file));
+      if (file.liveBytes == 0 || !sparse) {
+        file.sparseSinceNanos = 0;
+      } else if (file.sparseSinceNanos == 0) {
+        file.sparseSinceNanos = now;
+      } else if (now - file.sparseSinceNanos >= PATIENCE_NANOS && !file.isDoomed) {
+        env.reached("a sparse file of runs is emptied");
+        file.isDoomed = true;
+        doomed = true;
+      }
+    }
+    if (doomed || reviewedHour != engine.hour()) {
+      reviewedHour = engine.hour();
+      List<RunState> states = engine.states();
+      states.forEach(state -> state.stored().runs().forEach(this::doomIfOld));
+      states.forEach(engine.merger::consider);
+    }
+    start();
+  }
+
+  private void doomIfOld(Run run) {
+    boolean isOld = Math.abs(reviewedHour - run.tally.sinceHour()) >= MergeRule.LONGEST_HOURS;
+    run.file.isDoomed |= isOld && run.file.liveBytes < run.file.length;
+  }
+
+  private static boolean isSmall(RunFile file) {
+    return file.liveBytes > 0 && file.length < SMALL_FILE_BYTES;
+  }
+}
