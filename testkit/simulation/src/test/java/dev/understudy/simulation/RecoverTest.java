@@ -157,10 +157,7 @@ class RecoverTest {
       story.world.after(
           Duration.ofMillis(100),
           () -> {
-            // So many that the first compaction meets one, and that the partition has one.
-            IntStream.range(0, 400)
-                .forEach(
-                    block -> story.cluster.nodes.get(source).stores.get(0).damageABlock(() -> {}));
+story.node(source).drive().spoilNextBlockingRead();
           });
       // Only a write that follows a flush meets the damage, so writes go on past the next flush.
       for (int sent = 0; sent < 2000; sent++) {

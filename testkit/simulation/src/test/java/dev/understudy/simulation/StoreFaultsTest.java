@@ -74,7 +74,7 @@ class StoreFaultsTest {
               .orElseThrow();
       assertEquals(12, story.client.send("unread", warm).result());
 
-      store(story, node).slow(ofMillis(200).toNanos());
+      story.node(node).slowWorkers(worker -> worker == Machine.READER, ofMillis(200).toNanos());
       StoryClient.Pending waiting = story.client.send("list", cold, 12);
       story.run(ofMillis(10));
       assertEquals(12, story.client.send("unread", warm).result());

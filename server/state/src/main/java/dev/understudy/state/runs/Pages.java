@@ -13,6 +13,8 @@ final class Pages {
   /** Anything longer gets an array of its own, so that no page is left half empty. */
   private static final int LONGEST_SHARED = PagePool.PAGE_BYTES / 3;
 
+  private static final int FIRST_BYTES = PagePool.PAGE_BYTES >> 3;
+
   private static final byte[][] NO_PAGES = {};
 
   private final PagePool pool;
@@ -35,8 +37,11 @@ final class Pages {
       if (size > LONGEST_SHARED) {
         return add(new byte[size]);
       }
-      next = add(pool.take());
-      room = PagePool.PAGE_BYTES;
+      // Most of a large node's memtables are tiny.
+      int wanted = Math.max(size, FIRST_BYTES << Math.min(count, 3));
+      byte[] page = wanted < PagePool.PAGE_BYTES ? new byte[wanted] : pool.take();
+      next = add(page);
+      room = page.length;
     }
     room -= size;
     next += size;
