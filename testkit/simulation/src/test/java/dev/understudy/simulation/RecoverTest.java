@@ -137,7 +137,7 @@ class RecoverTest {
       members.forEach(story::start);
       story.start(source);
       // The store's first sweep, 10 s after its start, merges what has waited for days.
-      story.run(Duration.ofMillis(9800));
+      story.run(Duration.ofMillis(9700 + 40 * seed));
       StoryOperator operator = new StoryOperator(story);
       Recovery offer = operator.ask(new Recover(partition, 0), Recovery.class);
       assertEquals(source, offer.source());

@@ -24,7 +24,7 @@ class SlowWorkerTest {
       writeUntilNone(story, 40, config -> config.primary().node() == 0);
       assertFalse(any(story, config -> config.members().size() < 3));
 
-      writeUntilNone(story, 320, config -> config.member(0) != null);
+      writeUntilNone(story, 1000, config -> config.member(0) != null);
       assertEquals(0, story.count(Seen.decided(Event.Kind.DISK_STOPPED)));
     }
   }

@@ -107,7 +107,7 @@ class StoreFaultsTest {
     try (Story story = storyWithStoredMessages(seed)) {
       int hung = story.primary();
       story.node(hung).blameDiskForBlocks();
-      store(story, hung).slow(Duration.ofDays(1).toNanos());
+      story.node(hung).slowWorkers(Duration.ofDays(1).toNanos());
       long start = story.world.nanos();
       assertEquals(messages(40), story.client.bodies());
       long millis = (story.world.nanos() - start) / 1_000_000;
