@@ -65,7 +65,7 @@ final class EmulatedDisk implements Disk {
       @Override
       public int read(String name, long position, byte[] into, int offset, int length)
           throws IOException {
-        machine.blockWorker(process.workers.delayNanos());
+        process.workers.delay();
         if (drive.failsRead(name, position, length)) {
           throw new IOException("Input/output error");
         }

@@ -38,9 +38,12 @@ final class Workers {
     offload(reader, Machine.READER, work, then);
   }
 
-  /** By how much the running worker is slowed. */
-  long delayNanos() {
-    return process.machine.slowedWorkers.test(runningNumber) ? process.machine.workerDelayNanos : 0;
+  /** Blocks the running worker, if it is slowed. */
+  void delay() {
+    Machine machine = process.machine;
+    if (machine.workerDelayNanos > 0 && machine.slowedWorkers.test(runningNumber)) {
+      machine.blockWorker(machine.workerDelayNanos);
+    }
   }
 
   private <T> void offload(Worker worker, int number, Supplier<T> work, Consumer<T> then) {
@@ -48,7 +51,7 @@ final class Workers {
         () -> {
           running = worker;
           runningNumber = number;
-          block(delayNanos());
+          delay();
           return work.get();
         },
         then);

@@ -133,6 +133,13 @@ final class Layers implements StoreCalls.Backing, Groups {
     worker.charge(this);
   }
 
+  /** Whether the active memtable hides more than it holds, by the sizes of the lowest run. */
+  boolean hasDeleted() {
+    return active != null
+        && runs.length > 0
+        && runs[runs.length - 1].hiddenBytes(active.deletions, active.coveredBytes) > active.bytes();
+  }
+
   /** Null if nothing has changed. */
   @Nullable Freeze freeze() {
     Memtable table = active;

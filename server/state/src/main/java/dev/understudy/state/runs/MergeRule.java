@@ -50,7 +50,6 @@ final class MergeRule {
 
   private static boolean isLowestDue(int partition, List<Run> runs, long nowHour) {
     Run lowest = runs.get(runs.size() - 1);
-    long rowBytes = lowest.treeBytes / Math.max(1, lowest.tally.rows());
     long above = 0;
     long deleted = 0;
     for (Run run : runs.subList(0, runs.size() - 1)) {
@@ -58,7 +57,7 @@ final class MergeRule {
         return true;
       }
       above += run.treeBytes;
-      deleted += run.tally.deletions() * rowBytes + run.tally.coveredBytes();
+      deleted += lowest.hiddenBytes(run.tally.deletions(), run.tally.coveredBytes());
     }
     double place = ((partition * 0x9E3779B9) >>> 16) / 65_536.0;
     return above >= (LEAST_LOWEST_FACTOR + LOWEST_FACTOR_SPREAD * place) * lowest.treeBytes

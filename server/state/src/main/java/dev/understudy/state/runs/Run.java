@@ -54,6 +54,11 @@ final class Run {
     return treeBytes + idsLength;
   }
 
+  /** About how much of it so many deletions hide, with gaps that cover so many bytes. */
+  long hiddenBytes(long deletions, long coveredBytes) {
+    return deletions * (treeBytes / Math.max(1, tally.rows())) + coveredBytes;
+  }
+
   long end() {
     return start + bytes();
   }

@@ -30,6 +30,7 @@ public final class RunEngine implements Engine {
   final Flusher flusher;
   final Merger merger;
 
+  private final Sweeper sweeper;
   private final List<RunWorker> workers = new ArrayList<>();
 
   /** Every partition that has a state here, though it may be closed. */
@@ -44,6 +45,7 @@ public final class RunEngine implements Engine {
     catalog = new Catalog(host, trouble);
     flusher = new Flusher(this);
     merger = new Merger(this);
+    sweeper = new Sweeper(this);
     while (workers.size() < store.workers()) {
       OnWorker env = new OnWorker(host.env(), workers.size());
       workers.add(
@@ -78,7 +80,7 @@ public final class RunEngine implements Engine {
       }
       catalog.onOpened(manifest);
     }
-    new Sweeper(this).start();
+    sweeper.start();
     then.accept(positions);
   }
 
@@ -127,6 +129,12 @@ public final class RunEngine implements Engine {
     host.env().atEndOfTurn(() -> catalog.sync(done));
   }
 
+  @Override
+  public void giveBackSpace() {
+    sweeper.hurry();
+  }
+
+  @Override
   public long storedBytes(int partition) {
     RunState state = states.get(partition);
     return state == null ? 0 : state.stored().bytes();
@@ -143,6 +151,11 @@ public final class RunEngine implements Engine {
   /** Which of so many workers has a partition. */
   public static int workerOf(int partition, int workers) {
     return (int) ((Integer.toUnsignedLong(partition * SCATTER) * workers) >>> 32);
+  }
+
+  /** Has the deletions that wait in memtables reach the files. */
+  void flushDeletions() {
+    workers.forEach(RunWorker::freezeDeletions);
   }
 
   long hour() {

@@ -178,6 +178,15 @@ final class RunWorker implements WorkQueue.Batches {
     queue.add(() -> freezeOldest(roomBytes / 4, nowNanos - AGE_NANOS));
   }
 
+  void freezeDeletions() {
+    queue.add(
+        () ->
+            changed.stream()
+                .filter(layers -> !layers.track.isAside() && layers.hasDeleted())
+                .toList()
+                .forEach(this::freeze));
+  }
+
   void wake() {
     busy.wake();
     behind.wake();

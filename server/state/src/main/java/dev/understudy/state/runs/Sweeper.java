@@ -17,11 +17,17 @@ final class Sweeper {
   /** An erased byte counts as so many dead ones, since no merge is on its way to free it. */
   private static final int ERASED_WEIGHT = 4;
 
+  // A file is sparse once more than this share of it is dead, as a divisor.
+  private static final int USUAL_SHARE = 2;
+  private static final int HURRIED_SHARE = 3;
+
+  private static final long HURRY_GAP_NANOS = 3_000_000_000L;
   private static final long SMALL_FILE_BYTES = 1 << 20;
   private static final int MOST_SMALL_FILES = 64;
 
   private final RunEngine engine;
   private final Environment env;
+  private long nextHurryNanos;
   private long reviewedHour = Long.MIN_VALUE;
 
   Sweeper(RunEngine engine) {
@@ -30,22 +36,37 @@ final class Sweeper {
   }
 
   void start() {
-    env.schedule(PERIOD_NANOS, this::sweep);
+    env.schedule(
+        PERIOD_NANOS,
+        () -> {
+          sweep(PATIENCE_NANOS, USUAL_SHARE);
+          start();
+        });
   }
 
-  private void sweep() {
+  /** Space is wanted now. */
+  void hurry() {
+    if (env.nanos() >= nextHurryNanos) {
+      nextHurryNanos = env.nanos() + HURRY_GAP_NANOS;
+      engine.flushDeletions();
+      sweep(0, HURRIED_SHARE);
+    }
+  }
+
+  private void sweep(long patienceNanos, int deadShare) {
     Collection<RunFile> files = engine.catalog.files();
     boolean tooManySmall = files.stream().filter(Sweeper::isSmall).count() > MOST_SMALL_FILES;
     boolean doomed = false;
     long now = env.nanos();
     for (RunFile file : files) {
       long deadBytes = file.length - file.liveBytes + (ERASED_WEIGHT - 1) * file.erasedBytes;
-      boolean sparse = deadBytes > file.length / 2 || (tooManySmall && isSmall(file));
+      boolean sparse = deadBytes > file.length / deadShare || (tooManySmall && isSmall(file));
       if (file.liveBytes == 0 || !sparse) {
         file.sparseSinceNanos = 0;
-      } else if (file.sparseSinceNanos == 0) {
-        file.sparseSinceNanos = now;
-      } else if (now - file.sparseSinceNanos >= PATIENCE_NANOS && !file.isDoomed) {
+        continue;
+      }
+      file.sparseSinceNanos = file.sparseSinceNanos == 0 ? now : file.sparseSinceNanos;
+      if (now - file.sparseSinceNanos >= patienceNanos && !file.isDoomed) {
         env.reached("a sparse file of runs is emptied");
         file.isDoomed = true;
         doomed = true;
@@ -57,7 +78,6 @@ final class Sweeper {
       states.forEach(state -> state.stored().runs().forEach(this::doomIfOld));
       states.forEach(engine.merger::consider);
     }
-    start();
   }
 
   private void doomIfOld(Run run) {
