@@ -171,6 +171,9 @@ final class EmulatedProcess implements Environment {
     machine.work[work.ordinal()] += count;
     if (work == Work.CALL) {
       workers.block(nanos);
+    } else if (work == Work.FREEZE) {
+      workers.block(nanos);
+      workers.delay();
     }
     if (!work.isOnLoop()) {
       machine.busyNanos += nanos;

@@ -215,7 +215,7 @@ public final class Machine {
     diskBlocksWorkers = true;
   }
 
-  /** Blocks a worker for this long in each piece of work, and again in each read of the disk. */
+  /** Blocks a worker for this long in each piece of work, and again in each read or freeze. */
   public void slowWorkers(long nanos) {
     slowWorkers(number -> true, nanos);
   }

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.state.runs.StoreFiles;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
@@ -130,14 +131,18 @@ class RecoverTest {
   void aSourceThatIsFoundDamagedAtTheLastMomentDoesNotStartEmpty(long seed) {
     try (Story story = Story.withSmallLog(seed, "disk", "2KB")) {
       int partition = story.config().partition();
-      IntStream.range(0, 40).forEach(i -> story.client.append("x".repeat(500)));
+      Drive drive = story.node(story.backups().get(0)).drive();
+      while (drive.list().keySet().stream().filter(StoreFiles::isOfRuns).count() < 3) {
+        story.client.append("x".repeat(500));
+        story.run(ofSeconds(1));
+      }
       List<Integer> members = List.of(story.primary(), story.backups().get(1));
       int source = leaveBehind(story);
       members.forEach(story::wipe);
       members.forEach(story::start);
       story.start(source);
       // The store's first sweep, 10 s after its start, merges what has waited for days.
-      story.run(Duration.ofMillis(9700 + 40 * seed));
+      story.run(Duration.ofMillis(9050 + 30 * seed));
       StoryOperator operator = new StoryOperator(story);
       Recovery offer = operator.ask(new Recover(partition, 0), Recovery.class);
       assertEquals(source, offer.source());
@@ -145,7 +150,7 @@ class RecoverTest {
       story.cluster.nodes.get(source).mayHalt = true;
       story.harms.onHarm(story.node(source), Monitor.Harm.DAMAGED);
       story.node(source).clock().jump(Duration.ofDays(4));
-      story.node(source).drive().spoilNextBlockingRead();
+      drive.spoilNextBlockingRead();
       operator.ask(new Recover(partition, offer.version()), Reply.class);
       assertTrue(
           story.count(

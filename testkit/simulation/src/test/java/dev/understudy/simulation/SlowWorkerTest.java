@@ -24,14 +24,14 @@ class SlowWorkerTest {
       writeUntilNone(story, 40, config -> config.primary().node() == 0);
       assertFalse(any(story, config -> config.members().size() < 3));
 
-      writeUntilNone(story, 1000, config -> config.member(0) != null);
+      writeUntilNone(story, 80, config -> config.member(0) != null);
       assertEquals(0, story.count(Seen.decided(Event.Kind.DISK_STOPPED)));
     }
   }
 
-  private static void writeUntilNone(Story story, int batchMillis, Predicate<Config> role) {
-    long batchNanos = ofMillis(batchMillis).toNanos();
-    story.node(0).slowWorkers(batchNanos);
+  private static void writeUntilNone(Story story, int accessMillis, Predicate<Config> role) {
+    long accessNanos = ofMillis(accessMillis).toNanos();
+    story.node(0).slowWorkers(accessNanos);
     for (int write = 0; write < 2000 && any(story, role); write++) {
       story.client.send("append", "u" + write % USERS, "x".repeat(40_000));
       story.run(ofMillis(10));

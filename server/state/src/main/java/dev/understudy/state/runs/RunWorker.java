@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.env.Work;
 import java.util.ArrayDeque;
 import dev.understudy.env.Environment;
 import dev.understudy.state.calls.CallHost;
@@ -93,6 +94,7 @@ final class RunWorker implements WorkQueue.Batches {
   void freeze(Layers layers) {
     Freeze frozen = layers.freeze();
     if (frozen != null) {
+      env.did(Work.FREEZE);
       forget(layers);
       frozenBytes += frozen.bytes();
       newlyFrozen.add(frozen);
