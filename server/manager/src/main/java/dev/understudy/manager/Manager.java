@@ -23,6 +23,7 @@ import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.Spans;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
@@ -65,6 +66,7 @@ public final class Manager {
   /** The state that a rebuild has taken away, until the new group has given another. */
   private @Nullable ClusterState dropped;
 
+  private final Spans timeline = new Spans();
   private @Nullable Leadership leadership;
   private long messages;
 
@@ -170,6 +172,11 @@ public final class Manager {
             ? new StatusView(state, raft, null, null)
             : leadership.operations().view();
     return view.status(messages);
+  }
+
+  /** The steps of recent failovers that it has heard of while it led. */
+  public Spans timeline() {
+    return timeline;
   }
 
   /** Hands over the leadership, if it has it, and calls back within two seconds. */
@@ -319,7 +326,7 @@ public final class Manager {
       stopLeading();
       if (!state.doubts().areConfirmed()) {
         leadership =
-            new Leadership(env, options, state, raft, links, callers, Manager.this::status);
+            new Leadership(env, options, state, raft, links, callers, timeline, Manager.this::status);
         links.listen(leadership);
       }
     }
@@ -391,6 +398,8 @@ public final class Manager {
         Consumer<OperatorMessage.Reply> reply) {
       if (request instanceof OperatorMessage.AskStatus) {
         leading.statuses().ask(reply::accept);
+      } else if (request instanceof OperatorMessage.AskTimeline) {
+        reply.accept(new OperatorMessage.Timeline(timeline.all()));
       } else if (request instanceof OperatorMessage.WriteOff off && !off.managers().isEmpty()) {
         new ManagerWriteOffs(raft)
             .asLeader(off, rest -> leading.operations().answer(off, rest), reply);

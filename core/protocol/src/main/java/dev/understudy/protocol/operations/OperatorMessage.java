@@ -43,6 +43,9 @@ public sealed interface OperatorMessage {
   /** Asks for the {@link History}: the latest events with numbers below this one. */
   record AskHistory(long beforeNumber, int limit) implements Request {}
 
+  /** Answered with the {@link Timeline}. */
+  record AskTimeline() implements Request {}
+
   /** Moves everything off a machine's nodes. Answered with {@link Progress} in replicas. */
   record Drain(int machine) implements Request {}
 
@@ -206,6 +209,9 @@ public sealed interface OperatorMessage {
   /** Newest first. */
   record History(List<Event> events) implements Reply {}
 
+  /** The steps of recent failovers, as far as this manager has heard of them while it led. */
+  record Timeline(List<Span> spans) implements Reply {}
+
   /**
    * What a forced recovery would do, or has done.
    *
@@ -273,5 +279,5 @@ public sealed interface OperatorMessage {
           .with(23, RecoverAll.class)
           .with(24, RecoveryOfAll.class)
           .with(25, TakeTurn.class)
-          .with(26, Inherit.class);
+          .with(26, Inherit.class).with(80, AskTimeline.class).with(81, Timeline.class);
 }

@@ -16,6 +16,7 @@ import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
@@ -165,6 +166,9 @@ public sealed interface ReportMessage {
   record Probe(long raftTerm) implements FromLeader {}
 
   record Ack(long syncedVersion) implements ReportMessage {}
+
+  /** What a node has done in failovers since it last said so. Only operators use it. */
+  record Steps(List<Span> spans) implements ReportMessage {}
 
   /**
    * The periodic status report.
@@ -367,5 +371,5 @@ public sealed interface ReportMessage {
           .with(45, Testimony.class)
           .with(46, Cleared.class)
           .with(47, Rival.class)
-          .with(48, Replaced.class);
+          .with(48, Replaced.class).with(80, Steps.class);
 }
