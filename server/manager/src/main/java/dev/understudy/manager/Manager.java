@@ -326,7 +326,8 @@ public final class Manager {
       stopLeading();
       if (!state.doubts().areConfirmed()) {
         leadership =
-            new Leadership(env, options, state, raft, links, callers, timeline, Manager.this::status);
+            new Leadership(
+                env, options, state, raft, links, callers, timeline, Manager.this::status);
         links.listen(leadership);
       }
     }

@@ -279,5 +279,7 @@ public sealed interface OperatorMessage {
           .with(23, RecoverAll.class)
           .with(24, RecoveryOfAll.class)
           .with(25, TakeTurn.class)
-          .with(26, Inherit.class).with(80, AskTimeline.class).with(81, Timeline.class);
+          .with(26, Inherit.class)
+          .with(80, AskTimeline.class)
+          .with(81, Timeline.class);
 }

@@ -371,5 +371,6 @@ public sealed interface ReportMessage {
           .with(45, Testimony.class)
           .with(46, Cleared.class)
           .with(47, Rival.class)
-          .with(48, Replaced.class).with(80, Steps.class);
+          .with(48, Replaced.class)
+          .with(80, Steps.class);
 }
