@@ -318,7 +318,19 @@ public final class Node {
 
     @Override
     public void onConfigs(List<Config> configs) {
-      configs.forEach(Objects.requireNonNull(replicas)::onPushed);
+      Objects.requireNonNull(replicas).onPushed(configs);
+    }
+
+    @Override
+    public boolean hasTakenConfigs() {
+      return replicas == null || replicas.hasTakenAllPushed();
+    }
+
+    @Override
+    public void takeConfigs() {
+      if (replicas != null) {
+        replicas.takeAllPushed();
+      }
     }
 
     @Override

@@ -1,7 +1,7 @@
 package dev.understudy.protocol.wire;
 
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
+import java.lang.reflect.Field;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -85,10 +85,11 @@ public final class Records {
         });
   }
 
-  private record Field(Method accessor, Codec<Object> codec, boolean nullable) {}
+  /** Java 17 reads a field directly, where it would call an accessor through native code. */
+  private record Component(Field value, Codec<Object> codec, boolean nullable) {}
 
   private static final class RecordCodec implements Codec<Object> {
-    private final List<Field> fields = new ArrayList<>();
+    private final List<Component> fields = new ArrayList<>();
     private final Constructor<?> constructor;
     private final boolean grows;
 
@@ -96,10 +97,8 @@ public final class Records {
       this.grows = grows;
       List<Class<?>> types = new ArrayList<>();
       for (RecordComponent component : type.getRecordComponents()) {
-        Method accessor = component.getAccessor();
-        accessor.setAccessible(true);
         boolean nullable = component.getAnnotatedType().isAnnotationPresent(Nullable.class);
-        fields.add(new Field(accessor, forType(component.getGenericType(), grows), nullable));
+        fields.add(new Component(fieldOf(component), forType(component.getGenericType(), grows), nullable));
         types.add(component.getType());
       }
       try {
@@ -110,11 +109,21 @@ public final class Records {
       }
     }
 
+    private static Field fieldOf(RecordComponent component) {
+      try {
+        Field field = component.getDeclaringRecord().getDeclaredField(component.getName());
+        field.setAccessible(true);
+        return field;
+      } catch (NoSuchFieldException impossible) {
+        throw new IllegalStateException(impossible);
+      }
+    }
+
     @Override
     public void encode(Object record, Encoder out) {
       try {
-        for (Field field : fields) {
-          Object value = field.accessor.invoke(record);
+        for (Component field : fields) {
+          Object value = field.value.get(record);
           if (field.nullable) {
             out.putBoolean(value != null);
           }
@@ -131,7 +140,7 @@ public final class Records {
     public Object decode(Decoder in) {
       Object[] values = new Object[fields.size()];
       for (int i = 0; i < values.length; i++) {
-        Field field = fields.get(i);
+        Component field = fields.get(i);
         Decoder from = grows && in.remaining() == 0 ? new Decoder(ZERO) : in;
         if (!field.nullable || from.getBoolean()) {
           values[i] = field.codec.decode(from);

@@ -17,6 +17,7 @@ import java.util.function.IntPredicate;
 final class Balancer {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long BUSY_PERIOD_NANOS = SECOND_NANOS / 5;
+  private static final long SETTLE_NANOS = 3 * SECOND_NANOS;
 
   private final Facts facts;
   private final Fleet fleet;
@@ -34,6 +35,11 @@ final class Balancer {
     relief = new Relief(facts, handovers);
     loads = new Loads(facts);
     facts.agenda.every(BUSY_PERIOD_NANOS, facts.agenda::wake);
+  }
+
+  /** After a large change, evening out would compete with the writes that it has held up. */
+  void putOff() {
+    dueNanos = Math.max(dueNanos, facts.agenda.now() + SETTLE_NANOS);
   }
 
   /** Starts some moves if it is time. Each started draft goes to the callback at once. */

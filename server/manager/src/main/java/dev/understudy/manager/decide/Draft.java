@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's next configuration, while a batch is being decided. A node changes its role only
@@ -38,6 +39,12 @@ final class Draft {
 
   /** Whether it gets a new version even if nothing else changes. */
   boolean touched;
+
+  /** Whether it was reviewed ahead of its batch. */
+  boolean reviewed;
+
+  /** The nodes among which only the placement has chosen its primary, if it has. */
+  int @Nullable [] candidates;
 
   private final Notes baseNotes;
   private final List<Member> members;

@@ -192,6 +192,7 @@ final class Facts {
     for (int i = 0; i < nodes.length; i++) {
       nodes[i] = best.get(i).node();
     }
+    draft.candidates = nodes;
     return fleet.view(state.placement().choosePrimary(nodes)).life();
   }
 

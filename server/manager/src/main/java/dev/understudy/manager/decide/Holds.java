@@ -43,6 +43,11 @@ final class Holds {
     return state.doubts().isUnheard(node) && !heard.contains(node);
   }
 
+  /** Whether no partition is held, or has anything left from that. */
+  boolean areNone() {
+    return !state.doubts().awaitsAnyone() && parkedCopies.isEmpty();
+  }
+
   /** If it is, it is reviewed when that may have changed. */
   boolean isHeld(int partition) {
     for (int node : state.doubts().awaitedBy(state.config(partition))) {

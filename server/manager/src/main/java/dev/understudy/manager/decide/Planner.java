@@ -41,9 +41,6 @@ import org.jspecify.annotations.Nullable;
 public final class Planner {
   static final String REMOVED = "an operator removed it";
 
-  /** Even in cold code, a batch this long takes well under the time that starts an election. */
-  private static final int MAX_REVIEWS = 2_000;
-
   private static final int MAX_FOLLOW_UPS = 200;
   private static final int MIN_FOLLOW_UPS = 10;
 
@@ -89,6 +86,7 @@ public final class Planner {
   private final Balancer balancer;
   private final Tally tally;
   private final Holds holds;
+  private final Cohorts cohorts;
   private final Leftovers leftovers;
   private final Map<Integer, Proposal> proposed = new LinkedHashMap<>();
 
@@ -156,6 +154,7 @@ public final class Planner {
     facts = new Facts(state, agenda, fleet, judges.cuts(), judges.surveys(), judges.silence());
     crowd = new Crowd(facts);
     holds = new Holds(facts, parked -> proposed.putIfAbsent(parked.partition(), parked));
+    cohorts = new Cohorts(facts, holds, this::review);
     registrar = new Registrar(facts, crowd, holds, replies);
     leftovers = new Leftovers(facts, holds, this::submit);
     proposals = new Proposals(facts);
@@ -363,12 +362,22 @@ public final class Planner {
   /** A command of this leadership has been applied. */
   public void onApplied(long index) {
     Round round = inFlight;
-    if (round != null && index == inFlightIndex) {
-      inFlight = null;
-      commitNanos = agenda.now() - inFlightSinceNanos;
-      round.afterCommit.forEach(Runnable::run);
-      agenda.wake();
+    if (round == null || index != inFlightIndex) {
+      return;
     }
+    commitNanos = agenda.now() - inFlightSinceNanos;
+    if (agenda.isRushed()) {
+      // The nodes are told when this turn ends, which the next batch would put off.
+      agenda.after(0, () -> finish(round));
+    } else {
+      finish(round);
+    }
+  }
+
+  private void finish(Round round) {
+    inFlight = null;
+    round.afterCommit.forEach(Runnable::run);
+    agenda.wake();
   }
 
   /** Takes what was never committed out of the placement, which outlives this leadership. */
@@ -381,7 +390,7 @@ public final class Planner {
       state.placement().setNode(record.node(), record.rack(), record.use());
     }
     if (inFlight != null) {
-      inFlight.drafts.keySet().forEach(p -> state.place(state.config(p), state.notes(p)));
+      inFlight.forEachPartition(p -> state.place(state.config(p), state.notes(p)));
     }
   }
 
@@ -416,8 +425,8 @@ public final class Planner {
       return;
     }
     // Proposals go first, so that what is learnt of their subjects in this batch has the last word.
-    take(proposed, MAX_REVIEWS, round);
-    take(admissions, Math.max(MIN_ADMISSIONS, MAX_REVIEWS - agenda.urgentWork()), round);
+    take(proposed, Round.MAX_REVIEWS, round);
+    take(admissions, Math.max(MIN_ADMISSIONS, Round.MAX_REVIEWS - agenda.urgentWork()), round);
     registrar.reconsiderSchema(round);
     while (!errands.isEmpty()) {
       errands.remove().accept(round);
@@ -482,31 +491,38 @@ public final class Planner {
   }
 
   private void reviewPartitions(Round round) {
+    cohorts.beginRound();
     agenda.takeDue(
-        MAX_REVIEWS,
+        round::hasRoom,
         partition -> {
           if (crowd.isAwaitedBy(partition)) {
             agenda.hold(partition);
           } else {
-            round.draft(partition);
+            cohorts.take(partition, round);
           }
         });
     int room = Math.max(MIN_FOLLOW_UPS, MAX_FOLLOW_UPS - agenda.urgentWork());
-    agenda.takeFollowUps(room, round::draft);
+    agenda.takeFollowUps(room, partition -> cohorts.take(partition, round));
     // Otherwise each partition of a backlog is reviewed twice: to ask its members, and to decide.
     askAhead();
-    round.drafts.values().forEach(this::review);
+    for (Draft draft : round.drafts.values()) {
+      if (!draft.reviewed) {
+        review(draft);
+      }
+    }
     for (int waiting = slots.nextToTry(); waiting >= 0; waiting = slots.nextToTry()) {
       review(round.draft(waiting));
     }
-    if (policy.rebalance() && !agenda.isRushed()) {
+    if (agenda.isRushed()) {
+      balancer.putOff();
+    } else if (policy.rebalance() && round.shared.isEmpty()) {
       balancer.act(round, this::track);
     }
   }
 
   private void askAhead() {
     askedAhead = List.of();
-    agenda.peekDue(MAX_REVIEWS, this::askMembersAhead);
+    agenda.peekDue(Round.MAX_REVIEWS, this::askMembersAhead);
   }
 
   private void askMembersAhead(int partition) {
@@ -557,7 +573,8 @@ public final class Planner {
         batch.notes.add(draft.notes());
       }
     }
-    tally.note(round.drafts.values());
+    batch.configs.addAll(round.shared.values());
+    tally.note(round);
     batch.events.addAll(agenda.takeEvents());
     fleet.drainInto(batch, marksDue);
     marksDue = false;
@@ -568,7 +585,7 @@ public final class Planner {
       }
     } else {
       // One change can open the way for the next, such as a drop after a handover.
-      round.afterCommit.add(() -> round.drafts.keySet().forEach(agenda::followUp));
+      round.afterCommit.add(() -> round.forEachPartition(agenda::followUp));
       inFlight = round;
       inFlightSinceNanos = agenda.now();
       marksStoredNanos = inFlightSinceNanos;

@@ -1,11 +1,11 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -18,13 +18,17 @@ final class Tally {
     this.agenda = agenda;
   }
 
-  void note(Collection<Draft> drafts) {
+  void note(Round round) {
     int appointed = 0;
     int dropped = 0;
     int standIns = 0;
     int alone = 0;
     int leaderless = 0;
-    for (Draft draft : drafts) {
+    for (Config config : round.shared.values()) {
+      appointed += config.term() == Outcomes.THIS_VERSION ? 1 : 0;
+      dropped += config.formers().isEmpty() ? 0 : 1;
+    }
+    for (Draft draft : round.drafts.values()) {
       Config before = draft.base;
       boolean vacant = draft.primary().equals(Member.NOBODY);
       appointed += draft.hasNewTerm() && !vacant && before.successor() == NodeIds.NONE ? 1 : 0;

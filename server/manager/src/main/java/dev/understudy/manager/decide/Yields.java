@@ -135,6 +135,10 @@ final class Yields {
     return pause == null ? 0 : pause.untilNanos;
   }
 
+  boolean concerns(int partition) {
+    return !byPartition.isEmpty() && byPartition.containsKey(partition);
+  }
+
   /** A primary has got as far as proposing members. */
   void forget(int partition) {
     byPartition.remove(partition);

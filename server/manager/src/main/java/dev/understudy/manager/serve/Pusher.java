@@ -222,10 +222,19 @@ public final class Pusher implements Planner.Replies {
   public void enqueue(int node) {
     queue.add(node);
     agenda.setUnsentPushes(queue.size());
-    if (!drainDue) {
-      drainDue = true;
-      agenda.after(agenda.hasBacklog() ? BACKLOG_PAUSE_NANOS : 0, this::drain);
+    if (drainDue) {
+      return;
     }
+    drainDue = true;
+    if (agenda.isRushed() && !agenda.hasBacklog()) {
+      agenda.atEndOfTurn(this::drain);
+    } else {
+      drainLater();
+    }
+  }
+
+  private void drainLater() {
+    agenda.after(agenda.hasBacklog() ? BACKLOG_PAUSE_NANOS : 0, this::drain);
   }
 
   private void drain() {
@@ -246,7 +255,9 @@ public final class Pusher implements Planner.Replies {
       agenda.setUnsentPushes(0);
       spreadingLayout = false;
     } else {
-      enqueue(queue.iterator().next());
+      agenda.setUnsentPushes(queue.size());
+      drainDue = true;
+      drainLater();
     }
   }
 

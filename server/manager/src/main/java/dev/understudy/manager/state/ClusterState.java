@@ -418,6 +418,10 @@ public final class ClusterState {
     return configs[partition];
   }
 
+  public boolean hasNotes(int partition) {
+    return !notes.isEmpty() && notes.containsKey(partition);
+  }
+
   public Notes notes(int partition) {
     Notes note = notes.isEmpty() ? null : notes.get(partition);
     return note == null ? Notes.none(partition) : note;

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 
 /** What one leadership has to look at, now or later. Once it has ended, none of its timers fire. */
@@ -151,12 +152,16 @@ public final class Agenda {
     release(held.toArray());
   }
 
-  /** Takes up to that many partitions to review, oldest first. */
-  public void takeDue(int limit, IntConsumer taker) {
+  /** Takes partitions to review while there is room, oldest first. */
+  public void takeDue(BooleanSupplier hasRoom, IntConsumer taker) {
     if (dueCount() >= RUSH_PARTITIONS) {
       rushEndNanos = now() + RUSH_NANOS;
     }
-    take(due, limit - take(first, limit, taker), taker);
+    for (PartitionQueue queue : List.of(first, due)) {
+      for (int left = queue.size(); left > 0 && queue.size() > 0 && hasRoom.getAsBoolean(); left--) {
+        taker.accept(queue.take());
+      }
+    }
   }
 
   /** Shows those that {@link #takeDue} will probably give next. */
@@ -165,15 +170,9 @@ public final class Agenda {
   }
 
   public void takeFollowUps(int limit, IntConsumer taker) {
-    take(followUps, limit, taker);
-  }
-
-  private static int take(PartitionQueue queue, int limit, IntConsumer taker) {
-    int count = Math.min(limit, queue.size());
-    for (int left = count; left > 0; left--) {
-      taker.accept(queue.take());
+    for (int left = Math.min(limit, followUps.size()); left > 0; left--) {
+      taker.accept(followUps.take());
     }
-    return count;
   }
 
   /** Whether a large failure is being handled, so that work which can wait should. */
@@ -252,6 +251,15 @@ public final class Agenda {
   public void after(long delayNanos, Runnable task) {
     env.schedule(
         Math.max(0, delayNanos),
+        () -> {
+          if (!ended) {
+            task.run();
+          }
+        });
+  }
+
+  public void atEndOfTurn(Runnable task) {
+    env.atEndOfTurn(
         () -> {
           if (!ended) {
             task.run();

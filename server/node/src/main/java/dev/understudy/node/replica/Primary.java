@@ -131,6 +131,14 @@ final class Primary implements Role {
     return phase == Phase.SERVING;
   }
 
+  /** Whether a call or an entry waits for something, or the term has yet to commit. */
+  boolean isAwaited() {
+    return !isServing()
+        || !writes.isEmpty()
+        || !reads.isEmpty()
+        || replica.commitIndex() < replica.log.lastIndex();
+  }
+
   boolean isAllowedToCommit() {
     return allowedToCommit;
   }

@@ -44,6 +44,7 @@ public final class Replicas {
   final List<Long> provenBoots;
   final Links links;
   final Assignments assignments;
+  final Deliveries deliveries;
   final Divergences divergences = new Divergences(this);
   final Admission admission = new Admission();
   final LargeResults largeResults;
@@ -90,6 +91,7 @@ public final class Replicas {
     this.self = parts.log().self();
     this.bootNanos = bootNanos;
     this.assignments = new Assignments(this, registeredVersion, onRouteChanged);
+    this.deliveries = new Deliveries(this, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
     this.catchUps = new CatchUps(parts.env());
     this.appends = new Appends(parts.env(), warmer);
@@ -104,7 +106,7 @@ public final class Replicas {
 
   /** The latest configuration known here. */
   public @Nullable Config configOf(int partition) {
-    return assignments.configOf(partition);
+    return deliveries.latest(partition);
   }
 
   /** Has each primary look for due work. It must come before any partition is assigned. */
@@ -158,13 +160,22 @@ public final class Replicas {
     configs.forEach(assignments::adopt);
   }
 
-  /** Takes a configuration from the managers. */
-  public void onPushed(Config config) {
-    assignments.onPushed(config);
+  /** Receives configurations from the managers. The replicas may take some of them later. */
+  public void onPushed(List<Config> configs) {
+    deliveries.add(configs);
+  }
+
+  public boolean hasTakenAllPushed() {
+    return deliveries.isEmpty();
+  }
+
+  public void takeAllPushed() {
+    deliveries.takeAll();
   }
 
   /** Gives a request to its partition's primary. Returns false if that is not here. */
   public boolean offer(Caller caller, CallMessage.Request request) {
+    deliveries.take(request.partition());
     Replica replica = assignments.replica(request.partition());
     Primary primary = replica == null ? null : replica.primary();
     if (primary == null) {

@@ -10,7 +10,6 @@ import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
-import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -29,11 +28,6 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
   private final Environment env;
   private final Switchboard switchboard;
   private final Listener listener;
-
-  /** A message that is being worked on, and those that have come since. */
-  private final ArrayDeque<ReportMessage> unread = new ArrayDeque<>(0);
-
-  private @Nullable Timer reading;
   private @Nullable Channel<ReportMessage> channel;
 
   /** Dials while there is no channel; otherwise gives up on an answer that is owed. */
@@ -169,26 +163,8 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     }
   }
 
-  /** Delivers the present message again in the next turn. Only a probe overtakes it. */
-  void putBack(ReportMessage unfinished) {
-    unread.addFirst(unfinished);
-    reading = env.schedule(0, this::readOn);
-  }
-
-  private void readOn() {
-    reading = null;
-    while (reading == null && !unread.isEmpty()) {
-      deliver(unread.remove());
-    }
-  }
-
   void close() {
     cancelTimer();
-    unread.clear();
-    if (reading != null) {
-      reading.cancel();
-      reading = null;
-    }
     if (channel != null) {
       channel.close();
       channel = null;
@@ -212,14 +188,6 @@ final class ManagerLink implements Channel.Handler<ReportMessage> {
     cancelTimer();
     heardNanos = env.nanos();
     pauseNanos = FIRST_PAUSE_NANOS;
-    if (reading == null || message instanceof ReportMessage.Probe) {
-      deliver(message);
-    } else {
-      unread.add(message);
-    }
-  }
-
-  private void deliver(ReportMessage message) {
     if (message instanceof RebuildMessage.Epoch told) {
       epoch = told.epoch();
     } else {

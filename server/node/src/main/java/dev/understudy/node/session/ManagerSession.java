@@ -22,13 +22,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Registers a node with the managers, and keeps its configurations in step with theirs. */
 public final class ManagerSession implements Managers {
-  /** Thousands of new roles in one turn would hold its heartbeats up, and pass for silence. */
-  private static final int CONFIGS_PER_TURN = 128;
-
   /** Time for new primaries to start serving, so that one report can say that they do. */
   private static final long SETTLE_NANOS = 200_000_000L;
 
@@ -59,6 +57,13 @@ public final class ManagerSession implements Managers {
   private final Spans steps = new Spans();
   private List<Integer> failedPeers = List.of();
   private Era era = Era.FIRST;
+
+  /** The version through which every configuration has come, and the link that brought it. */
+  private long receivedVersion;
+
+  private @Nullable ManagerLink deliverer;
+
+  /** The same, once the replicas have taken them all. */
   private long syncedVersion;
   private int partitions;
 
@@ -83,7 +88,10 @@ public final class ManagerSession implements Managers {
     petitions = new Petitions(env, group, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
     verifications =
         new Verifications(
-            env, group, proposal -> petitions.propose(proposal, Petitions.Urgency.ROUTINE));
+            env,
+            group,
+            node::hasTakenConfigs,
+            proposal -> petitions.propose(proposal, Petitions.Urgency.ROUTINE));
     recollection =
         new Recollection(env, log, identity, node, group, this::ping, this::askToBeInvited);
     heard = new HeardVersion(env);
@@ -206,6 +214,21 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
+  public void onConfigsTaken() {
+    if (syncedVersion < receivedVersion) {
+      syncedVersion = receivedVersion;
+      Objects.requireNonNull(deliverer).send(new ReportMessage.Ack(syncedVersion));
+    }
+  }
+
+  private void takeConfigs() {
+    if (!node.hasTakenConfigs()) {
+      node.takeConfigs();
+      onConfigsTaken();
+    }
+  }
+
+  @Override
   public void reportNewer(Config held) {
     group.leaderOrAll().forEach(link -> link.send(new ReportMessage.Newer(held)));
   }
@@ -313,6 +336,7 @@ public final class ManagerSession implements Managers {
   public void onCleared(Era theirs, long knownVersion) {
     if (knownVersion == heard.get() && theirs.epoch() == era.epoch() && theirs.isAfter(era)) {
       env.reached("a node enters an era through a peer");
+      takeConfigs();
       era = theirs;
     }
   }
@@ -381,9 +405,8 @@ public final class ManagerSession implements Managers {
     link.dial();
   }
 
-  /** Until a delta's last configurations, this node counts as having missed it. */
-  private void onSynced(
-      ManagerLink link, ReportMessage.Synced synced, List<Config> configs, boolean last) {
+  /** Until it has taken a delta's last configuration, this node counts as having missed it. */
+  private void onSynced(ManagerLink link, ReportMessage.Synced synced, List<Config> configs) {
     boolean registered = syncedVersion != 0;
     if (!registered && !recollection.isStored()) {
       link.send(new ReportMessage.Ack(0));
@@ -395,11 +418,16 @@ public final class ManagerSession implements Managers {
     }
     partitions = synced.partitions();
     heard.raise(synced.toVersion());
-    boolean gapless = synced.whole() || (registered && synced.fromVersion() <= syncedVersion);
+    boolean gapless = synced.whole() || (registered && synced.fromVersion() <= receivedVersion);
     if (registered || synced.whole()) {
       // A deposed leader's delta may come late, and must not bring back an old address or schema.
-      boolean current = synced.toVersion() >= syncedVersion;
+      boolean current = synced.toVersion() >= receivedVersion;
       Era told = new Era(link.epoch(), synced.leap());
+      // A node that changes eras takes all at once, or it would pass on old ones as of the new.
+      boolean inEra = told.equals(era);
+      if (!inEra) {
+        takeConfigs();
+      }
       era = told.isAfter(era) ? told : era;
       for (NodeAddress peer : synced.addresses()) {
         if (current || !addresses.containsKey(peer.node())) {
@@ -409,17 +437,23 @@ public final class ManagerSession implements Managers {
       if (!registered || (current && synced.schema().length > 0)) {
         node.onSchema(synced.schema());
       }
-      if (gapless && last) {
-        syncedVersion = Math.max(syncedVersion, synced.toVersion());
+      if (gapless) {
+        receivedVersion = Math.max(receivedVersion, synced.toVersion());
+        deliverer = link;
       }
       if (!registered) {
+        syncedVersion = receivedVersion;
         node.onRegistered(syncedVersion, synced.partitions(), synced.provenBoots(), configs);
       } else if (!configs.isEmpty()) {
         node.onConfigs(configs);
       }
+      if (!inEra) {
+        node.takeConfigs();
+      }
+      syncedVersion = node.hasTakenConfigs() ? receivedVersion : syncedVersion;
     }
     link.send(
-        gapless || !last
+        gapless
             ? new ReportMessage.Ack(syncedVersion)
             : new ReportMessage.Resync(syncedVersion, node.heldPartitions()));
     if (!registered || !configs.isEmpty()) {
@@ -459,6 +493,9 @@ public final class ManagerSession implements Managers {
       if (link.epoch() < recollection.epoch()) {
         group.onNotLeader(link);
       }
+      if (!mayOvertakeConfigs(message)) {
+        takeConfigs();
+      }
       if (recollection.takes(link, message)) {
         return;
       }
@@ -474,7 +511,9 @@ public final class ManagerSession implements Managers {
         delta = new ArrayList<>(delta);
         delta.addAll(part.configs());
       } else if (message instanceof ReportMessage.Synced synced) {
-        takeSomeOf(link, synced);
+        List<Config> configs = delta;
+        delta = List.of();
+        onSynced(link, synced, configs);
       } else if (message instanceof ReportMessage.Probe) {
         link.send(new ReportMessage.Ack(syncedVersion));
       } else if (message instanceof ReportMessage.Summons) {
@@ -517,19 +556,14 @@ public final class ManagerSession implements Managers {
       }
     }
 
-    /** A node that enters an era takes all at once, or it would pass on old ones as of the new. */
-    private void takeSomeOf(ManagerLink link, ReportMessage.Synced synced) {
-      boolean inEra = isRegistered() && era.equals(new Era(link.epoch(), synced.leap()));
-      int most =
-          delta.size() > 1 && env.rarely("a delta is taken in pieces")
-              ? delta.size() / 2
-              : CONFIGS_PER_TURN;
-      List<Config> some = inEra && delta.size() > most ? delta.subList(0, most) : delta;
-      delta = some.size() == delta.size() ? List.of() : delta.subList(most, delta.size());
-      if (!delta.isEmpty()) {
-        link.putBack(synced);
-      }
-      onSynced(link, synced, some, delta.isEmpty());
+    /** Any other may count on what was sent before it. */
+    private static boolean mayOvertakeConfigs(ReportMessage message) {
+      return message instanceof ReportMessage.Configs
+          || message instanceof ReportMessage.Synced
+          || message instanceof ReportMessage.Probe
+          || message instanceof ReportMessage.Reported
+          || message instanceof ReportMessage.Noted
+          || message instanceof ReportMessage.NotLeader;
     }
 
     @Override

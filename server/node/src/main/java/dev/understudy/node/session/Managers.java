@@ -55,6 +55,9 @@ public interface Managers {
   /** Brings the next status report forward, as an operator should see a change. */
   void reportSoon();
 
+  /** See {@link Listener#hasTakenConfigs}. */
+  void onConfigsTaken();
+
   /** Reports that the managers sent an older configuration than this one, which the node holds. */
   void reportNewer(Config held);
 
@@ -135,6 +138,14 @@ public interface Managers {
 
     /** Committed configurations, including those that no longer name this node. */
     void onConfigs(List<Config> configs);
+
+    /** If not, it calls {@link Managers#onConfigsTaken} once it has acted on them all. */
+    default boolean hasTakenConfigs() {
+      return true;
+    }
+
+    /** Acts on all configurations now. */
+    default void takeConfigs() {}
 
     /** Passes on what an earlier primary has told {@link #reportWait}. */
     default void onWaited(int partition, long term, long nanos) {}
