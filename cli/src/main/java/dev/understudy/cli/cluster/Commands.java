@@ -75,6 +75,9 @@ final class Commands {
         options.add("-XX:MaxNewSize=" + Math.max(64, 32 * launch.coresPerNode()) + "m");
       }
     }
+    if (!isNode(place) && shape.partitions() < 30_000) {
+      options.add("-XX:TieredStopAtLevel=1");
+    }
     if (heapMb > 0 && !isNode(place)) {
       // With so much room, few failovers meet a collection.
       options.add("-Xmn" + Math.min(MANAGER_YOUNG_MB, heapMb / 2) + "m");
