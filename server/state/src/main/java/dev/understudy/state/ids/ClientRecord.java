@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /**
  * What a partition remembers of one client, in one array: a floor, below which the client has all
@@ -79,14 +80,24 @@ final class ClientRecord {
     return HEADER + getInt(record, TAIL) - getInt(record, HEAD);
   }
 
+  /** Whether it comes after all that the record has held, as nearly every new one does. */
+  static boolean isBeyond(byte[] record, long sequence) {
+    return sequence > getLong(record, HIGHEST_SEQUENCE);
+  }
+
+  static void forEachSequence(byte[] record, LongConsumer action) {
+    int tail = getInt(record, TAIL);
+    for (int at = getInt(record, HEAD); at < tail; at = next(record, at)) {
+      action.accept(getLong(record, at + SEQUENCE));
+    }
+  }
+
   /** Where the record has that write, or -1. */
   static int find(byte[] record, long sequence) {
-    if (sequence <= getLong(record, HIGHEST_SEQUENCE)) {
-      int tail = getInt(record, TAIL);
-      for (int at = getInt(record, HEAD); at < tail; at = next(record, at)) {
-        if (getLong(record, at + SEQUENCE) == sequence) {
-          return at;
-        }
+    int tail = getInt(record, TAIL);
+    for (int at = getInt(record, HEAD); at < tail; at = next(record, at)) {
+      if (getLong(record, at + SEQUENCE) == sequence) {
+        return at;
       }
     }
     return -1;

@@ -71,6 +71,9 @@ public final class RequestIds {
   /** Null until a key is closed. */
   private @Nullable ClosedKeys closed;
 
+  /** Null unless it has been needed since the last sweep. */
+  private @Nullable HeldSequences heldSequences;
+
   /** What to do with a write. */
   public enum Verdict {
     /** Apply it, and then call {@link #remember}. */
@@ -177,7 +180,7 @@ public final class RequestIds {
 
   private Verdict judge(byte @Nullable [] record, Write write, long wallMillis) {
     if (record != null) {
-      int at = ClientRecord.find(record, write.sequence());
+      int at = mayHold(record, write.sequence()) ? ClientRecord.find(record, write.sequence()) : -1;
       if (at >= 0) {
         return ClientRecord.hasResultAt(record, at) ? Verdict.REPEATED : Verdict.EXPIRED;
       }
@@ -191,6 +194,16 @@ public final class RequestIds {
     // Such an id cannot be evicted for a long time: that would lift the horizon over everyone else.
     boolean fromTheFuture = write.issuedMillis() > wallMillis + FUTURE_MILLIS;
     return fromTheFuture && weight > roomForFutureIds(write) ? Verdict.NO_ROOM : Verdict.NEW;
+  }
+
+  private boolean mayHold(byte[] record, long sequence) {
+    if (ClientRecord.isBeyond(record, sequence)) {
+      return false;
+    } else if (ClientRecord.weight(record) < HeldSequences.LEAST_RECORD_BYTES) {
+      return true;
+    }
+    heldSequences = heldSequences == null ? new HeldSequences() : heldSequences;
+    return heldSequences.mayHold(record, sequence);
   }
 
   /** A node that is short of heap has shortened the window, which does not rid it of such ids. */
@@ -225,6 +238,9 @@ public final class RequestIds {
     record =
         ClientRecord.add(record, write.sequence(), write.issuedMillis(), elapsedMillis, result);
     weight += ClientRecord.weightOf(result);
+    if (heldSequences != null) {
+      heldSequences.onAdded(record, write.sequence());
+    }
     if (record != old) {
       table[slot] = record;
     }
@@ -348,6 +364,7 @@ public final class RequestIds {
     int appliedThrough = elapsedMillis - window;
     long issuedBefore = wallMillis - window;
     int clientsBefore = clients;
+    heldSequences = null;
     long latestEvicted = Long.MIN_VALUE;
     weight = 0;
     for (int at = 0; at < table.length; at++) {

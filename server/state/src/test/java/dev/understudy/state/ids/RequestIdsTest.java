@@ -33,6 +33,22 @@ class RequestIdsTest {
   }
 
   @Test
+  void manyIdsInAnyOrderAreEachNewOnce() {
+    Random random = new Random(1);
+    Set<List<Long>> seen = new HashSet<>();
+    for (int i = 0; i < 20_000; i++) {
+      long client = 1L + random.nextInt(2);
+      long sequence = 1L + random.nextInt(4000) + ((long) random.nextInt(2) << Integer.SIZE);
+      assertEquals(
+          seen.add(List.of(client, sequence)) ? Verdict.NEW : Verdict.REPEATED,
+          offer(write(client, sequence, 100 * HOUR, 0)));
+      if (i == 10_000) {
+        pass(WINDOW / 3, WINDOW / 3);
+      }
+    }
+  }
+
+  @Test
   void confirmedResultsAreFoldedIntoAFloor() {
     for (long sequence = 1; sequence <= 100_000; sequence++) {
       offer(write(1, sequence, wall, sequence - 3));
