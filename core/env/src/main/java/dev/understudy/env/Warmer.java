@@ -23,20 +23,26 @@ public final class Warmer {
 
   /** Warms the first so many. A few dozen at once is best. */
   public void warm(Warmable[] wholes, int count) {
+    warmFirstParts(wholes, count, Integer.MAX_VALUE);
+    for (; untilRelisting < count; untilRelisting += RELISTED_ONE_IN) {
+      relist(wholes[untilRelisting]);
+    }
+    untilRelisting -= count;
+  }
+
+  /** The same for a visit that needs only the parts that are listed first. */
+  public void warmFirstParts(Warmable[] wholes, int count, int most) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += wholes[i].parts.length;
     }
     for (int i = 0; i < count; i++) {
-      for (Object part : wholes[i].parts) {
-        sum += read(part);
+      Object[] parts = wholes[i].parts;
+      for (int part = 0; part < Math.min(most, parts.length); part++) {
+        sum += read(parts[part]);
       }
     }
     warmth += sum;
-    for (; untilRelisting < count; untilRelisting += RELISTED_ONE_IN) {
-      relist(wholes[untilRelisting]);
-    }
-    untilRelisting -= count;
   }
 
   /** Warms those objects themselves. */

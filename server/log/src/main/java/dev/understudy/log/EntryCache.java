@@ -29,6 +29,10 @@ final class EntryCache {
     return endIndex - firstIndex;
   }
 
+  long warm() {
+    return runs == 0 ? 0 : run(0).weightBytes();
+  }
+
   void listParts(List<Object> found) {
     Collections.addAll(found, this, ring);
   }

@@ -209,6 +209,11 @@ final class Partition implements PartitionLog {
         + (cache == null ? 0 : cache.count());
   }
 
+  @Override
+  public long warmOldestRun() {
+    return cache == null ? 0 : cache.warm();
+  }
+
   /** The same for its commit point. */
   long warmPositions() {
     return warm() + shape.lastIndex();

@@ -37,7 +37,7 @@ final class Appends {
         primaries[i] = due.remove();
         replicas[i] = primaries[i].replica;
       }
-      node.warm(replicas, replicas.length);
+      node.warmer.warm(replicas, replicas.length);
       for (Primary primary : primaries) {
         primary.writes.logRan();
       }

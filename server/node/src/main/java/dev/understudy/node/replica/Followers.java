@@ -31,8 +31,9 @@ final class Followers implements Iterable<Follower> {
 
   void listParts(List<Object> found) {
     Collections.addAll(found, this, all);
+    Collections.addAll(found, all);
     for (Follower follower : all) {
-      Collections.addAll(found, follower, follower.member);
+      found.add(follower.member);
     }
   }
 
@@ -138,6 +139,14 @@ final class Followers implements Iterable<Follower> {
       }
     }
     return lowest;
+  }
+
+  boolean anyAckedBeyond(long index) {
+    long highest = -1;
+    for (Follower follower : all) {
+      highest = Math.max(highest, follower.ackedIndex());
+    }
+    return highest > index;
   }
 
   /** Whether commits need an ack from another machine. */

@@ -120,10 +120,10 @@ final class Primary implements Role {
   }
 
   void listParts(List<Object> found) {
+    followers.listParts(found);
     Collections.addAll(found, share, impasse, grace, readRight, proposer);
     writes.listParts(found);
     reads.listParts(found);
-    followers.listParts(found);
   }
 
   /** Whether the log is complete and new writes are logged. */
@@ -312,6 +312,9 @@ final class Primary implements Role {
     }
     if (message instanceof PeerMessage.Ack ack) {
       follower.onAck(ack);
+      if (follower.keepsUp() && onlyAwaitsAcks()) {
+        return;
+      }
     } else if (message instanceof PeerMessage.Opened opened) {
       follower.onOpened(opened);
       if (follower.role == Follower.Role.MEMBER && opened.standing() != Standing.LOST) {
@@ -512,7 +515,17 @@ final class Primary implements Role {
 
   @Override
   public void onDurable() {
-    advance();
+    if (!onlyAwaitsAcks()) {
+      advance();
+    }
+  }
+
+  /** Whether {@link #advance} would find nothing to do, after fetching all that it looks at. */
+  private boolean onlyAwaitsAcks() {
+    return phase == Phase.SERVING
+        && nothingToPropose
+        && !isDropUnsynced
+        && followers.ackedByAll() <= replica.commitIndex();
   }
 
   void resign() {

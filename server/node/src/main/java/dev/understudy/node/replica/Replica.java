@@ -77,18 +77,7 @@ final class Replica extends Warmable {
 
   @Override
   protected void listParts(List<Object> found) {
-    Collections.addAll(found, config, applier, role);
-    log.listParts(found);
-    state.listParts(found);
-    if (role instanceof Primary primary) {
-      primary.listParts(found);
-    }
-  }
-
-  /** A larger part reaches into another cache line than its head's. The caller keeps the sum. */
-  long warmEnds() {
-    long sum = log.warm() + state.appliedIndex() + config.successor() + (config.alone() ? 1 : 0);
-    return sum + (role instanceof Primary primary ? primary.followers.warmEnds() : 0);
+    ReplicaWarmer.listParts(this, role, found);
   }
 
   Config config() {

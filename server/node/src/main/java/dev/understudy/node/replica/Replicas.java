@@ -71,8 +71,8 @@ public final class Replicas {
   private final List<Primary> recentlyCalled = new ArrayList<>();
   private final Map<Replica, Long> damagedSinceNanos = new LinkedHashMap<>();
   private final IdWindows idWindows = new IdWindows(this);
-  private final Warmer warmer = new Warmer();
-  private final Waiting waiting = new Waiting();
+  final ReplicaWarmer warmer = new ReplicaWarmer();
+  private final Waiting waiting = new Waiting(warmer);
   private Encoder scratch = new Encoder(256);
   private long lastTicket;
   private long probedNanos;
@@ -216,26 +216,27 @@ public final class Replicas {
     refused++;
   }
 
-  /** A hint that events about these partitions come next. */
+  /** A hint that syncs or peers' messages for these partitions come next. */
   public void expect(int[] partitions, int count) {
     Replica[] replicas = new Replica[count];
+    warmer.warmForProgress(replicas, guess(partitions, replicas));
+  }
+
+  /** The same for requests. */
+  public void expectRequests(int[] partitions, int count) {
+    Replica[] replicas = new Replica[count];
+    warmer.warm(replicas, guess(partitions, replicas));
+  }
+
+  private int guess(int[] partitions, Replica[] replicas) {
     int found = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < replicas.length; i++) {
       Replica replica = assignments.byPartition.guess(partitions[i]);
       if (replica != null && (i == 0 || partitions[i] != partitions[i - 1])) {
         replicas[found++] = replica;
       }
     }
-    warm(replicas, found);
-  }
-
-  void warm(Replica[] replicas, int count) {
-    warmer.warm(replicas, count);
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += replicas[i].warmEnds();
-    }
-    warmer.keep(sum);
+    return found;
   }
 
   public void onDurable(int partition) {

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import java.util.Iterator;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,11 +11,18 @@ import java.util.stream.Stream;
  */
 final class Waiting {
   private static final int VISITS_PER_TICK = 256;
+  private static final int TOGETHER = 32;
 
   /** They have turns of their own, so that no crowd of catch-ups delays a takeover. */
   private final ArrayDeque<Primary> takingOver = new ArrayDeque<>();
 
   private final ArrayDeque<Primary> serving = new ArrayDeque<>();
+
+  private final ReplicaWarmer warmer;
+
+  Waiting(ReplicaWarmer warmer) {
+    this.warmer = warmer;
+  }
 
   void add(Primary primary) {
     primary.needsTick = true;
@@ -31,7 +39,10 @@ final class Waiting {
 
   private void visit(ArrayDeque<Primary> line, long nowNanos) {
     int visits = 0;
-    for (int left = line.size(); left > 0 && visits < VISITS_PER_TICK; left--) {
+    for (int left = line.size(), passed = 0; left > 0 && visits < VISITS_PER_TICK; left--) {
+      if (passed++ % TOGETHER == 0) {
+        warm(line, Math.min(left, TOGETHER));
+      }
       Primary primary = line.remove();
       primary.watched = false;
       if (primary.needsTick) {
@@ -41,6 +52,19 @@ final class Waiting {
         }
       }
     }
+  }
+
+  private void warm(ArrayDeque<Primary> line, int count) {
+    Replica[] due = new Replica[count];
+    int found = 0;
+    Iterator<Primary> next = line.iterator();
+    for (int i = 0; i < count; i++) {
+      Primary primary = next.next();
+      // With no branch, the misses overlap.
+      due[found] = primary.replica;
+      found += primary.needsTick ? 1 : 0;
+    }
+    warmer.warm(due, found);
   }
 
   /** The partitions that are led here, and not served. */

@@ -267,14 +267,15 @@ final class Runner {
     if (pending.isEmpty() || pending.index(0) != index) {
       throw new IllegalStateException("entry " + index + " is not the oldest that is pending");
     }
-    Entry oldest = pending.entry(0);
+    // It has left the processor's cache by now, and is seldom needed.
+    int layeredBytes = instance == null ? 0 : instance.rows.oldestLayeredBytes();
     int bytes = pending.bytes(0);
     pending.removeOldest();
     stepIsPending = false;
     close(bytes);
     countUncommitted(-bytes);
     if (instance != null) {
-      instance.rows.onApplied(oldest);
+      instance.rows.onApplied(layeredBytes);
     }
   }
 

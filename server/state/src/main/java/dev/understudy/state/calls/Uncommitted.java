@@ -118,15 +118,20 @@ final class Uncommitted {
     }
   }
 
-  /** The oldest write has been applied. */
-  void onApplied(Entry oldest) {
+  /** The weight of the oldest pending write, or 0 if it is not in the layer. */
+  int oldestLayeredBytes() {
+    return layered == 0 ? 0 : pending.entry(0).weightBytes();
+  }
+
+  /** The oldest write has been applied, for which {@link #oldestLayeredBytes} gave that. */
+  void onApplied(int weightBytes) {
     if (layered == 0) {
       unlayeredGroups = pending.isEmpty() ? 0 : unlayeredGroups;
       return;
     }
     layered--;
-    layeredBytes -= oldest.weightBytes();
-    appliedBytes += oldest.weightBytes();
+    layeredBytes -= weightBytes;
+    appliedBytes += weightBytes;
     // The next write to be applied must be in the layer, or the layer would hide it.
     if (layered == 0 || appliedBytes > KEPT_APPLIED_BYTES + layeredBytes) {
       unlayeredGroups |= layered == 0 ? 0 : layeredGroups;

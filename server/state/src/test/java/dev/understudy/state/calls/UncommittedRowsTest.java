@@ -79,9 +79,10 @@ class UncommittedRowsTest {
   private void applyOldest(int count) {
     for (int done = 0; done < count; done++) {
       Entry oldest = pending.entry(0);
+      int layeredBytes = rows.oldestLayeredBytes();
       pending.removeOldest();
       Changes.apply(oldest, applied);
-      rows.onApplied(oldest);
+      rows.onApplied(layeredBytes);
     }
   }
 }
