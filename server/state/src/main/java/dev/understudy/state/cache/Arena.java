@@ -27,6 +27,7 @@ public final class Arena {
   /** Addresses are positive ints, and some are left for going over the limit. */
   private static final int MOST_SEGMENTS = 24 << 10;
 
+  private static final int LONGEST_RENT_ROUNDS = 16;
   private static final int LEAST_SEGMENTS = 16;
   private static final int LARGEST_PAGE_BYTES = 8 << 10;
   private static final long MOST_OUTSIZE_BYTES = 16 << 20;
@@ -72,6 +73,7 @@ public final class Arena {
 
   private long liveBytes;
   private long outsizeBytes;
+  private int emptied;
   private boolean hasGrown;
 
   record Block(ByteBuffer memory, int base, int size, int address) {}
@@ -232,8 +234,15 @@ public final class Arena {
     unusedNumbers.add(large.number);
   }
 
+  /** A miss costs about the same whatever it reads, so small pages pay less often. */
+  private boolean isRentDue(Page page) {
+    int rounds = Math.min(LONGEST_RENT_ROUNDS, pageBytes / 2 / page.size());
+    return rounds <= 1 || (((page.hash() + emptied) * 0x9E3779B9) >>> 16) < (1 << 16) / rounds;
+  }
+
   /** Keeps the pages that can pay the rent, those with most credit first, up to so many bytes. */
   private void empty(Segment oldest, int rent, int keptBytes) {
+    emptied++;
     List<Page> pages = new ArrayList<>();
     int[] room = new int[FULL_CREDIT + 1];
     for (int base = 0; base < oldest.usedBytes; ) {
@@ -252,7 +261,7 @@ public final class Arena {
     for (Page page : pages) {
       RowCache owner = Objects.requireNonNull(owners.get(page.owner()));
       int credit = page.credit();
-      page.setCredit(Math.max(0, credit - rent));
+      page.setCredit(isRentDue(page) ? Math.max(0, credit - rent) : credit);
       if (room[credit] >= page.size()) {
         room[credit] -= page.size();
         owner.move(page);

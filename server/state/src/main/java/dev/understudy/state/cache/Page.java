@@ -29,6 +29,8 @@ final class Page {
   static final int LINE_BYTES = 64;
   static final byte[] NO_VALUE = {};
 
+  private static final int SUMMARY_BYTES = 128;
+
   private static final int SIZE = 0;
   private static final int OWNER = 4;
   private static final int HASH = 8;
@@ -372,11 +374,18 @@ final class Page {
     return (flags & (ROW | DIRTY)) == 0 && followsEmptyGap == ((flags & GAP_IS_EMPTY) != 0);
   }
 
-  /** Forgets all that the store can tell again. */
-  void keepOnlyChanges() {
+  /** The index of the group's first row if that is small, as a summary of the rest is, or -1. */
+  int summaryIndex() {
+    int first = (flags(0) & ROW) != 0 ? 0 : 1;
+    boolean isThere = keyLength(0) == 0 && first < count() && (flags(first) & ROW) != 0;
+    return isThere && dataBytes(first) <= SUMMARY_BYTES ? first : -1;
+  }
+
+  /** Forgets all that the store can tell again, but for the row at an index, if that is not -1. */
+  void keepOnlyChangesAnd(int spared) {
     for (int index = 0, count = count(); index < count; index++) {
       int flags = flags(index);
-      setFlags(index, (flags & DIRTY) == 0 ? 0 : flags & ~GAP_IS_EMPTY);
+      setFlags(index, (flags & DIRTY) == 0 && index != spared ? 0 : flags & ~GAP_IS_EMPTY);
     }
     dropNeedless();
     if (flags(0) == 0) {

@@ -40,6 +40,7 @@ public final class RowCache {
   /** After so many changes without a read, the partition is taken for a backup. */
   private static final int CHANGES_AFTER_A_READ = 1024;
 
+  private static final int SMALL_PAGE_BYTES = 512;
   private static final long SCRAMBLE = 0x9E3779B97F4A7C15L;
 
   final Arena arena;
@@ -187,10 +188,14 @@ public final class RowCache {
         : 0;
   }
 
+  private int usualCredit() {
+    return changesUntilUnread > 0 ? Arena.FULL_CREDIT : 1;
+  }
+
   private void markDirty(Spot spot) {
     Page page = Objects.requireNonNull(spot.page());
     changesUntilUnread -= changesUntilUnread > 0 ? 1 : 0;
-    page.setCredit(Math.max(page.credit(), changesUntilUnread > 0 ? Arena.FULL_CREDIT : 1));
+    page.setCredit(Math.max(page.credit(), usualCredit()));
     if (!page.isDirty()) {
       page.setDirty(true);
       if (spot.directory() != null) {
@@ -417,10 +422,15 @@ public final class RowCache {
     pages.move(page);
   }
 
-  /** The arena wants the block, and has room only for what must stay. */
+  /**
+   * The arena wants the block, and has room only for what must stay. Most calls begin with their
+   * group's summary, which takes a fiftieth of a page, so that stays as a page of its own.
+   */
   void shed(Page page) {
-    if (page.isDirty()) {
-      page.keepOnlyChanges();
+    int summary = page.size() > SMALL_PAGE_BYTES && page.count() > 2 ? page.summaryIndex() : -1;
+    if (page.isDirty() || summary >= 0) {
+      page.keepOnlyChangesAnd(summary);
+      page.setCredit(summary >= 0 && !page.isDirty() ? usualCredit() : page.credit());
       pages.move(page);
     } else {
       pages.hasEveryGroup = false;

@@ -119,6 +119,23 @@ class CachedRowsTest {
     assertEquals(0, misses);
   }
 
+  @Test
+  void summariesOutlastTheRowsBehindThem() {
+    CachedRows partition = open(0, false);
+    for (int round = 0; round < 3; round++) {
+      for (long group = 0; group < 1000; group++) {
+        Rows rows = partition.rows(Rows.key(group));
+        call(partition, () -> rows.get(Rows.key(0)));
+        rows.put(Rows.key(0), new byte[40]);
+        LongStream.rangeClosed(1, 20).forEach(id -> rows.put(Rows.key(id), new byte[200]));
+        writeBack(partition);
+      }
+      // A new group's absence has to be read too.
+      misses = round == 0 ? 0 : misses;
+    }
+    assertTrue(misses < 100, misses + " misses");
+  }
+
   private CachedRows open(int area, boolean isStored) {
     return new CachedRows(
         new RowCache(arena, 1, !isStored),
