@@ -127,6 +127,7 @@ public final class Drill {
         Report report = load.finish(watch, history);
         warnIfStarved();
         return report
+            .with(injector.log(), watch.steps())
             .with(ReportNumbers.UNFIRED_FAULTS, unfired)
             .with("seed", seed)
             .withViolations(injector.violations());

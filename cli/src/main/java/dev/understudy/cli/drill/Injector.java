@@ -11,6 +11,7 @@ import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
 import dev.understudy.runtime.faults.FaultyEnvironment;
+import dev.understudy.workload.report.FaultLog;
 import dev.understudy.workload.scenario.CutSides;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
@@ -55,6 +56,7 @@ final class Injector implements AutoCloseable {
   private final List<String> failures = new CopyOnWriteArrayList<>();
   private final Object oneReplacementAtATime = new Object();
   private final AtomicInteger fired = new AtomicInteger();
+  private volatile FaultLog log = new FaultLog(0);
   private volatile boolean closed;
 
   /** A fault on one machine, and its undo. */
@@ -94,6 +96,7 @@ final class Injector implements AutoCloseable {
 
   /** Schedules the faults, whose times count from the given moment. */
   void start(long zeroNanos, ClusterWatch watch) {
+    log = new FaultLog(System.currentTimeMillis() + (zeroNanos - System.nanoTime()) / 1_000_000);
     Targets targets = new Targets(scenario, watch, random);
     // The watch remembers these answers, for a fault that fires while no manager leads.
     scenario
@@ -148,8 +151,8 @@ final class Injector implements AutoCloseable {
     } else {
       hit.forEach(machine -> blows.put(machine, blow(fault, machine)));
     }
-    blows.forEach((machine, blow) -> on(machine, blow.strike()));
     tell(zeroNanos, fault.kind() + " " + hit);
+    blows.forEach((machine, blow) -> on(machine, blow.strike()));
     if (fault.forNanos() != Fault.NEVER || fault.kind() == Kind.RESTART) {
       at(
           zeroNanos + fault.atNanos() + Math.max(0, fault.forNanos()),
@@ -279,9 +282,14 @@ final class Injector implements AutoCloseable {
     };
   }
 
-  private static void tell(long zeroNanos, String event) {
+  private void tell(long zeroNanos, String event) {
+    log.add(System.nanoTime() - zeroNanos, event);
     System.err.printf(
         Locale.ROOT, "%6.1f s  >>> %s%n", (System.nanoTime() - zeroNanos) / 1e9, event);
+  }
+
+  FaultLog log() {
+    return log;
   }
 
   int unfiredFaults() {

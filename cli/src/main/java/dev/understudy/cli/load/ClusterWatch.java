@@ -5,11 +5,15 @@ import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.operations.OperatorMessage.AskPartition;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.AskTimeline;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.protocol.operations.OperatorMessage.Timeline;
+import dev.understudy.protocol.operations.Span;
 import dev.understudy.workload.report.ClusterCounts;
 import dev.understudy.workload.scenario.Targets;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +35,7 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
       };
 
   private static final long LOOK_MILLIS = 200;
+  private static final int LOOKS_FOR_A_TIMELINE = 10;
   private static final Duration LOOK_PATIENCE = Duration.ofSeconds(2);
 
   /** Short, because a fault waits for it. */
@@ -38,8 +43,13 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
 
   private final Operations operations;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
+
+  /** Each leader knows only of its own time. */
+  private final Map<Integer, List<Span>> stepsByLeader = new ConcurrentHashMap<>();
+
   private volatile Status latest;
   private volatile boolean closed;
+  private int looks;
   private long startNanos;
   private long lastFaultNanos;
   private @Nullable Long wholeSinceNanos;
@@ -83,6 +93,15 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
     if (operations.send(new AskStatus(), LOOK_PATIENCE).join() instanceof Status status) {
       note(status);
     }
+    if (++looks % LOOKS_FOR_A_TIMELINE == 0) {
+      fetchSteps();
+    }
+  }
+
+  private void fetchSteps() {
+    if (operations.send(new AskTimeline(), LOOK_PATIENCE).join() instanceof Timeline timeline) {
+      stepsByLeader.put(latest.leader(), timeline.spans());
+    }
   }
 
   private synchronized void note(Status status) {
@@ -103,6 +122,12 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
 
   private static long growth(long before, long now) {
     return now < before ? now : now - before;
+  }
+
+  /** The steps of the failovers so far. */
+  public List<Span> steps() {
+    fetchSteps();
+    return stepsByLeader.values().stream().flatMap(List::stream).toList();
   }
 
   Status latest() {

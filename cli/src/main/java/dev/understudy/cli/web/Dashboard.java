@@ -3,14 +3,17 @@ package dev.understudy.cli.web;
 import dev.understudy.process.support.Json;
 import dev.understudy.process.web.Response;
 import dev.understudy.process.web.WebServer;
+import dev.understudy.protocol.operations.Failover;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.AskHistory;
 import dev.understudy.protocol.operations.OperatorMessage.AskKey;
 import dev.understudy.protocol.operations.OperatorMessage.AskNodes;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
+import dev.understudy.protocol.operations.OperatorMessage.AskTimeline;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
+import dev.understudy.protocol.operations.OperatorMessage.Timeline;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -44,6 +47,7 @@ public final class Dashboard implements WebServer.Site {
     return switch (path) {
       case "/api/status" -> ask(new AskStatus());
       case "/api/history" -> ask(new AskHistory(Long.MAX_VALUE, EVENTS));
+      case "/api/failovers" -> ask(new AskTimeline());
       case "/api/nodes" ->
           ask(new AskNodes(0, rack(parameter(query, "rack")), OperatorMessage.MAX_PAGE));
       case "/api/key" -> ask(new AskKey(parameter(query, "key")));
@@ -59,7 +63,12 @@ public final class Dashboard implements WebServer.Site {
         .thenApply(
             reply ->
                 new Response(
-                    reply instanceof Refused ? 503 : 200, "application/json", Json.line(reply)));
+                    reply instanceof Refused ? 503 : 200,
+                    "application/json",
+                    Json.line(
+                        reply instanceof Timeline timeline
+                            ? Failover.among(timeline.spans())
+                            : reply)));
   }
 
   private static int rack(String text) {

@@ -87,6 +87,23 @@ const EVENT = {
   Reason: (each) => each.reason,
 };
 
+const stepOf = (failover, name) => failover.steps.find((each) => each.step === name);
+const during = (name) => (failover) => {
+  const span = stepOf(failover, name);
+  return span ? [...new Set([span.first_millis, span.last_millis])].map(count).join(" to ") : "";
+};
+
+const FAILOVER = {
+  Began: (each) => new Date(each.start_millis).toLocaleString(),
+  Detected: during("DETECTED"),
+  Verdict: during("VERDICT"),
+  Decided: during("DECIDED"),
+  Applied: during("APPLIED"),
+  "First commits": during("FIRST_COMMIT"),
+  "Backlog gone": (each) => (stepOf(each, "LATE_COMMIT") ? count(stepOf(each, "LATE_COMMIT").last_millis) : ""),
+  Partitions: (each) => count(stepOf(each, "DECIDED")?.count ?? 0),
+};
+
 function showFigures(status) {
   const figure = (name, value, className = "") =>
     element("div", className, element("dt", "", name), element("dd", "", value));
@@ -143,6 +160,7 @@ async function refresh() {
   let trouble = "";
   try {
     showStatus(await ask("status"), rack);
+    showTable("failovers", "Recent failovers, in ms since a node was last heard", FAILOVER, await ask("failovers"));
     showTable("history", "Recent decisions", EVENT, (await ask("history")).events);
     if (rack === null) byId("nodes").hidden = true;
     else showTable("nodes", `Nodes of rack ${rack}`, NODE, (await ask("nodes", { rack })).nodes);

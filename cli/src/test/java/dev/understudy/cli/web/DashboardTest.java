@@ -15,6 +15,7 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
+import dev.understudy.protocol.operations.Span;
 import dev.understudy.runtime.Keys;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
@@ -51,6 +52,13 @@ class DashboardTest {
     if (request instanceof OperatorMessage.AskNodes ask) {
       return new OperatorMessage.Nodes(
           Fleets.nodes(4000, 80).stream().filter(node -> node.rack() == ask.rack()).toList(), -1);
+    }
+    if (request instanceof OperatorMessage.AskTimeline) {
+      return new OperatorMessage.Timeline(
+          List.of(
+              new Span(Span.Step.LAST_HEARD, 5000, 5020, 16),
+              new Span(Span.Step.VERDICT, 5270, 5270, 1),
+              new Span(Span.Step.FIRST_COMMIT, 5290, 5345, 75)));
     }
     if (request instanceof OperatorMessage.AskHistory) {
       return new OperatorMessage.History(
@@ -107,6 +115,7 @@ class DashboardTest {
         List.of(
             "3,950 / 4,000",
             "rack 79",
+            "290 to 345",
             "0/50",
             "node:3923",
             "50 of 11,250",

@@ -14,6 +14,7 @@ import dev.understudy.manager.serve.Operations;
 import dev.understudy.manager.serve.Pusher;
 import dev.understudy.manager.serve.StatusQueue;
 import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.state.Outcomes;
@@ -23,6 +24,8 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.Span;
+import dev.understudy.protocol.operations.Spans;
 import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
@@ -32,6 +35,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One term as leader. All that it believes is soft, and ends with it. */
 final class Leadership implements NodeLinks.Listener {
+  private final Environment env;
+  private final Spans timeline;
   private final ClusterState state;
   private final Raft raft;
   private final NodeLinks links;
@@ -53,7 +58,10 @@ final class Leadership implements NodeLinks.Listener {
       ClusterState state,
       Raft raft,
       NodeLinks links,
+      Spans timeline,
       Supplier<OperatorMessage.Status> status) {
+    this.env = env;
+    this.timeline = timeline;
     this.state = state;
     this.raft = raft;
     this.links = links;
@@ -156,10 +164,27 @@ final class Leadership implements NodeLinks.Listener {
 
   void onConfig(Config config, @Nullable Config before) {
     pusher.onConfig(config, before);
+    if (before != null && endsAWait(config, before)) {
+      timeline.note(Span.Step.DECIDED, env.wallMillis());
+    }
+  }
+
+  private boolean endsAWait(Config config, Config before) {
+    return config.term() != before.term()
+        || before.members().stream()
+            .anyMatch(each -> config.member(each.node()) == null && isDown(each.node()));
+  }
+
+  private boolean isDown(int node) {
+    NodeView view = fleet.find(node);
+    return view != null && view.health() == Health.DOWN;
   }
 
   void onApplied(long index, Outcomes batch) {
     batch.events.forEach(agenda::announce);
+    batch.events.stream()
+        .filter(Event::isVerdict)
+        .forEach(verdict -> timeline.note(Span.Step.VERDICT, verdict.wallMillis()));
     if (!batch.removedNodes.isEmpty() || batch.enabledSchema.length > 0) {
       charter = null;
     }
@@ -260,6 +285,8 @@ final class Leadership implements NodeLinks.Listener {
       planner.onLeftovers(view, link, question);
     } else if (message instanceof ReportMessage.Resync resync) {
       pusher.resync(view, resync.syncedVersion(), resync.held());
+    } else if (message instanceof ReportMessage.Steps steps) {
+      steps.spans().forEach(timeline::add);
     } else if (message instanceof ReportMessage.Newer newer) {
       planner.adopt(newer.held());
     } else if (message instanceof ReportMessage.Holding holding) {

@@ -22,6 +22,7 @@ import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.Spans;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
@@ -63,6 +64,7 @@ public final class Manager {
   /** The state that a rebuild has taken away, until the new group has given another. */
   private @Nullable ClusterState dropped;
 
+  private final Spans timeline = new Spans();
   private @Nullable Leadership leadership;
   private long messages;
 
@@ -159,6 +161,11 @@ public final class Manager {
             ? new StatusView(state, raft, null, null)
             : leadership.operations().view();
     return view.status(messages);
+  }
+
+  /** The steps of recent failovers that it has heard of while it led. */
+  public Spans timeline() {
+    return timeline;
   }
 
   /** Hands over the leadership, if it has it, and calls back within two seconds. */
@@ -307,7 +314,8 @@ public final class Manager {
     public void onLeading(long term) {
       stopLeading();
       if (!state.doubts().areConfirmed()) {
-        leadership = new Leadership(env, options, state, raft, links, Manager.this::status);
+        leadership =
+            new Leadership(env, options, state, raft, links, timeline, Manager.this::status);
         links.listen(leadership);
       }
     }
@@ -379,6 +387,8 @@ public final class Manager {
         Consumer<OperatorMessage.Reply> reply) {
       if (request instanceof OperatorMessage.AskStatus) {
         leading.statuses().ask(reply::accept);
+      } else if (request instanceof OperatorMessage.AskTimeline) {
+        reply.accept(new OperatorMessage.Timeline(timeline.all()));
       } else if (request instanceof OperatorMessage.WriteOff off && !off.managers().isEmpty()) {
         new ManagerWriteOffs(raft)
             .asLeader(off, rest -> leading.operations().answer(off, rest), reply);

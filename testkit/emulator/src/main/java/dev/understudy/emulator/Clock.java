@@ -5,7 +5,7 @@ import java.time.Duration;
 /** One machine's clocks. */
 public final class Clock {
   /** 2030-01-01, when every world begins. */
-  private static final long EPOCH_MILLIS = 1_893_456_000_000L;
+  public static final long EPOCH_MILLIS = 1_893_456_000_000L;
 
   private final Shard shard;
   private long monotonicOffset;

@@ -18,6 +18,8 @@ import dev.understudy.node.Timing;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Route;
+import dev.understudy.protocol.operations.Span;
+import dev.understudy.protocol.operations.Spans;
 import dev.understudy.service.Service;
 import dev.understudy.settings.Tuning;
 import dev.understudy.state.StateSettings;
@@ -31,9 +33,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +54,7 @@ final class Cluster implements Targets.View {
   /** The nodes that run another service than the scenario's, from their next start. */
   final Map<Integer, Service> ownServices = new HashMap<>();
 
+  private final Queue<Spans> timelines = new ConcurrentLinkedQueue<>();
   private final World world;
   private final Scenario scenario;
   private final Watch watch;
@@ -157,6 +162,11 @@ final class Cluster implements Targets.View {
     return host;
   }
 
+  /** The steps of failovers that any life of any manager has heard of. */
+  List<Span> steps() {
+    return timelines.stream().flatMap(each -> each.all().stream()).toList();
+  }
+
   private Consumer<Runnable> startManager(int id, Machine machine, Environment env) {
     // An operator creates a cluster once, and never on the disk of a manager that has been lost.
     ClusterPlan init = managers.get(id).damaged ? null : plan;
@@ -166,6 +176,7 @@ final class Cluster implements Targets.View {
     machine.certify(new Identity(Rights.MANAGER, id));
     Manager manager = Manager.start(env, options, watch.observer(NodeIds.NONE, machine, env));
     managers.get(id).manager = manager;
+    timelines.add(manager.timeline());
     return manager::leave;
   }
 

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.emulator.Clock;
 import dev.understudy.emulator.Coverage;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
@@ -13,6 +14,7 @@ import dev.understudy.workload.history.Request;
 import dev.understudy.workload.load.Load;
 import dev.understudy.workload.load.LoadDriver;
 import dev.understudy.workload.load.Part;
+import dev.understudy.workload.report.FaultLog;
 import dev.understudy.workload.report.Measurements;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Fault;
@@ -61,6 +63,7 @@ final class Run implements Injector.Listener {
   private final Map<Fault, ArrayDeque<List<LongConsumer>>> drawnFaults = new HashMap<>();
   private final List<Fault> unfired;
   private long reportedAt = startedAt;
+  private FaultLog faults = new FaultLog(0);
   private long zero;
   private long disturbedAt;
 
@@ -131,6 +134,7 @@ final class Run implements Injector.Listener {
     report =
         reach
             .addTo(report, Math.max(disturbedAt, zero + burstsEndNanos()))
+            .with(faults, cluster.steps())
             .with(ReportNumbers.UNFIRED_FAULTS, unfired.size())
             .with("seed", options.seed)
             .with("trace_hash", HexFormat.of().toHexDigits(world.traceHash()))
@@ -220,6 +224,7 @@ final class Run implements Injector.Listener {
     Duration warmup = Duration.ofNanos(scenario.workload().warmupNanos());
     Duration whole = warmup.plusNanos(scenario.workload().durationNanos());
     zero = start + warmup.toNanos();
+    faults = new FaultLog(Clock.EPOCH_MILLIS + zero / 1_000_000);
     meter.begin();
     watchForStorm();
     world.after(whole, meter::end);
@@ -328,6 +333,7 @@ final class Run implements Injector.Listener {
     List<LongConsumer> ends = new ArrayList<>();
     String text = describe(fault);
     unfired.remove(fault);
+    faults.add(world.nanos() - zero, fault.kind() + " " + names(hit));
     for (Host host : hit) {
       watch.line(world.nanos(), host.name, -1, "FAULT " + text);
       if (timeline != null) {
@@ -349,11 +355,16 @@ final class Run implements Injector.Listener {
   @Override
   public void onUndone(Fault fault, List<Host> hit) {
     hit.forEach(host -> watch.line(world.nanos(), host.name, -1, "FAULT ENDS " + describe(fault)));
+    faults.add(world.nanos() - zero, "end of " + fault.kind() + " " + names(hit));
     Objects.requireNonNull(drawnFaults.get(fault))
         .remove()
         .forEach(end -> end.accept(world.nanos()));
     disturbedAt = world.nanos();
     circumstances.onChange();
+  }
+
+  private static List<String> names(List<Host> hosts) {
+    return hosts.stream().map(host -> host.name).toList();
   }
 
   private static String describe(Fault fault) {

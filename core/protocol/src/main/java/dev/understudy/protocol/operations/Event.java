@@ -16,6 +16,14 @@ public record Event(
 
   public static final String UNDRAINED = " is no longer drained";
 
+  /** Whether it begins a failover or a handover. */
+  public boolean isVerdict() {
+    return switch (kind) {
+      case NODE_DEAD, NODE_SILENT, NODE_STALLED, DISK_STOPPED, DISK_SLOW, CUT, NODE_LEAVING -> true;
+      default -> false;
+    };
+  }
+
   /** What happened. */
   public enum Kind {
     LAID_OUT,

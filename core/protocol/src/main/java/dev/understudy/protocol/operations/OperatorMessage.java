@@ -42,6 +42,9 @@ public sealed interface OperatorMessage {
   /** Asks for the {@link History}: the latest events with numbers below this one. */
   record AskHistory(long beforeNumber, int limit) implements Request {}
 
+  /** Answered with the {@link Timeline}. */
+  record AskTimeline() implements Request {}
+
   /** Moves everything off a machine's nodes. Answered with {@link Progress} in replicas. */
   record Drain(int machine) implements Request {}
 
@@ -204,6 +207,9 @@ public sealed interface OperatorMessage {
   /** Newest first. */
   record History(List<Event> events) implements Reply {}
 
+  /** The steps of recent failovers, as far as this manager has heard of them while it led. */
+  record Timeline(List<Span> spans) implements Reply {}
+
   /**
    * What a forced recovery would do, or has done.
    *
@@ -271,5 +277,7 @@ public sealed interface OperatorMessage {
           .with(RecoverAll.class)
           .with(RecoveryOfAll.class)
           .with(TakeTurn.class)
-          .with(Inherit.class);
+          .with(Inherit.class)
+          .with(AskTimeline.class)
+          .with(Timeline.class);
 }

@@ -15,6 +15,7 @@ import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
@@ -164,6 +165,9 @@ public sealed interface ReportMessage {
   record Probe(long raftTerm) implements FromLeader {}
 
   record Ack(long syncedVersion) implements ReportMessage {}
+
+  /** What a node has done in failovers since it last said so. Only operators use it. */
+  record Steps(List<Span> spans) implements ReportMessage {}
 
   /**
    * The periodic status report.
@@ -365,5 +369,6 @@ public sealed interface ReportMessage {
           .with(Testimony.class)
           .with(Cleared.class)
           .with(Rival.class)
-          .with(Replaced.class);
+          .with(Replaced.class)
+          .with(Steps.class);
 }

@@ -7,6 +7,7 @@ import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Channel;
@@ -165,6 +166,10 @@ public final class Links {
         && byPeer.values().stream().allMatch(link -> link.watch.complaint(awake) != null);
   }
 
+  public boolean complainsOf(int peer) {
+    return reported.stream().anyMatch(each -> each.suspect() == peer);
+  }
+
   public int size() {
     return byPeer.size();
   }
@@ -259,11 +264,21 @@ public final class Links {
       }
     }
     if (!suspicions.equals(reported)) {
+      suspicions.forEach(suspicion -> noteIfNew(suspicion.suspect(), awake));
       reported = suspicions;
       managers.suspect(suspicions);
     }
     if (nextAt < clock.awakeNanos() + timing.tickNanos()) {
       complainAt(nextAt, nextAt - awake);
+    }
+  }
+
+  private void noteIfNew(int suspect, long awake) {
+    if (!complainsOf(suspect)) {
+      long wallMillis = env.wallMillis();
+      long silentMillis = (awake - to(suspect).watch.heardAt()) / 1_000_000;
+      managers.noteStep(Span.Step.LAST_HEARD, wallMillis - silentMillis);
+      managers.noteStep(Span.Step.DETECTED, wallMillis);
     }
   }
 

@@ -5,6 +5,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.node.Timing;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.NodeState;
 
@@ -17,4 +18,9 @@ public record NodeParts(
     NodeLog log,
     NodeState state,
     Managers managers,
-    Observer observer) {}
+    Observer observer) {
+  /** Notes that a step of a failover is taken now. */
+  public void noteStep(Span.Step step) {
+    managers.noteStep(step, env.wallMillis());
+  }
+}

@@ -14,6 +14,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
+import dev.understudy.protocol.operations.Span;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +70,9 @@ final class Primary implements Role {
 
   private boolean nothingToPropose;
 
+  /** Whether the timeline has yet to hear of a commit since a new term or a member's failure. */
+  private boolean owesFirstCommit;
+
   /** Since when a caller has waited for a commit and none has come, or 0. */
   private long askedNanos;
 
@@ -110,6 +114,7 @@ final class Primary implements Role {
       grace.endBy(replica.graceEndNanos());
     }
     replica.announce(Activity.FENCING);
+    noteApplied();
   }
 
   /** Whether the log is complete and new writes are logged. */
@@ -255,6 +260,14 @@ final class Primary implements Role {
     isDropUnsynced |=
         members.stream().anyMatch(each -> config.member(each.node()) == null)
             && config.members().stream().allMatch(each -> Member.on(each.node(), members) != null);
+    if (members.stream()
+            .anyMatch(
+                each ->
+                    config.member(each.node()) == null
+                        && replica.node.links.complainsOf(each.node()))
+        && replica.commitIndex() < replica.log.lastIndex()) {
+      noteApplied();
+    }
     members = config.members();
     nothingToPropose =
         allowedToCommit
@@ -268,6 +281,11 @@ final class Primary implements Role {
     }
     replica.node.watch(this);
     advance();
+  }
+
+  private void noteApplied() {
+    parts.noteStep(Span.Step.APPLIED);
+    owesFirstCommit = true;
   }
 
   void onMessage(Link link, PeerMessage.ToPrimary message) {
@@ -399,10 +417,7 @@ final class Primary implements Role {
       replica.announce(Activity.SERVING);
     }
     parts.observer().onCommitted(replica.config(), index, term);
-    long oldestNanos = writes.oldestNanos();
-    if (oldestNanos != 0) {
-      parts.state().observeWriteLatency(parts.clock().turnNanos() - oldestNanos);
-    }
+    noteCommit();
     replica.writeWaitsSinceNanos = 0;
     askedNanos =
         index < replica.log.lastIndex() || writes.anyAfter(index) ? parts.clock().turnNanos() : 0;
@@ -410,6 +425,21 @@ final class Primary implements Role {
     followers.onCommitted();
 
     needsTick &= !writes.isEmpty() || replica.state.stop() != null || waitsForSomething();
+  }
+
+  private void noteCommit() {
+    if (owesFirstCommit) {
+      owesFirstCommit = false;
+      parts.noteStep(Span.Step.FIRST_COMMIT);
+    }
+    long oldestNanos = writes.oldestNanos();
+    if (oldestNanos != 0) {
+      long waitedNanos = parts.clock().turnNanos() - oldestNanos;
+      parts.state().observeWriteLatency(waitedNanos);
+      if (waitedNanos >= Span.LATE_MILLIS * 1_000_000L) {
+        parts.noteStep(Span.Step.LATE_COMMIT);
+      }
+    }
   }
 
   /** A deposed primary that is still in touch spares its successor the wait. */

@@ -10,6 +10,8 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.operations.Span;
+import dev.understudy.protocol.operations.Spans;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.NodeState;
@@ -53,6 +55,7 @@ public final class ManagerSession implements Managers {
 
   private final Map<Integer, Address> addresses = new HashMap<>();
   private final List<Runnable> leavers = new ArrayList<>();
+  private final Spans steps = new Spans();
   private List<Integer> failedPeers = List.of();
   private Era era = Era.FIRST;
   private long syncedVersion;
@@ -229,6 +232,18 @@ public final class ManagerSession implements Managers {
   @Override
   public Readiness readiness() {
     return reporter.readiness();
+  }
+
+  @Override
+  public void noteStep(Span.Step step, long wallMillis) {
+    steps.note(step, wallMillis);
+  }
+
+  private void tellSteps(ManagerLink leader) {
+    List<Span> news = steps.take();
+    if (!news.isEmpty()) {
+      leader.send(new ReportMessage.Steps(news));
+    }
   }
 
   /** Without a leader nothing can be handed over, as when every process is stopped at once. */
@@ -445,6 +460,7 @@ public final class ManagerSession implements Managers {
           message instanceof ReportMessage.FromLeader word && group.onLeader(link, word.raftTerm());
       if (message instanceof ReportMessage.Reported answer) {
         reporter.onReported(answer);
+        tellSteps(link);
         heard.onReported(answer.raftTerm(), answer.version());
         group.follow(answer.managers());
         group.setFleetSize(answer.fleetSize());

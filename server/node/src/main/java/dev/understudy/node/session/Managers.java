@@ -9,6 +9,7 @@ import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
 import java.util.List;
@@ -67,6 +68,9 @@ public interface Managers {
   boolean hasFailed(int peer);
 
   Readiness readiness();
+
+  /** Notes a step of a failover, of which the leader hears after the next report. */
+  void noteStep(Span.Step step, long wallMillis);
 
   /** Where a node listens, if the managers have said. They say so for all in a configuration. */
   @Nullable Address addressOf(int node);

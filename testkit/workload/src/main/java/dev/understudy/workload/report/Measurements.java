@@ -11,6 +11,7 @@ public final class Measurements {
   final Histogram readMicros = new Histogram(DIGITS);
   final Histogram overloadMicros = new Histogram(DIGITS);
   final Seconds seconds = new Seconds();
+  final Moments moments = new Moments();
   long ackedWrites;
   long writesInWindow;
   long readsInWindow;
@@ -25,6 +26,7 @@ public final class Measurements {
     (write ? writeMicros : readMicros).recordValue(Math.max(0, nanos / 1000));
     if (write) {
       seconds.onWait((int) (dueNanos / SECOND), Math.max(0, nanos / 1000));
+      moments.onEnded(dueNanos + nanos, nanos);
       ackedWrites += answered ? 1 : 0;
       writesOverSecond += nanos > SECOND ? 1 : 0;
       longestWriteNanos = Math.max(longestWriteNanos, nanos);
@@ -61,6 +63,7 @@ public final class Measurements {
     readMicros.add(other.readMicros);
     overloadMicros.add(other.overloadMicros);
     seconds.add(other.seconds);
+    moments.add(other.moments);
     ackedWrites += other.ackedWrites;
     writesInWindow += other.writesInWindow;
     readsInWindow += other.readsInWindow;

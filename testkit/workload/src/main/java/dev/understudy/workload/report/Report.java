@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.understudy.protocol.operations.Span;
 import java.math.BigDecimal;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -32,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class Report {
   private static final String LONGEST_BY_SECOND = "longest_write_wait_ms_by_s";
   private static final String WRITES_BY_SECOND = "write_us_by_s";
+  private static final String TIMELINES = "timelines";
   private static final String FOR_MERGE = "for_merge";
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -147,6 +149,11 @@ public final class Report {
         .with("manager_messages_per_s", counts.managerMessagesPerSecond());
   }
 
+  /** Adds each fault's timeline, given the steps that the managers have heard of. */
+  public Report with(FaultLog faults, List<Span> steps) {
+    return with(TIMELINES, faults.timelines(waits.moments, steps));
+  }
+
   /** Adds promises that checkers found broken. */
   public Report withViolations(List<String> more) {
     return new Report(
@@ -192,6 +199,7 @@ public final class Report {
                         .formatted(
                             entry.getKey(),
                             entry.getValue().isNull() ? "-" : entry.getValue().asText())));
+    values.path(TIMELINES).forEach(timeline -> text.append(FaultLog.describe(timeline)));
     String label = failingGap() != null ? "" : "BROKEN: ";
     violations().forEach(violation -> text.append(label).append(violation).append('\n'));
     if (failingGap() == null && values.path("undecided_keys").asLong() > 0) {
