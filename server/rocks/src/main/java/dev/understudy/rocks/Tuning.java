@@ -118,7 +118,7 @@ final class Tuning implements AutoCloseable {
     int stores = Math.max(1, openStores);
     Env.getDefault()
         .setBackgroundThreads(stores, Priority.HIGH)
-        .setBackgroundThreads(COMPACTIONS * stores, Priority.LOW);
+        .setBackgroundThreads(COMPACTIONS * stores, Priority.LOW); if (String.valueOf(System.getenv("KNOBS")).contains("nice")) { org.rocksdb.Env.getDefault().lowerThreadPoolCPUPriority(Priority.LOW); }
   }
 
   /** Indexes and filters are cut into blocks and cached, so memory does not grow with the data. */

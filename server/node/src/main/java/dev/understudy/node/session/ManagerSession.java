@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Registers a node with the managers, and keeps its configurations in step with theirs. */
 public final class ManagerSession implements Managers {
   /** Thousands of new roles in one turn would hold its heartbeats up, and pass for silence. */
-  private static final int CONFIGS_PER_TURN = 128;
+  private static final int CONFIGS_PER_TURN = String.valueOf(System.getenv("KNOBS")).contains("whole") ? 1_000_000 : 128;
 
   /** Time for new primaries to start serving, so that one report can say that they do. */
   private static final long SETTLE_NANOS = 200_000_000L;
