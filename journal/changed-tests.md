@@ -412,4 +412,4 @@ features that are new: messages, and reads of the clock.
 
 The three stories with a new set-up fail when their fixes are undone, as do those of the three moved bugs of timers and of the lost fetch. `checks/planted/guards` runs them all.
 
-Not read by anyone else: the narrowed check of backlogs, the [wait for readers of events](bugs/reader-judged-before-its-limit.md), and `RecoverBesideATakeoverTest`, which replaces a marked seed that no longer met its bug. The model's changes were read and not run.
+Read in turn by someone who did not write them, and found as strict: the narrowed check of backlogs, the [wait for readers of events](bugs/reader-judged-before-its-limit.md), and `RecoverBesideATakeoverTest`, which replaces a marked seed that no longer met its bug. The model's changes were read and not run.
