@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntFunction;
@@ -75,9 +74,9 @@ public final class MessagesBench {
   }
 
   private void appends(String name, IntSupplier users) {
-    callWhile(IN_FLIGHT, lasting(SECONDS), call -> append(users.getAsInt()));
+    InFlight.callWhile(IN_FLIGHT, lasting(SECONDS), call -> append(users.getAsInt()));
     long began = System.nanoTime();
-    int calls = callWhile(IN_FLIGHT, lasting(SECONDS), call -> append(users.getAsInt()));
+    int calls = InFlight.callWhile(IN_FLIGHT, lasting(SECONDS), call -> append(users.getAsInt()));
     print("%s %.0f/s", name, 1e9 * calls / (System.nanoTime() - began));
   }
 
@@ -96,7 +95,7 @@ public final class MessagesBench {
     Arrays.setAll(
         members,
         group -> IntStream.generate(() -> draw(USERS, same)).distinct().limit(LARGE).toArray());
-    callWhile(64, group -> group < members.length, this::join);
+    InFlight.callWhile(64, group -> group < members.length, this::join);
     peakPerSecond = LARGE * sendsPerSecond(32, call -> post(true));
     print("groups of %d: %.0f deliveries/s", LARGE, peakPerSecond);
   }
@@ -133,10 +132,10 @@ public final class MessagesBench {
 
   /** The time runs until all have arrived, less what checking that takes by itself. */
   private double sendsPerSecond(int inFlight, IntFunction<CompletableFuture<?>> send) {
-    callWhile(inFlight, lasting(SECONDS), send);
+    InFlight.callWhile(inFlight, lasting(SECONDS), send);
     checkAll();
     long began = System.nanoTime();
-    int sends = callWhile(inFlight, lasting(SECONDS), send);
+    int sends = InFlight.callWhile(inFlight, lasting(SECONDS), send);
     long sent = System.nanoTime();
     checkAll();
     long checked = System.nanoTime();
@@ -191,7 +190,7 @@ public final class MessagesBench {
   private void timers() {
     int users = WAITING_TIMERS / 100;
     long day = 86_400_000;
-    callWhile(
+    InFlight.callWhile(
         64,
         user -> user < users,
         user -> service.asyncVoid(it -> it.remind("t" + user, 0, 100, day + 997L * user % day)));
@@ -207,7 +206,7 @@ public final class MessagesBench {
         });
     LockSupport.parkNanos(5 * SECOND);
     List<Double> millis = new ArrayList<>();
-    callWhile(
+    InFlight.callWhile(
         256,
         user -> user < USERS,
         user ->
@@ -249,7 +248,7 @@ public final class MessagesBench {
 
   /** Waits for every message, and then looks for any that came twice or out of order. */
   private void checkAll() {
-    callWhile(
+    InFlight.callWhile(
         IN_FLIGHT,
         user -> user < USERS,
         user ->
@@ -283,7 +282,7 @@ public final class MessagesBench {
   private static void paced(
       double perSecond, IntPredicate goesOn, IntFunction<CompletableFuture<?>> call) {
     long began = System.nanoTime();
-    callWhile(
+    InFlight.callWhile(
         Integer.MAX_VALUE,
         goesOn,
         number -> {
@@ -293,26 +292,5 @@ public final class MessagesBench {
           }
           return call.apply(number);
         });
-  }
-
-  /** Returns the number of calls once all have ended. Any failure ends the program. */
-  private static int callWhile(
-      int inFlight, IntPredicate goesOn, IntFunction<CompletableFuture<?>> call) {
-    Semaphore room = new Semaphore(inFlight);
-    int calls = 0;
-    for (; goesOn.test(calls); calls++) {
-      room.acquireUninterruptibly();
-      call.apply(calls)
-          .whenComplete(
-              (result, failure) -> {
-                if (failure != null) {
-                  failure.printStackTrace();
-                  Runtime.getRuntime().halt(1);
-                }
-                room.release();
-              });
-    }
-    room.acquireUninterruptibly(inFlight);
-    return calls;
   }
 }

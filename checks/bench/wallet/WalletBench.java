@@ -4,10 +4,7 @@ import example.Wallet;
 import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.IntFunction;
-import java.util.function.IntPredicate;
 
 /**
  * Fills every account, and then deposits with a Zipf exponent of 0.8: as fast as it can, and at
@@ -36,11 +33,11 @@ public final class WalletBench {
   }
 
   private void run() {
-    callWhile(IN_FLIGHT_TO_FILL, account -> account < balances.length, this::deposit);
+    InFlight.callWhile(IN_FLIGHT_TO_FILL, account -> account < balances.length, this::deposit);
     writesPerSecond(WARM_UP_SECONDS);
     long rate = writesPerSecond(MEASURED_SECONDS);
     double[] millis = pacedWriteMillis();
-    callWhile(IN_FLIGHT_TO_FILL, account -> account < balances.length, this::check);
+    InFlight.callWhile(IN_FLIGHT_TO_FILL, account -> account < balances.length, this::check);
     System.out.printf(
         "%d writes/s; paced, p50 %.1f ms and p99 %.1f ms%n",
         rate, millis[millis.length / 2], millis[millis.length * 99 / 100]);
@@ -49,7 +46,7 @@ public final class WalletBench {
   private long writesPerSecond(int seconds) {
     long began = System.nanoTime();
     long writes =
-        callWhile(
+        InFlight.callWhile(
             IN_FLIGHT,
             call -> System.nanoTime() - began < seconds * 1_000_000_000L,
             call -> deposit(drawAccount()));
@@ -59,7 +56,7 @@ public final class WalletBench {
   private double[] pacedWriteMillis() {
     double[] millis = new double[PACED_CALLS];
     long began = System.nanoTime();
-    callWhile(
+    InFlight.callWhile(
         PACED_CALLS,
         call -> call < PACED_CALLS,
         call -> {
@@ -94,26 +91,5 @@ public final class WalletBench {
                 throw new AssertionError("u" + account + " has " + balance);
               }
             });
-  }
-
-  /** Returns the number of calls once all have ended. Any failure ends the program. */
-  private static int callWhile(
-      int inFlight, IntPredicate goesOn, IntFunction<CompletableFuture<?>> call) {
-    Semaphore room = new Semaphore(inFlight);
-    int calls = 0;
-    for (; goesOn.test(calls); calls++) {
-      room.acquireUninterruptibly();
-      call.apply(calls)
-          .whenComplete(
-              (result, failure) -> {
-                if (failure != null) {
-                  failure.printStackTrace();
-                  Runtime.getRuntime().halt(1);
-                }
-                room.release();
-              });
-    }
-    room.acquireUninterruptibly(inFlight);
-    return calls;
   }
 }
