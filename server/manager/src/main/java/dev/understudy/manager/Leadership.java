@@ -79,7 +79,7 @@ final class Leadership implements NodeLinks.Listener {
     planner.expectCommitsToTake(raft.syncNanos());
     departures = new Departures(state, agenda, fleet);
     Builds builds = new Builds(state, fleet, raft, options.id(), env.buildLevel());
-    builds.watch(agenda, planner);
+    builds.watch(agenda, planner.orders());
     operations = new Operations(state, agenda, fleet, planner, pusher, raft, builds);
     debts = new Debts(state, fleet, operations.view());
     statuses = new StatusQueue(agenda, status);
@@ -89,7 +89,7 @@ final class Leadership implements NodeLinks.Listener {
         options.id(),
         "manager:" + options.id() + " leads in term " + raft.term());
     if (options.init() != null) {
-      planner.create(options.init());
+      planner.orders().create(options.init());
     }
     takeOver();
   }
@@ -228,7 +228,7 @@ final class Leadership implements NodeLinks.Listener {
     }
     NodeView view = registered(link);
     if (message instanceof ReportMessage.Create create) {
-      ClusterPlan.decode(create.plan()).ifPresent(planner::create);
+      ClusterPlan.decode(create.plan()).ifPresent(planner.orders()::create);
     } else if (message instanceof ReportMessage.Register form) {
       planner.register(link, form);
     } else if (message instanceof ReportMessage.Starting starting) {
@@ -278,14 +278,14 @@ final class Leadership implements NodeLinks.Listener {
       onComplaints(view, complaints.suspicions(), agenda.now());
     } else if (message instanceof ReportMessage.Confirm confirm
         && !planner.mayHaveBeenSucceeded(view)) {
-      planner.afterFreshCommit(
+      planner.orders().afterFreshCommit(
           () ->
               link.send(
                   new ReportMessage.Confirmed(confirm.askedNanos(), view.entry().lastChange())));
     } else if (message instanceof ReportMessage.Testimony testimony) {
       onTestimony(link, testimony);
     } else if (message instanceof ReportMessage.Rival rival) {
-      planner.afterFreshCommit(() -> judgeRival(link, rival.life()));
+      planner.orders().afterFreshCommit(() -> judgeRival(link, rival.life()));
     } else if (message instanceof ReportMessage.Surveyed answer) {
       judges.surveys().onSurveyed(view, answer);
     } else if (message instanceof ReportMessage.Waited waited) {

@@ -45,7 +45,7 @@ final class Overrides {
     round.raiseVersionFloor(held.version());
   }
 
-  static void force(Draft draft, Planner.Restart restart, Holds holds, Facts facts) {
+  static void force(Draft draft, Orders.Restart restart, Holds holds, Facts facts) {
     Fleet fleet = facts.fleet;
     Member source = restart.source();
     EntryId kept = restart.kept();
@@ -92,7 +92,7 @@ final class Overrides {
         () -> {
           NodeLink link = fleet.link(view);
           if (link != null) {
-            link.send(new ReportMessage.Rejected(Planner.REMOVED));
+            link.send(new ReportMessage.Rejected(Orders.REMOVED));
           }
         });
   }

@@ -2,7 +2,6 @@ package dev.understudy.manager.decide;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Work;
-import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.ClosedPorts;
 import dev.understudy.manager.health.Cuts;
@@ -16,7 +15,6 @@ import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.state.Outcomes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
@@ -25,7 +23,6 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.raft.Raft;
-import dev.understudy.service.Admissions;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -33,7 +30,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -43,8 +39,6 @@ import org.jspecify.annotations.Nullable;
  * compare-and-set.
  */
 public final class Planner {
-  static final String REMOVED = "an operator removed it";
-
   private static final int MAX_FOLLOW_UPS = 200;
   private static final int MIN_FOLLOW_UPS = 10;
 
@@ -92,6 +86,7 @@ public final class Planner {
   private final Holds holds;
   private final Cohorts cohorts;
   private final Leftovers leftovers;
+  private final Orders orders;
   private final Map<Integer, Proposal> proposed = new LinkedHashMap<>();
 
   /** Proposals for which no write waits. A restarted fleet makes one for each partition. */
@@ -115,23 +110,6 @@ public final class Planner {
     UNDER_WAY,
     OVER
   }
-
-  /**
-   * A new start of a partition from one node's copy.
-   *
-   * @param version at which the partition must still be
-   * @param logSource the source, or a stand-in whose log goes on from it
-   * @param others the lives that have told what they hold, and so give it up
-   * @param by who has decided it
-   */
-  public record Restart(
-      int partition,
-      long version,
-      Member source,
-      Member logSource,
-      EntryId kept,
-      List<Member> others,
-      String by) {}
 
   /** Answers to nodes that ask to register. */
   public interface Replies {
@@ -161,6 +139,7 @@ public final class Planner {
     cohorts = new Cohorts(facts, holds, this::review);
     registrar = new Registrar(facts, crowd, holds, replies);
     leftovers = new Leftovers(facts, holds, this::submit);
+    orders = new Orders(facts, holds, registrar, this::submit);
     proposals = new Proposals(facts);
     succession = new Succession(facts);
     dismissals = new Dismissals(facts);
@@ -182,6 +161,10 @@ public final class Planner {
     agenda.every(MARKS_PERIOD_NANOS, this::storeMarks);
   }
 
+  public Orders orders() {
+    return orders;
+  }
+
   public CopySlots slots() {
     return slots;
   }
@@ -197,10 +180,6 @@ public final class Planner {
   /** Says how long a commit is likely to take, until one has shown it. */
   public void expectCommitsToTake(long nanos) {
     commitNanos = nanos;
-  }
-
-  public void create(ClusterPlan plan) {
-    submit(round -> round.batch.plan = state.hasPlan() ? null : plan);
   }
 
   public void register(NodeLink link, ReportMessage.Register form) {
@@ -282,15 +261,6 @@ public final class Planner {
         });
   }
 
-  /** Declares these nodes' disks lost, and calls back once that is committed. */
-  public void writeOff(List<NodeView> views, Runnable then) {
-    submit(
-        round -> {
-          views.forEach(view -> Overrides.writeOff(view, round, holds, agenda));
-          round.afterCommit.add(then);
-        });
-  }
-
   /** Takes a registered life's word that it knows of nothing that the managers have forgotten. */
   public void onAgrees(Member life) {
     if (holds.awaits(life.node()) && state.entry(life.node()).record().life().equals(life)) {
@@ -312,39 +282,6 @@ public final class Planner {
                 each -> state.config(each).primary().node() == view.node() && holds.isHeld(each));
   }
 
-  /** Calls back after a commit that starts from now on, which only a true leader can make. */
-  public void afterFreshCommit(Runnable then) {
-    submit(
-        round -> {
-          round.mustCommit = true;
-          round.afterCommit.add(then);
-        });
-  }
-
-  /** Takes over the lineage of a backup, and calls back once that is committed. */
-  public void inherit(byte[] savedSchema, Runnable then) {
-    submit(
-        round -> {
-          registrar.inherit(savedSchema, round);
-          round.afterCommit.add(then);
-        });
-  }
-
-  /** Enables the level that is due when the next batch is decided, and then calls back. */
-  public void enableLevel(IntSupplier due, Runnable then) {
-    submit(
-        round -> {
-          registrar.enableLevel(due.getAsInt(), round);
-          round.afterCommit.add(then);
-        });
-  }
-
-  /** Why a running node would be refused if it restarted with that schema, or null. */
-  public @Nullable String objectionTo(byte[] schema) {
-    return registrar.objectionTo(
-        Admissions.besideRunningVersion(schema, state.enabledSchema()), new Round(state));
-  }
-
   public void onSeated(List<Address> managers) {
     submit(round -> round.batch.seatedManagers.addAll(managers));
   }
@@ -362,47 +299,6 @@ public final class Planner {
           fleet.setAhead(view, false);
           fleet.update(view, view.record());
         });
-  }
-
-  /**
-   * Leaves the partitions without a primary until {@link #release}, and calls back once they are.
-   */
-  public void still(List<Integer> partitions, Runnable then) {
-    submit(
-        round -> {
-          partitions.forEach(partition -> holds.still(partition, round));
-          round.afterCommit.add(then);
-        });
-  }
-
-  public void release(List<Integer> partitions) {
-    partitions.forEach(holds::release);
-  }
-
-  public void force(Restart restart) {
-    submit(round -> Overrides.force(round.draft(restart.partition()), restart, holds, facts));
-  }
-
-  /** See {@link Holds#unnamedKeepers}. */
-  public List<Integer> unnamedKeepers(int partition) {
-    return holds.unnamedKeepers(partition);
-  }
-
-  /** Forgets those of the nodes that drain and that nothing names, then calls back. */
-  public void remove(List<NodeView> views, Runnable then) {
-    submit(
-        round -> {
-          for (NodeView view : views) {
-            Overrides.remove(view, round, fleet, agenda);
-          }
-          round.afterCommit.add(registrar::reconsiderSchemaSoon);
-          round.afterCommit.add(then);
-        });
-  }
-
-  /** Calls back once everything believed now is committed. */
-  public void afterCommit(Runnable then) {
-    submit(round -> round.afterCommit.add(then));
   }
 
   /** A command of this leadership has been applied. */

@@ -101,7 +101,7 @@ final class Registrar {
       return true;
     }
     if (view == null && state.wasRemoved(link.life(), form.again())) {
-      reject(link, Planner.REMOVED, round);
+      reject(link, Orders.REMOVED, round);
       return true;
     }
     if (form.again() && view != null && !view.life().isLost()) {

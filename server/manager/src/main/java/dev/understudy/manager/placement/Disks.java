@@ -2,6 +2,9 @@ package dev.understudy.manager.placement;
 
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,14 +44,17 @@ final class Disks {
 
   /** As any of those nodes has it, if it is among their largest. */
   long bytesOf(int partition, Iterable<Holder> holders) {
+    return largeOn(holders).getOrDefault(partition, usualBytes());
+  }
+
+  private static Map<Integer, Long> largeOn(Iterable<Holder> holders) {
+    Map<Integer, Long> bytes = new HashMap<>();
     for (Holder node : holders) {
-      for (int i = 0; node.disk != null && i < node.disk.largest().size(); i++) {
-        if (node.disk.largest().get(i).partition() == partition) {
-          return node.disk.largest().get(i).bytes();
-        }
+      if (node.disk != null) {
+        node.disk.largest().forEach(size -> bytes.putIfAbsent(size.partition(), size.bytes()));
       }
     }
-    return usualBytes();
+    return bytes;
   }
 
   /** With so many more bytes. It is 0 for a node that does not tell its space. */
@@ -64,5 +70,15 @@ final class Disks {
   /** Whether it has room now, and would stay within that fill. */
   boolean fits(Holder node, long bytes, double mostFill) {
     return node.disk == null || (node.disk.room() == Room.ENOUGH && fill(node, bytes) <= mostFill);
+  }
+
+  /** Says of each partition of those holders whether it {@link #fits} into the node. */
+  IntPredicate fitting(Iterable<Holder> holders, Holder node, double mostFill) {
+    Map<Integer, Long> large = largeOn(holders);
+    boolean usualFits = fits(node, usualBytes(), mostFill);
+    return partition -> {
+      Long bytes = large.get(partition);
+      return bytes == null ? usualFits : fits(node, bytes, mostFill);
+    };
   }
 }

@@ -55,13 +55,9 @@ final class Plan {
    * leaves the receiver within that fill.
    */
   boolean copy(Copyset copyset, Holder from, Holder to, double mostLoad, double mostFill) {
-    Disks disks = holdings.disks;
+    IntPredicate fits = holdings.disks.fitting(copyset.holders, to, mostFill);
     int partition =
-        firstMovable(
-            copyset,
-            each ->
-                holdings.load(each) <= mostLoad
-                    && disks.fits(to, disks.bytesOf(each, copyset.holders), mostFill));
+        firstMovable(copyset, each -> holdings.load(each) <= mostLoad && fits.test(each));
     if (partition != Holdings.END) {
       copy(partition, from, to);
     }
@@ -70,11 +66,16 @@ final class Plan {
 
   /** Of the copyset's partitions that are wanted, or {@link Holdings#END}. */
   int firstMovable(Copyset copyset, IntPredicate wanted) {
-    int partition = copyset.first;
-    while (partition != Holdings.END && !(wanted.test(partition) && mayMove(partition))) {
-      partition = holdings.next(partition);
+    for (int each = copyset.first;
+        each != Holdings.END && probes < MAX_PROBES;
+        each = holdings.next(each)) {
+      if (!wanted.test(each)) {
+        probes++;
+      } else if (mayMove(each)) {
+        return each;
+      }
     }
-    return partition;
+    return Holdings.END;
   }
 
   void copy(int partition, Holder from, Holder to) {

@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.decide.Orders;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
@@ -38,11 +38,11 @@ public final class Builds {
   }
 
   /** Looks again and again, until nothing is left that this leader's build could enable. */
-  public void watch(Agenda agenda, Planner planner) {
+  public void watch(Agenda agenda, Orders orders) {
     if (state.level() < ownLevel) {
-      planner.enableLevel(
+      orders.enableLevel(
           () -> levelToEnable(agenda.now()),
-          () -> agenda.after(PERIOD_NANOS, () -> watch(agenda, planner)));
+          () -> agenda.after(PERIOD_NANOS, () -> watch(agenda, orders)));
     }
   }
 

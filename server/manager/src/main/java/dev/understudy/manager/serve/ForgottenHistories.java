@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.decide.Orders;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.RebuiltState;
@@ -21,13 +21,13 @@ import java.util.stream.Stream;
  */
 final class ForgottenHistories {
   private final ClusterState state;
-  private final Planner planner;
+  private final Orders orders;
   private final Inspector inspector;
   private final Set<Integer> inspecting = new TreeSet<>();
 
-  ForgottenHistories(ClusterState state, Planner planner, Inspector inspector) {
+  ForgottenHistories(ClusterState state, Orders orders, Inspector inspector) {
     this.state = state;
-    this.planner = planner;
+    this.orders = orders;
     this.inspector = inspector;
   }
 
@@ -70,7 +70,7 @@ final class ForgottenHistories {
           .map(
               life ->
                   found.restartFrom(life, found.config.version(), "the return of its latest copy"))
-          .ifPresent(planner::force);
+          .ifPresent(orders::force);
     }
   }
 

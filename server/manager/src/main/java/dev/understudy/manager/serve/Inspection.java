@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.decide.Orders;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
@@ -74,8 +74,8 @@ final class Inspection {
   }
 
   /** Going on from that life's copy. */
-  Planner.Restart restartFrom(Member host, long version, String by) {
-    return new Planner.Restart(
+  Orders.Restart restartFrom(Member host, long version, String by) {
+    return new Orders.Restart(
         config.partition(),
         version,
         host,

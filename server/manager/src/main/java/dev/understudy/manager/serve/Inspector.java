@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.decide.Orders;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
@@ -24,16 +24,16 @@ final class Inspector {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Planner planner;
+  private final Orders orders;
   private final Pusher pusher;
   private final List<Map<Integer, Inspection>> inspecting = new ArrayList<>();
 
   /** For each partition, the nodes that may hold a forgotten history of it, named or not. */
   private final Map<Integer, Set<Integer>> keepers = new TreeMap<>();
 
-  Inspector(ClusterState state, Agenda agenda, Fleet fleet, Planner planner, Pusher pusher) {
+  Inspector(ClusterState state, Agenda agenda, Fleet fleet, Orders orders, Pusher pusher) {
     this.pusher = pusher;
-    this.planner = planner;
+    this.orders = orders;
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
@@ -49,7 +49,7 @@ final class Inspector {
     for (int partition : partitions) {
       Config config = state.config(partition);
       Set<Integer> asked = new TreeSet<>(config.nodes());
-      asked.addAll(planner.unnamedKeepers(partition));
+      asked.addAll(orders.unnamedKeepers(partition));
       inspections.put(partition, new Inspection(config, List.copyOf(asked)));
       asked.addAll(keepers.getOrDefault(partition, Set.of()));
       for (int node : asked) {

@@ -1,5 +1,6 @@
 package dev.understudy.manager.serve;
 
+import dev.understudy.manager.decide.Orders;
 import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
@@ -27,7 +28,7 @@ public final class Operations {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Planner planner;
+  private final Orders orders;
   private final Raft raft;
   private final StatusView view;
   private final Recoveries recoveries;
@@ -47,13 +48,13 @@ public final class Operations {
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
-    this.planner = planner;
+    orders = planner.orders();
     this.raft = raft;
     view = new StatusView(state, raft, fleet, planner, builds);
-    inspector = new Inspector(state, agenda, fleet, planner, pusher);
-    recoveries = new Recoveries(state, agenda, fleet, planner, view, inspector);
-    forgotten = new ForgottenHistories(state, planner, inspector);
-    writeOffs = new WriteOffs(state, agenda, fleet, planner, view);
+    inspector = new Inspector(state, agenda, fleet, orders, pusher);
+    recoveries = new Recoveries(state, agenda, fleet, orders, view, inspector);
+    forgotten = new ForgottenHistories(state, orders, inspector);
+    writeOffs = new WriteOffs(state, agenda, fleet, orders, view);
     turns = new RestartTurns(agenda.now());
   }
 
@@ -107,7 +108,7 @@ public final class Operations {
     } else if (request instanceof OperatorMessage.Inherit inherit && exists(0, reply)) {
       inherit(inherit.savedSchema(), reply);
     } else if (request instanceof OperatorMessage.CheckService check) {
-      String objection = planner.objectionTo(check.schema());
+      String objection = orders.objectionTo(check.schema());
       reply.accept(new OperatorMessage.ServiceChecked(objection));
     }
   }
@@ -117,7 +118,7 @@ public final class Operations {
     if (objection != null) {
       reply.accept(new Refused(objection));
     } else {
-      planner.inherit(savedSchema, () -> reply.accept(new Progress(true, 0, "inherited")));
+      orders.inherit(savedSchema, () -> reply.accept(new Progress(true, 0, "inherited")));
     }
   }
 
@@ -209,7 +210,7 @@ public final class Operations {
   private void remove(int machine, Consumer<Reply> reply) {
     if (nodesOf(machine).isEmpty()) {
       String text = "node:" + machine + " is not in the cluster";
-      planner.afterCommit(() -> reply.accept(new Progress(true, 0, text)));
+      orders.afterCommit(() -> reply.accept(new Progress(true, 0, text)));
       return;
     }
     drain(
@@ -218,7 +219,7 @@ public final class Operations {
         nodes -> {
           Progress progress = drained(nodes, "removed");
           if (progress.done()) {
-            planner.remove(
+            orders.remove(
                 nodes,
                 () -> reply.accept(new Progress(nodesOf(machine).isEmpty(), 0, progress.text())));
           } else {
@@ -235,7 +236,7 @@ public final class Operations {
         fleet.update(node, node.record().withDraining(draining));
       }
     }
-    planner.afterCommit(then);
+    orders.afterCommit(then);
   }
 
   private static Progress drained(List<NodeView> nodes, String outcome) {

@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.decide.Orders;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
@@ -38,7 +38,7 @@ final class Recoveries {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Planner planner;
+  private final Orders orders;
   private final StatusView view;
   private final Offers offers = new Offers();
   private final Inspector inspector;
@@ -47,14 +47,14 @@ final class Recoveries {
       ClusterState state,
       Agenda agenda,
       Fleet fleet,
-      Planner planner,
+      Orders orders,
       StatusView view,
       Inspector inspector) {
     this.inspector = inspector;
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
-    this.planner = planner;
+    this.orders = orders;
     this.view = view;
   }
 
@@ -182,7 +182,7 @@ final class Recoveries {
         partitions,
         found -> {
           if (accepted == 0) {
-            planner.afterFreshCommit(() -> then.accept(found, offer(found)));
+            orders.afterFreshCommit(() -> then.accept(found, offer(found)));
           } else if (found.stream()
               .anyMatch(each -> mayForce(each, accepted) && mayBeOutdated(each))) {
             forceWhileStill(found, accepted, latest -> then.accept(latest, accepted));
@@ -204,7 +204,7 @@ final class Recoveries {
             .filter(each -> mayForce(each, accepted))
             .map(each -> each.config.partition())
             .toList();
-    planner.still(
+    orders.still(
         due,
         () ->
             inspector.inspect(
@@ -215,7 +215,7 @@ final class Recoveries {
                         accepted,
                         FORCE_ATTEMPTS,
                         () -> {
-                          planner.release(due);
+                          orders.release(due);
                           then.accept(updated(found, afresh));
                         })));
   }
@@ -257,10 +257,10 @@ final class Recoveries {
     }
     for (Inspection each : due) {
       int partition = each.config.partition();
-      planner.force(
+      orders.force(
           each.restartFrom(hostOf(each), state.config(partition).version(), "an operator"));
     }
-    planner.afterCommit(() -> force(due, accepted, attempts - 1, then));
+    orders.afterCommit(() -> force(due, accepted, attempts - 1, then));
   }
 
   private boolean mayForce(Inspection found, long accepted) {

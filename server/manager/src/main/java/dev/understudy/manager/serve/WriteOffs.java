@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.decide.Orders;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
@@ -27,7 +27,7 @@ final class WriteOffs {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Planner planner;
+  private final Orders orders;
   private final StatusView view;
   private final long sinceNanos;
 
@@ -45,11 +45,11 @@ final class WriteOffs {
     }
   }
 
-  WriteOffs(ClusterState state, Agenda agenda, Fleet fleet, Planner planner, StatusView view) {
+  WriteOffs(ClusterState state, Agenda agenda, Fleet fleet, Orders orders, StatusView view) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
-    this.planner = planner;
+    this.orders = orders;
     this.view = view;
     sinceNanos = agenda.now();
   }
@@ -91,7 +91,7 @@ final class WriteOffs {
       reply.accept(confirmed ? new Refused(text) : new Progress(true, 0, text));
     } else if (confirmed) {
       String text = "Wrote off " + names + "." + stakes(gone, nodes);
-      planner.writeOff(gone, () -> reply.accept(new Progress(true, 0, text)));
+      orders.writeOff(gone, () -> reply.accept(new Progress(true, 0, text)));
     } else {
       String text =
           "This would write off %s.%s\nNothing has changed. To go ahead, repeat the command with --yes"

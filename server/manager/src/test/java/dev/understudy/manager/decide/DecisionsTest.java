@@ -87,8 +87,8 @@ class DecisionsTest {
       String before = table.decide();
       Member source = table.fleet.view(3).life();
       long version = table.state.config(0).version();
-      table.planner.force(
-          new Planner.Restart(0, version, source, source, FLOOR, List.of(source), "a test"));
+      table.planner.orders().force(
+          new Orders.Restart(0, version, source, source, FLOOR, List.of(source), "a test"));
       assertEquals(before, table.decide());
     }
   }
@@ -105,7 +105,7 @@ class DecisionsTest {
   void afterAWriteOff(String nodes, int node, String decision) {
     try (Table table = new Table(nodes)) {
       table.decide();
-      table.planner.writeOff(List.of(table.fleet.view(node)), () -> {});
+      table.planner.orders().writeOff(List.of(table.fleet.view(node)), () -> {});
       assertEquals(decision, table.decide());
     }
   }

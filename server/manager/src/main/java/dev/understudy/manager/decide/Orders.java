@@ -1,0 +1,132 @@
+package dev.understudy.manager.decide;
+
+import dev.understudy.manager.ClusterPlan;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.Member;
+import dev.understudy.service.Admissions;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Puts what an operator asks for into the {@link Planner}'s next batch. */
+public final class Orders {
+  static final String REMOVED = "an operator removed it";
+
+  private final Facts facts;
+  private final Holds holds;
+  private final Registrar registrar;
+  private final Consumer<Consumer<Round>> errands;
+
+  /**
+   * A new start of a partition from one node's copy.
+   *
+   * @param version at which the partition must still be
+   * @param logSource the source, or a stand-in whose log goes on from it
+   * @param others the lives that have told what they hold, and so give it up
+   * @param by who has decided it
+   */
+  public record Restart(
+      int partition,
+      long version,
+      Member source,
+      Member logSource,
+      EntryId kept,
+      List<Member> others,
+      String by) {}
+
+  Orders(Facts facts, Holds holds, Registrar registrar, Consumer<Consumer<Round>> errands) {
+    this.facts = facts;
+    this.holds = holds;
+    this.registrar = registrar;
+    this.errands = errands;
+  }
+
+  public void create(ClusterPlan plan) {
+    errands.accept(round -> round.batch.plan = facts.state.hasPlan() ? null : plan);
+  }
+
+  /** Declares these nodes' disks lost, and calls back once that is committed. */
+  public void writeOff(List<NodeView> views, Runnable then) {
+    errands.accept(
+        round -> {
+          views.forEach(view -> Overrides.writeOff(view, round, holds, facts.agenda));
+          round.afterCommit.add(then);
+        });
+  }
+
+  /** Takes over the lineage of a backup, and calls back once that is committed. */
+  public void inherit(byte[] savedSchema, Runnable then) {
+    errands.accept(
+        round -> {
+          registrar.inherit(savedSchema, round);
+          round.afterCommit.add(then);
+        });
+  }
+
+  /** Enables the level that is due when the next batch is decided, and then calls back. */
+  public void enableLevel(IntSupplier due, Runnable then) {
+    errands.accept(
+        round -> {
+          registrar.enableLevel(due.getAsInt(), round);
+          round.afterCommit.add(then);
+        });
+  }
+
+  /** Why a running node would be refused if it restarted with that schema, or null. */
+  public @Nullable String objectionTo(byte[] schema) {
+    return registrar.objectionTo(
+        Admissions.besideRunningVersion(schema, facts.state.enabledSchema()), new Round(facts.state));
+  }
+
+  /**
+   * Leaves the partitions without a primary until {@link #release}, and calls back once they are.
+   */
+  public void still(List<Integer> partitions, Runnable then) {
+    errands.accept(
+        round -> {
+          partitions.forEach(partition -> holds.still(partition, round));
+          round.afterCommit.add(then);
+        });
+  }
+
+  public void release(List<Integer> partitions) {
+    partitions.forEach(holds::release);
+  }
+
+  public void force(Restart restart) {
+    errands.accept(round -> Overrides.force(round.draft(restart.partition()), restart, holds, facts));
+  }
+
+  /** See {@link Holds#unnamedKeepers}. */
+  public List<Integer> unnamedKeepers(int partition) {
+    return holds.unnamedKeepers(partition);
+  }
+
+  /** Forgets those of the nodes that drain and that nothing names, then calls back. */
+  public void remove(List<NodeView> views, Runnable then) {
+    errands.accept(
+        round -> {
+          for (NodeView view : views) {
+            Overrides.remove(view, round, facts.fleet, facts.agenda);
+          }
+          round.afterCommit.add(registrar::reconsiderSchemaSoon);
+          round.afterCommit.add(then);
+        });
+  }
+
+  /** Calls back once everything believed now is committed. */
+  public void afterCommit(Runnable then) {
+    errands.accept(round -> round.afterCommit.add(then));
+  }
+
+  /** Calls back after a commit that starts from now on, which only a true leader can make. */
+  public void afterFreshCommit(Runnable then) {
+    errands.accept(
+        round -> {
+          round.mustCommit = true;
+          round.afterCommit.add(then);
+        });
+  }
+}
