@@ -278,10 +278,13 @@ final class Leadership implements NodeLinks.Listener {
       onComplaints(view, complaints.suspicions(), agenda.now());
     } else if (message instanceof ReportMessage.Confirm confirm
         && !planner.mayHaveBeenSucceeded(view)) {
-      planner.orders().afterFreshCommit(
-          () ->
-              link.send(
-                  new ReportMessage.Confirmed(confirm.askedNanos(), view.entry().lastChange())));
+      planner
+          .orders()
+          .afterFreshCommit(
+              () ->
+                  link.send(
+                      new ReportMessage.Confirmed(
+                          confirm.askedNanos(), view.entry().lastChange())));
     } else if (message instanceof ReportMessage.Testimony testimony) {
       onTestimony(link, testimony);
     } else if (message instanceof ReportMessage.Rival rival) {

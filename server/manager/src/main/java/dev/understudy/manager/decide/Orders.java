@@ -77,7 +77,8 @@ public final class Orders {
   /** Why a running node would be refused if it restarted with that schema, or null. */
   public @Nullable String objectionTo(byte[] schema) {
     return registrar.objectionTo(
-        Admissions.besideRunningVersion(schema, facts.state.enabledSchema()), new Round(facts.state));
+        Admissions.besideRunningVersion(schema, facts.state.enabledSchema()),
+        new Round(facts.state));
   }
 
   /**
@@ -96,7 +97,8 @@ public final class Orders {
   }
 
   public void force(Restart restart) {
-    errands.accept(round -> Overrides.force(round.draft(restart.partition()), restart, holds, facts));
+    errands.accept(
+        round -> Overrides.force(round.draft(restart.partition()), restart, holds, facts));
   }
 
   /** See {@link Holds#unnamedKeepers}. */

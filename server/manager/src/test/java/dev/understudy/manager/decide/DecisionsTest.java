@@ -87,8 +87,10 @@ class DecisionsTest {
       String before = table.decide();
       Member source = table.fleet.view(3).life();
       long version = table.state.config(0).version();
-      table.planner.orders().force(
-          new Orders.Restart(0, version, source, source, FLOOR, List.of(source), "a test"));
+      table
+          .planner
+          .orders()
+          .force(new Orders.Restart(0, version, source, source, FLOOR, List.of(source), "a test"));
       assertEquals(before, table.decide());
     }
   }
