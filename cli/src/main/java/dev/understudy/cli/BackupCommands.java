@@ -210,7 +210,7 @@ final class BackupCommands {
   }
 
   /** For partitions in transit. It goes when the process ends. */
-  private static Path scratch() throws IOException {
+  static Path scratch() throws IOException {
     Path scratch = Files.createTempDirectory("understudy-transit-");
     Runtime.getRuntime().addShutdownHook(new Thread(() -> delete(scratch.toFile())));
     return scratch;

@@ -74,6 +74,7 @@ public final class Main {
     commands.put("backup", BackupCommands.Backup.class);
     commands.put("restore", BackupCommands.Restore.class);
     commands.put("export", BackupCommands.Export.class);
+    commands.put("for-each", ForEachCommand.class);
     commands.put("failed", LaterCallCommands.Failed.class);
     commands.put("resume-timers", LaterCallCommands.ResumeTimers.class);
     commands.put("incident", IncidentCommand.class);
@@ -110,7 +111,7 @@ public final class Main {
 
   private static int run(CommandLine.ParseResult parsed) {
     CommandLine.ParseResult command = parsed.subcommand();
-    if (command != null && command.commandSpec().userObject() instanceof CallCommand) {
+    if (command != null && List.of("call", "for-each").contains(command.commandSpec().name())) {
       CallCommand.refuseHelpAmongArguments(command);
     }
     return new CommandLine.RunLast().execute(parsed);

@@ -7,16 +7,10 @@ import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.process.support.Waiting;
-import dev.understudy.protocol.CallMessage;
-import dev.understudy.protocol.CallMessage.Response;
-import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
-import dev.understudy.protocol.Write;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
-import dev.understudy.protocol.wire.Channel;
-import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Connection;
@@ -32,26 +26,22 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
 import dev.understudy.state.machine.SystemCommand;
-import java.nio.charset.StandardCharsets;
+import dev.understudy.state.reach.Primaries;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's way to a cluster's partitions. Its calls block, and any thread may make them. */
 public final class Partitions implements AutoCloseable {
-  private static final long ATTEMPT_SECONDS = 3;
-  private static final long LONGEST_PAUSE_MILLIS = 500;
-  private static final long NO_TAG = 0;
-  private static final Response NO_ANSWER = new Response(NO_TAG, Status.UNCERTAIN, new byte[0]);
-
   final long cluster;
   public final int count;
   public final int nodes;
@@ -62,15 +52,13 @@ public final class Partitions implements AutoCloseable {
   final Duration patience;
 
   private final Operations operations;
-  private final RealEnvironment env;
-  private final Switchboard switchboard;
+  final RealEnvironment env;
   private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
 
   // These belong to the loop.
-  private final Map<Address, Link> links = new HashMap<>();
+  final Primaries primaries;
   private final LogLinks logLinks;
-  private long lastTag;
 
   /** Where a partition's members are, as far as the managers know. */
   public record Route(@Nullable Address primary, List<Address> backups) {
@@ -100,7 +88,9 @@ public final class Partitions implements AutoCloseable {
     }
 
     env = RealEnvironment.start(RuntimeOptions.client("partitions", security, Halt::process));
-    switchboard = new Switchboard(env, cluster, Member.NOBODY);
+    Switchboard switchboard = new Switchboard(env, cluster, Member.NOBODY);
+    primaries =
+        env.call(() -> new Primaries(env, switchboard, options.managers(), patience)).join();
     logLinks = new LogLinks(env, switchboard);
   }
 
@@ -112,12 +102,7 @@ public final class Partitions implements AutoCloseable {
   private LogMessage askAboutLogs(Address node, LongFunction<LogMessage> question, int failures) {
     CompletableFuture<LogMessage> answer = new CompletableFuture<>();
     env.execute(
-        () ->
-            logLinks.ask(
-                node,
-                question,
-                TimeUnit.SECONDS.toNanos(attemptSeconds(failures)),
-                answer::complete));
+        () -> logLinks.ask(node, question, Primaries.attemptNanos(failures), answer::complete));
     return answer.join();
   }
 
@@ -136,8 +121,7 @@ public final class Partitions implements AutoCloseable {
   }
 
   byte[] read(int partition, SystemCommand command) {
-    byte[] bytes = command.encode();
-    return call(partition, tag -> new CallMessage.ReadRequest(tag, partition, false, bytes));
+    return await((then, failed) -> primaries.read(partition, command, then, failed));
   }
 
   /** The position that a saved state must reach. */
@@ -165,28 +149,31 @@ public final class Partitions implements AutoCloseable {
       } else if (System.nanoTime() > deadline) {
         throw stalled(partition, "");
       }
-      pauseAfter(failures);
+      Waiting.millis(Primaries.pauseNanos(failures) / 1_000_000);
     }
-  }
-
-  private static void pauseAfter(int failures) {
-    Waiting.millis(Math.min(LONGEST_PAUSE_MILLIS, 10L * (failures + 1)));
-  }
-
-  /** Patience grows, or a slow link would never carry a whole step. */
-  private static long attemptSeconds(int failures) {
-    return ATTEMPT_SECONDS * Math.min(failures + 1, 10);
   }
 
   /** The step's number, and no request id, keeps it from taking effect twice. */
   Standing write(int partition, RestoreStep step) {
-    return Standing.CODEC.fromBytes(write(partition, step.number(), step));
+    return Standing.CODEC.fromBytes(writeCommand(partition, step));
   }
 
   /** The command may run more than once. */
-  byte[] write(int partition, long sequence, SystemCommand command) {
-    Write write = new Write(0, sequence, 0, 0, command.encode());
-    return call(partition, tag -> new CallMessage.WriteRequest(tag, partition, false, write));
+  byte[] writeCommand(int partition, SystemCommand command) {
+    return await((then, failed) -> primaries.write(partition, command, then, failed));
+  }
+
+  /** Starts work on the loop, and waits until it gives its result or the reason for its failure. */
+  <T> T await(BiConsumer<Consumer<T>, Consumer<String>> work) {
+    CompletableFuture<Supplier<T>> outcome = new CompletableFuture<>();
+    Consumer<String> failed =
+        reason ->
+            outcome.complete(
+                () -> {
+                  throw new Failure(reason);
+                });
+    env.execute(() -> work.accept(result -> outcome.complete(() -> result), failed));
+    return outcome.join().get();
   }
 
   /** Without an answer from the managers, it is the route that was known before. */
@@ -212,81 +199,13 @@ public final class Partitions implements AutoCloseable {
     }
   }
 
-  private byte[] call(int partition, LongFunction<CallMessage> request) {
-    long deadline = System.nanoTime() + patience.toNanos();
-    for (int failures = 0; ; failures++) {
-      Address primary = route(partition, failures > 0).primary();
-      Response response = primary == null ? NO_ANSWER : attempt(primary, request, failures);
-      String text = new String(response.body(), StandardCharsets.UTF_8);
-      if (response.status() == Status.OK) {
-        return response.body();
-      } else if (response.status() == Status.INVALID) {
-        throw new Failure("partition " + partition + " refused: " + text);
-      } else if (System.nanoTime() > deadline) {
-        throw stalled(partition, response.status() == Status.UNCERTAIN ? text : "");
-      }
-      pauseAfter(failures);
-    }
-  }
-
   Failure stalled(int partition, String detail) {
-    return new Failure(
-        "partition %d has made no progress for %d s%s. See `status`, and run the command again."
-            .formatted(partition, patience.toSeconds(), detail.isEmpty() ? "" : ": " + detail));
-  }
-
-  private Response attempt(Address node, LongFunction<CallMessage> request, int failures) {
-    CompletableFuture<Response> response = new CompletableFuture<>();
-    Link link =
-        env.call(() -> links.computeIfAbsent(node, Link::new).send(request, response)).join();
-    long seconds = attemptSeconds(failures);
-    if (response.completeOnTimeout(NO_ANSWER, seconds, TimeUnit.SECONDS).join().tag() == NO_TAG) {
-      env.execute(() -> link.end("no answer from " + node));
-    }
-    return response.join();
+    return new Failure(primaries.stalled(partition, detail));
   }
 
   @Override
   public void close() {
     env.close();
     operations.close();
-  }
-
-  private final class Link implements Channel.Handler<CallMessage> {
-    private final Address node;
-    private final Channel<CallMessage> channel;
-    private final Map<Long, CompletableFuture<Response>> open = new HashMap<>();
-
-    Link(Address node) {
-      this.node = node;
-      channel = switchboard.connect(node, Hello.Purpose.BACKUPS, CallMessage.CODEC, this);
-    }
-
-    Link send(LongFunction<CallMessage> request, CompletableFuture<Response> response) {
-      open.put(++lastTag, response);
-      channel.send(request.apply(lastTag));
-      return this;
-    }
-
-    @Override
-    public void onMessage(Channel<CallMessage> from, CallMessage message) {
-      if (message instanceof Response response && open.containsKey(response.tag())) {
-        open.remove(response.tag()).complete(response);
-      }
-    }
-
-    @Override
-    public void onClosed(Channel<CallMessage> closed, Channel.Ending ending, String reason) {
-      end(reason);
-    }
-
-    void end(String reason) {
-      channel.close();
-      links.remove(node, this);
-      Response lost =
-          new Response(NO_TAG, Status.UNCERTAIN, reason.getBytes(StandardCharsets.UTF_8));
-      open.values().forEach(response -> response.complete(lost));
-      open.clear();
-    }
   }
 }

@@ -15,6 +15,7 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.function.Consumer;
 
 /** One partition's state in a file: the blocks of a snapshot, framed as in a checkpoint. */
 record SnapshotFile(Path path, int partition, Position position) {
@@ -44,9 +45,20 @@ record SnapshotFile(Path path, int partition, Position position) {
 
   /** A block's rows are given only once it has passed its checksum. */
   Contents read(Sequel.RowTaker taker) throws IOException {
+    return readRuns((group, count, bytes) -> (key, value) -> taker.accept(group, key, value));
+  }
+
+  /** Gives the name of each group, at least once. */
+  void readGroups(Consumer<byte[]> taker) throws IOException {
+    readRuns(
+        (group, count, bytes) -> {
+          taker.accept(group);
+          return (key, value) -> {};
+        });
+  }
+
+  private Contents readRuns(SnapshotReader.RowSink sink) throws IOException {
     SnapshotReader reader = new SnapshotReader(new Identity(partition, position, true));
-    SnapshotReader.RowSink sink =
-        (group, count, bytes) -> (key, value) -> taker.accept(group, key, value);
     try {
       Manifest.Part part = readBlocks((bytes, at, length) -> reader.add(bytes, at, length, sink));
       return new Contents(part, reader.ids());

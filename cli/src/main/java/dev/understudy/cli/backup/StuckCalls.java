@@ -38,7 +38,7 @@ public final class StuckCalls {
   /** Returns in how many partitions they were paused. */
   public long resumeTimers() {
     return sumOverPartitions(
-        "resuming", at -> (long) partitions.write(at, 0, new ResumeTimers()).length);
+        "resuming", at -> (long) partitions.writeCommand(at, new ResumeTimers()).length);
   }
 
   private long sumOverPartitions(String activity, Sweep.Job<Long> job) {
@@ -66,8 +66,8 @@ public final class StuckCalls {
       for (int bytes = 0; end < chosen.size() && bytes < ENOUGH_BYTES; end++) {
         bytes += chosen.get(end).weightBytes();
       }
-      partitions.write(
-          partition, 0, new ResolveFailed(chosen.subList(start, end), remedy == Remedy.RETRY));
+      partitions.writeCommand(
+          partition, new ResolveFailed(chosen.subList(start, end), remedy == Remedy.RETRY));
     }
     return chosen.size();
   }

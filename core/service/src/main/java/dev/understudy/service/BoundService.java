@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import dev.understudy.api.GroupsAreKeys;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.KeyState;
 import dev.understudy.api.SameParameterOrder;
@@ -85,7 +86,9 @@ public final class BoundService implements Service {
                 factory.choices(),
                 List.of(),
                 List.copyOf(stored))
-            .statingSameOrder(contract.type().isAnnotationPresent(SameParameterOrder.class));
+            .stating(
+                contract.type().isAnnotationPresent(SameParameterOrder.class),
+                implementation.isAnnotationPresent(GroupsAreKeys.class));
   }
 
   /** This service with a check that may end a call, by an error, while its arguments are read. */

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  *     They are encoded among the versions, in whole longs, so that its clients pass over them.
  * @param statesSameOrder whether the interface is marked {@code SameParameterOrder}
  * @param lineage empty, except in an enabled schema
+ * @param groupsAreKeys whether the class is marked {@code GroupsAreKeys}
  */
 public record Schema(
     String name,
@@ -33,14 +34,15 @@ public record Schema(
     List<Long> versions,
     @Nullable List<StoredType> codecs,
     boolean statesSameOrder,
-    Lineage lineage) {
+    Lineage lineage,
+    boolean groupsAreKeys) {
   private static final int FORMAT = 1;
 
   /** Ends the versions, as none of them would be this but by a chance of 2^-64. */
   private static final long CODECS_FOLLOW = 0x31736365646f63L;
 
   /**
-   * The same, for the last two components. It comes after any codecs, where clients stop reading.
+   * The same, for the last three components. It comes after any codecs, where clients stop reading.
    */
   private static final long LINEAGE_FOLLOWS = 0x316567616e696cL;
 
@@ -58,7 +60,7 @@ public record Schema(
       List<Choice> settings,
       List<Long> versions,
       @Nullable List<StoredType> codecs) {
-    this(name, methods, state, settings, versions, codecs, false, Lineage.NONE);
+    this(name, methods, state, settings, versions, codecs, false, Lineage.NONE, false);
   }
 
   /** The command of a read that a node answers itself, with the schema of its own code. */
@@ -72,15 +74,25 @@ public record Schema(
 
   Schema withVersions(List<Long> kept) {
     return new Schema(
-        name, methods, state, settings, List.copyOf(kept), codecs, statesSameOrder, lineage);
+        name,
+        methods,
+        state,
+        settings,
+        List.copyOf(kept),
+        codecs,
+        statesSameOrder,
+        lineage,
+        groupsAreKeys);
   }
 
   Schema withLineage(Lineage known) {
-    return new Schema(name, methods, state, settings, versions, codecs, statesSameOrder, known);
+    return new Schema(
+        name, methods, state, settings, versions, codecs, statesSameOrder, known, groupsAreKeys);
   }
 
-  Schema statingSameOrder(boolean states) {
-    return new Schema(name, methods, state, settings, versions, codecs, states, lineage);
+  Schema stating(boolean sameOrder, boolean keysAsGroups) {
+    return new Schema(
+        name, methods, state, settings, versions, codecs, sameOrder, lineage, keysAsGroups);
   }
 
   /** Whether the nodes take commands from {@link TypedMethod#statingItsResults}. */
@@ -197,8 +209,12 @@ public record Schema(
       StoredType.encodeAll(codecs, out.putLong(CODECS_FOLLOW));
       padToWholeLongs(out, start);
     }
-    if (statesSameOrder || !lineage.equals(Lineage.NONE)) {
+    if (statesSameOrder || groupsAreKeys || !lineage.equals(Lineage.NONE)) {
       lineage.encode(out.putLong(LINEAGE_FOLLOWS).putBoolean(statesSameOrder));
+      // Padding reads as false, and other schemas keep their bytes.
+      if (groupsAreKeys) {
+        out.putBoolean(true);
+      }
       padToWholeLongs(out, start);
     }
     return out.toBytes();
@@ -240,6 +256,7 @@ public record Schema(
     List<Long> versions = new ArrayList<>();
     List<StoredType> codecs = null;
     boolean statesSameOrder = false;
+    boolean groupsAreKeys = false;
     Lineage lineage = Lineage.NONE;
     while (in.remaining() > 0) {
       long next = in.getLong();
@@ -249,6 +266,7 @@ public record Schema(
       } else if (next == LINEAGE_FOLLOWS) {
         statesSameOrder = in.getBoolean();
         lineage = Lineage.decode(in);
+        groupsAreKeys = in.remaining() > 0 && in.getBoolean();
         // A later release may add more.
         break;
       } else {
@@ -263,6 +281,7 @@ public record Schema(
         List.copyOf(versions),
         codecs,
         statesSameOrder,
-        lineage);
+        lineage,
+        groupsAreKeys);
   }
 }

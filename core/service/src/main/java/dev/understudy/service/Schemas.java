@@ -247,6 +247,7 @@ public final class Schemas {
             .filter(choice -> choice.value().equals(other.settingValues().get(choice.name())))
             .toList();
     return new Schema(one.name(), methods, state, settings, List.of(), commonCodecs(one, other))
+        .stating(false, one.groupsAreKeys() && other.groupsAreKeys())
         .encode();
   }
 }

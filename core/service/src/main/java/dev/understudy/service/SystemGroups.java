@@ -40,7 +40,9 @@ public final class SystemGroups {
     /** A key's events. */
     EVENTS,
     /** The events of all of the partition's keys. */
-    FEED
+    FEED,
+    /** How far each job over all keys has come. */
+    JOBS
   }
 
   /** What the name of a key's group says. The table is empty outside its space. */

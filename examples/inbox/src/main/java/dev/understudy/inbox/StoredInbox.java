@@ -1,5 +1,6 @@
 package dev.understudy.inbox;
 
+import dev.understudy.api.GroupsAreKeys;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The inbox on a {@link Store}: for each user a {@link Header}, and a row for each message. */
+@GroupsAreKeys
 public final class StoredInbox implements Inbox {
   private final Store store;
   private final int keep;

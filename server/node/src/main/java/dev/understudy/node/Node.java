@@ -347,7 +347,7 @@ public final class Node {
               service.gate(schema, partitions),
               command -> own.methodOf(command).key(command));
       LogCalls.accept(parts, replicas, service, description, () -> schema);
-      RestoreCalls.accept(parts.switchboard(), replicas);
+      RestoreCalls.accept(parts.switchboard(), calls);
       if (own.hasEvents()) {
         Watchers.accept(parts, replicas);
       }

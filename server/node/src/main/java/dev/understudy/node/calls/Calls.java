@@ -126,6 +126,10 @@ public final class Calls {
         : gate.objection(command, write != null && !write.onlyReads(), request.partition());
   }
 
+  @Nullable String objectionToWrite(byte[] command, int partition) {
+    return gate.objection(command, true, partition);
+  }
+
   static byte[] commandOf(Request request) {
     return request instanceof CallMessage.WriteRequest write
         ? write.write().command()

@@ -9,27 +9,32 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.machine.EndJob;
 import dev.understudy.state.machine.ListFailed;
+import dev.understudy.state.machine.ReadJob;
 import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Visit;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** An operator's connection, whose requests are each one of a few system commands. */
 public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller {
+  private final Calls calls;
   private final Replicas replicas;
   private @Nullable Channel<CallMessage> channel;
 
-  private RestoreCalls(Replicas replicas) {
-    this.replicas = replicas;
+  private RestoreCalls(Calls calls) {
+    this.calls = calls;
+    replicas = calls.replicas;
   }
 
   /** Only for a service on a store. */
-  public static void accept(Switchboard switchboard, Replicas replicas) {
-    switchboard.accept(Hello.Purpose.BACKUPS, CallMessage.CODEC, () -> new RestoreCalls(replicas));
+  public static void accept(Switchboard switchboard, Calls calls) {
+    switchboard.accept(Hello.Purpose.BACKUPS, CallMessage.CODEC, () -> new RestoreCalls(calls));
   }
 
   @Override
@@ -43,8 +48,7 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
       from.close();
       return;
     }
-    String objection =
-        objectionTo(Calls.commandOf(request), request instanceof CallMessage.WriteRequest);
+    String objection = objectionTo(request);
     if (objection != null) {
       answer(request.tag(), Status.INVALID, objection.getBytes(StandardCharsets.UTF_8));
     } else if (!replicas.offer(this, request)) {
@@ -52,17 +56,25 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
     }
   }
 
-  private static @Nullable String objectionTo(byte[] command, boolean isWrite) {
+  private @Nullable String objectionTo(CallMessage.Request request) {
+    byte[] command = Calls.commandOf(request);
     try {
       SystemCommand asked = SystemCommand.in(command, 0, command.length);
       boolean isAllowed =
-          isWrite
-              ? asked instanceof ResolveFailed || asked instanceof ResumeTimers
-              : asked instanceof ListFailed;
+          request instanceof CallMessage.WriteRequest
+              ? asked instanceof ResolveFailed
+                  || asked instanceof ResumeTimers
+                  || asked instanceof Visit
+                  || asked instanceof EndJob
+              : asked instanceof ListFailed || asked instanceof ReadJob;
       if (!isAllowed && !(asked instanceof RestoreStep)) {
         return "this is not a step of a restore, nor another command for operators";
+      } else if (command.length > Write.MAX_COMMAND_BYTES) {
+        return "the step is too long";
       }
-      return command.length > Write.MAX_COMMAND_BYTES ? "the step is too long" : null;
+      return asked instanceof Visit visit
+          ? calls.objectionToWrite(visit.call(), request.partition())
+          : null;
     } catch (MalformedException bad) {
       return String.valueOf(bad.getMessage());
     }

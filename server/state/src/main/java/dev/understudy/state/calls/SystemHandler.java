@@ -4,6 +4,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.SystemRows;
 import dev.understudy.state.machine.Deliver;
+import dev.understudy.state.machine.EndJob;
 import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListBacklogs;
@@ -12,11 +13,13 @@ import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListParcels;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.PutOff;
+import dev.understudy.state.machine.ReadJob;
 import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Visit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +70,12 @@ interface SystemHandler {
       return onRows(resume::runOn);
     } else if (command instanceof ResolveFailed resolve) {
       return onRowsAt(resolve::runOn);
+    } else if (command instanceof Visit visit) {
+      return new VisitHandler(visit);
+    } else if (command instanceof ReadJob read) {
+      return onRows(read::runOn);
+    } else if (command instanceof EndJob end) {
+      return onRows(end::runOn);
     } else if (command instanceof PutOff putOff) {
       return (by, machine, request) ->
           by.isClosedByRestore(machine)

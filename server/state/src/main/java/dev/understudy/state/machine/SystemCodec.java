@@ -25,7 +25,10 @@ final class SystemCodec {
           kind("PCL1", ListParcels.class),
           kind("FLD1", ListFailed.class),
           kind("RSV1", ResolveFailed.class),
-          kind("RSM1", ResumeTimers.class));
+          kind("RSM1", ResumeTimers.class),
+          kind("VIS1", Visit.class),
+          kind("JOB1", ReadJob.class),
+          kind("END1", EndJob.class));
 
   private record Kind<T extends SystemCommand>(long mark, Class<T> type, Codec<T> codec) {
     byte[] encode(SystemCommand command) {

@@ -28,7 +28,10 @@ public sealed interface SystemCommand
         ListParcels,
         ListFailed,
         ResolveFailed,
-        ResumeTimers {
+        ResumeTimers,
+        Visit,
+        ReadJob,
+        EndJob {
   /** The service's call that it runs, if it runs one. */
   default byte @Nullable [] call() {
     return null;

@@ -1,0 +1,161 @@
+package dev.understudy.cli.backup;
+
+import dev.understudy.api.ServiceException;
+import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.ProgressLine;
+import dev.understudy.process.support.Json;
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Records;
+import dev.understudy.service.Glance;
+import dev.understudy.service.Signature;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.owners.Owners;
+import dev.understudy.state.reach.KeyJob;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Lists every key that has rows, and then runs a {@link KeyJob} for them. */
+public final class ForEach implements KeyJob.Listener {
+  private static final Codec<Keys> KEYS = Records.codec(Keys.class);
+  private static final int BAR_WIDTH = 20;
+
+  private final Partitions partitions;
+  private final Path scratch;
+  private final Owners owners;
+  private final Signature method;
+  private final List<String> arguments;
+  private final AtomicLong ranNow = new AtomicLong();
+  private final AtomicLong ranEarlier = new AtomicLong();
+  private final CompletableFuture<Long> failedCalls = new CompletableFuture<>();
+
+  private record Keys(List<String> ascending) {}
+
+  /**
+   * What the job has done.
+   *
+   * @param earlier how many of the keys an interrupted command had passed
+   * @param failed how many calls threw or were dropped, in this command or an interrupted one
+   */
+  public record Report(long keys, long earlier, long failed) {}
+
+  /** The arguments lack the key. */
+  public ForEach(Partitions partitions, Path scratch, String methodName, List<String> arguments) {
+    this.partitions = partitions;
+    this.scratch = scratch;
+    this.arguments = List.copyOf(arguments);
+    owners = new Owners(partitions.schema, partitions.count);
+    method = partitions.schema.method(methodName);
+    if (!method.write()) {
+      throw new IllegalArgumentException(methodName + " is no write. `export` reads all rows");
+    }
+    method.checkCount(arguments.size() + 1);
+  }
+
+  /** Nothing is written until every partition's keys are known. */
+  public Report run(int copiesAtOnce, int callsPerSecond, boolean startsOver) {
+    long keys = listAll(copiesAtOnce);
+    KeyJob.Plan plan =
+        new KeyJob.Plan(name(), partitions.count, callsPerSecond, startsOver, this::callFor);
+    partitions.env.execute(
+        () -> new KeyJob(partitions.env, partitions.primaries, plan, this).start());
+    ProgressLine line = new ProgressLine();
+    while (failedCalls.copy().completeOnTimeout(-1L, 250, TimeUnit.MILLISECONDS).join() < 0) {
+      long passed = ranNow.get() + ranEarlier.get();
+      int filled = (int) (BAR_WIDTH * passed / Math.max(1, keys));
+      line.show(
+          "[%s%s] %,d of %,d keys"
+              .formatted("#".repeat(filled), "-".repeat(BAR_WIDTH - filled), passed, keys));
+    }
+    return new Report(keys, ranEarlier.get(), failedCalls.join());
+  }
+
+  private long name() {
+    byte[] text = Json.escaped(List.of(method.name(), arguments)).getBytes(StandardCharsets.UTF_8);
+    return ByteBuffer.wrap(SnapshotFile.sha256().digest(text)).getLong();
+  }
+
+  private byte[] callFor(String key) {
+    List<String> all = new ArrayList<>(arguments);
+    all.add(method.keyPosition(), key);
+    return method.encodeText(all);
+  }
+
+  private long listAll(int copiesAtOnce) {
+    Sweep sweep = new Sweep(partitions.count);
+    List<Position> ends =
+        sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::end);
+    try (Fetcher fetcher = new Fetcher(partitions, scratch, copiesAtOnce, sweep)) {
+      return sweep
+          .run(
+              "listing the keys",
+              copiesAtOnce,
+              at -> list(fetcher.copy(at, ends.get(at).index(), () -> {})))
+          .stream()
+          .mapToLong(Integer::longValue)
+          .sum();
+    }
+  }
+
+  private int list(SnapshotFile copy) throws IOException {
+    int partition = copy.partition();
+    TreeSet<String> keys = new TreeSet<>();
+    copy.readGroups(
+        group -> {
+          String key = owners.keyOf(group, partition);
+          if (key != null && keys.add(key) && !method.key(callFor(key)).equals(key)) {
+            throw new IllegalArgumentException(
+                "%s cannot take the key %s".formatted(method, Json.escaped(key)));
+          }
+        });
+    Files.delete(copy.path());
+    Files.write(fileOf(partition), KEYS.toBytes(new Keys(List.copyOf(keys))));
+    return keys.size();
+  }
+
+  private Path fileOf(int partition) {
+    return scratch.resolve("keys-" + partition);
+  }
+
+  @Override
+  public List<String> keysOf(int partition) {
+    try {
+      return KEYS.fromBytes(Files.readAllBytes(fileOf(partition))).ascending;
+    } catch (IOException unread) {
+      throw new UncheckedIOException(unread);
+    }
+  }
+
+  @Override
+  public void onPassed(int keys, boolean now) {
+    (now ? ranNow : ranEarlier).addAndGet(keys);
+  }
+
+  @Override
+  public void onResult(String key, byte[] result) {
+    ServiceException thrown = Glance.thrownIn(result);
+    if (thrown != null) {
+      System.err.println(
+          Json.escaped(key) + " failed: " + Json.escaped(String.valueOf(thrown.getMessage())));
+    }
+  }
+
+  @Override
+  public void onFinished(long failed) {
+    failedCalls.complete(failed);
+  }
+
+  @Override
+  public void onStopped(String reason) {
+    failedCalls.completeExceptionally(new Failure(reason));
+  }
+}

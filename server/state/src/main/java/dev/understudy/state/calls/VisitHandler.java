@@ -1,0 +1,27 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.protocol.Effect;
+import dev.understudy.service.KeyedStore;
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.machine.Visit;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a job's call. A key whose call fails is passed all the same, and counted. */
+record VisitHandler(Visit visit) implements SystemHandler {
+  @Override
+  public @Nullable Effect screen(Runner by, PartitionMachine machine, Request request) {
+    return null;
+  }
+
+  @Override
+  public boolean claim(KeyedStore store, Instance instance) {
+    return visit.claim(store);
+  }
+
+  @Override
+  public Effect afterDrop(Runner by, PartitionMachine machine, Request request, Effect dropped) {
+    return dropped.result().length == 0
+        ? Runner.NO_ROOM
+        : Amendment.of(by, machine, rows -> visit.pass(rows, 1) ? dropped.result() : new byte[0]);
+  }
+}

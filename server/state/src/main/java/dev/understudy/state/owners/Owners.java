@@ -1,0 +1,49 @@
+package dev.understudy.state.owners;
+
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.service.Names;
+import dev.understudy.service.Schema;
+import dev.understudy.service.SystemGroups;
+import org.jspecify.annotations.Nullable;
+
+/** Tells whose rows a partition holds, or why that cannot be known. It never guesses. */
+public final class Owners {
+  private final Schema schema;
+  private final int partitions;
+
+  /** Throws {@link IllegalArgumentException} for a service whose keys share one state. */
+  public Owners(Schema schema, int partitions) {
+    if (!schema.usesStore()) {
+      throw new IllegalArgumentException(
+          schema.name()
+              + " keeps one HeapState for all keys of a partition, so nothing tells what belongs to which key. A KeyState would");
+    }
+    this.schema = schema;
+    this.partitions = partitions;
+  }
+
+  /**
+   * The key to which a group of that partition belongs, or null if the framework keeps it for the
+   * whole partition. Throws {@link IllegalArgumentException} if it cannot tell.
+   */
+  public @Nullable String keyOf(byte[] group, int partition) {
+    SystemGroups.OfKey owner = SystemGroups.parse(group);
+    if (owner != null) {
+      return owner.key();
+    } else if (SystemGroups.spaceOf(group) != null) {
+      return null;
+    }
+    String name = Names.decode(group);
+    if (!schema.groupsAreKeys()) {
+      throw new IllegalArgumentException(
+          ("%s keeps rows with Store.rows, so nothing tells which key they belong to. If each group"
+                  + " is named by its key, mark the class @GroupsAreKeys. Otherwise use Store.own")
+              .formatted(schema.name()));
+    } else if (Partitioning.partitionOf(name, partitions) != partition) {
+      throw new IllegalArgumentException(
+          "%s is marked @GroupsAreKeys, but partition %d has a group that none of its keys names. `export` shows the groups"
+              .formatted(schema.name(), partition));
+    }
+    return name;
+  }
+}

@@ -1,0 +1,207 @@
+package dev.understudy.state.reach;
+
+import dev.understudy.env.Environment;
+import dev.understudy.state.machine.EndJob;
+import dev.understudy.state.machine.JobProgress;
+import dev.understudy.state.machine.ReadJob;
+import dev.understudy.state.machine.Visit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Runs a write once for each of the keys that it is given. The partitions remember how far it has
+ * come, so it keeps nothing of its own, and a later one with the same name goes on from there.
+ */
+public final class KeyJob {
+  private static final int PARTITIONS_AT_ONCE = 32;
+
+  /** Callers' writes wait behind so many. */
+  private static final int MOST_CALLS_AT_ONCE = 64;
+
+  private static final int ENOUGH_BYTES = 256 << 10;
+
+  private final Environment env;
+  private final Primaries primaries;
+  private final Plan plan;
+  private final Listener listener;
+  private long run;
+  private int nextPartition;
+  private int finishedPartitions;
+  private long failedCalls;
+  private long nextCallNanos;
+  private boolean hasStopped;
+
+  /**
+   * What to do.
+   *
+   * @param name tells this job from others
+   * @param startsOver whether to give up an unfinished run, and begin with the first keys
+   */
+  public record Plan(
+      long name,
+      int partitions,
+      int callsPerSecond,
+      boolean startsOver,
+      Function<String, byte[]> callFor) {}
+
+  /** Gives the keys, and hears what becomes of them. */
+  public interface Listener {
+    /** In their natural order. */
+    List<String> keysOf(int partition);
+
+    /** So many more keys are done with: now, or else before this job started. */
+    void onPassed(int keys, boolean now);
+
+    /** It does not come if the answer is lost in a failover. */
+    void onResult(String key, byte[] result);
+
+    /** The count is of the whole run, also before any interruption. */
+    void onFinished(long failedCalls);
+
+    void onStopped(String reason);
+  }
+
+  public KeyJob(Environment env, Primaries primaries, Plan plan, Listener listener) {
+    this.env = env;
+    this.primaries = primaries;
+    this.plan = plan;
+    this.listener = listener;
+  }
+
+  public void start() {
+    nextCallNanos = env.nanos();
+    readProgress(
+        0,
+        first -> {
+          run = first.run();
+          if (plan.startsOver || first.hasEnded()) {
+            end(() -> begin(first.run() + 1));
+          } else {
+            begin(run);
+          }
+        });
+  }
+
+  private void begin(long number) {
+    run = number;
+    for (int i = 0; i < PARTITIONS_AT_ONCE; i++) {
+      takeNextPartition();
+    }
+  }
+
+  private void takeNextPartition() {
+    if (nextPartition < plan.partitions) {
+      new Round(nextPartition++).findPlace(false);
+    }
+  }
+
+  private void end(Runnable then) {
+    primaries.write(0, new EndJob(plan.name, run), unused -> then.run(), this::stop);
+  }
+
+  private void readProgress(int partition, Consumer<JobProgress> then) {
+    primaries.read(
+        partition,
+        new ReadJob(plan.name),
+        bytes -> then.accept(JobProgress.CODEC.fromBytes(bytes)),
+        this::stop);
+  }
+
+  private void stop(String reason) {
+    if (!hasStopped) {
+      hasStopped = true;
+      listener.onStopped(reason);
+    }
+  }
+
+  /** The keys of one partition. */
+  private final class Round {
+    private final int partition;
+    private final List<String> keys;
+    private int passed;
+    private int open;
+    private boolean isInDoubt;
+
+    Round(int partition) {
+      this.partition = partition;
+      keys = listener.keysOf(partition);
+    }
+
+    void findPlace(boolean hasCalled) {
+      readProgress(
+          partition,
+          found -> {
+            JobProgress progress = found.asOf(run);
+            int place = passed;
+            while (place < keys.size() && progress.hasPassed(keys.get(place))) {
+              place++;
+            }
+            pass(place - passed, hasCalled);
+            if (progress.run() != run || progress.hasEnded()) {
+              stop("another command has ended this run of the job");
+            } else if (passed < keys.size()) {
+              awaitTurn();
+            } else {
+              finish(progress);
+            }
+          });
+    }
+
+    private void pass(int more, boolean now) {
+      passed += more;
+      listener.onPassed(more, now);
+    }
+
+    private void finish(JobProgress progress) {
+      failedCalls += progress.failed();
+      if (++finishedPartitions == plan.partitions) {
+        end(() -> listener.onFinished(failedCalls));
+      }
+      takeNextPartition();
+    }
+
+    /** A batch has at most a hundredth of a second's calls. */
+    private void awaitTurn() {
+      int most = Math.max(1, Math.min(MOST_CALLS_AT_ONCE, plan.callsPerSecond / 100));
+      List<Visit> batch = new ArrayList<>();
+      for (int at = passed, bytes = 0;
+          at < keys.size() && batch.size() < most && bytes < ENOUGH_BYTES;
+          at++) {
+        byte[] call = plan.callFor.apply(keys.get(at));
+        batch.add(
+            new Visit(plan.name, run, at == passed ? null : keys.get(at - 1), keys.get(at), call));
+        bytes += call.length;
+      }
+      long waitNanos = Math.max(0, nextCallNanos - env.nanos());
+      nextCallNanos = env.nanos() + waitNanos + batch.size() * 1_000_000_000L / plan.callsPerSecond;
+      env.schedule(waitNanos, () -> send(batch));
+    }
+
+    private void send(List<Visit> batch) {
+      open = batch.size();
+      isInDoubt = false;
+      for (Visit visit : hasStopped ? List.<Visit>of() : batch) {
+        primaries.write(
+            partition, visit, result -> onAnswer(visit, result, batch.size()), KeyJob.this::stop);
+      }
+    }
+
+    private void onAnswer(Visit visit, byte[] result, int ofCalls) {
+      // It has run before, or has overtaken another.
+      isInDoubt |= result.length == 0;
+      if (result.length > 0) {
+        listener.onResult(visit.key(), result);
+      }
+      if (--open == 0) {
+        pass(isInDoubt ? 0 : ofCalls, true);
+        if (isInDoubt || passed == keys.size()) {
+          findPlace(true);
+        } else {
+          awaitTurn();
+        }
+      }
+    }
+  }
+}

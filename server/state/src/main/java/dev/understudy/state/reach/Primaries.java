@@ -1,0 +1,174 @@
+package dev.understudy.state.reach;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.Response;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.machine.SystemCommand;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/** Takes an operator's commands to partitions' primaries, and repeats each until it is answered. */
+public final class Primaries {
+  private static final long ATTEMPT_NANOS = 3_000_000_000L;
+  private static final long PAUSE_STEP_NANOS = 10_000_000;
+  private static final long LONGEST_PAUSE_NANOS = 500_000_000;
+
+  public final Whereabouts whereabouts;
+  private final Environment env;
+  private final Switchboard switchboard;
+  private final Duration patience;
+  private final Map<Address, Link> links = new HashMap<>();
+  private long lastTag;
+
+  /** It gives up on a command after the patience. */
+  public Primaries(
+      Environment env, Switchboard switchboard, List<Address> managers, Duration patience) {
+    this.env = env;
+    this.switchboard = switchboard;
+    this.patience = patience;
+    whereabouts = new Whereabouts(env, switchboard, managers);
+  }
+
+  /** Gives either the result, or the reason why there is none. */
+  public void read(
+      int partition, SystemCommand command, Consumer<byte[]> then, Consumer<String> failed) {
+    byte[] bytes = command.encode();
+    new Errand(
+            partition,
+            tag -> new CallMessage.ReadRequest(tag, partition, false, bytes),
+            then,
+            failed)
+        .attempt();
+  }
+
+  /** As {@link #read}. The command may run more than once, also after a failure. */
+  public void write(
+      int partition, SystemCommand command, Consumer<byte[]> then, Consumer<String> failed) {
+    // A slow primary takes a write for a retry of any other that has its id.
+    Write write = new Write(env.random().nextLong(), 0, 0, 0, command.encode());
+    new Errand(
+            partition,
+            tag -> new CallMessage.WriteRequest(tag, partition, false, write),
+            then,
+            failed)
+        .attempt();
+  }
+
+  /** The time for an attempt grows, or a slow link would never carry a large command. */
+  public static long attemptNanos(int failures) {
+    return ATTEMPT_NANOS * Math.min(failures + 1, 10);
+  }
+
+  public static long pauseNanos(int failures) {
+    return Math.min(LONGEST_PAUSE_NANOS, PAUSE_STEP_NANOS * (failures + 1));
+  }
+
+  public String stalled(int partition, String detail) {
+    return "partition %d has made no progress for %d s%s. See `status`, and run the command again."
+        .formatted(partition, patience.toSeconds(), detail.isEmpty() ? "" : ": " + detail);
+  }
+
+  private static Response noAnswer(String reason) {
+    return new Response(0, Status.UNCERTAIN, reason.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private final class Errand {
+    final LongFunction<CallMessage> request;
+    int failures;
+    Timer timer = () -> {};
+    private final int partition;
+    private final Consumer<byte[]> then;
+    private final Consumer<String> failed;
+    private final long beganNanos = env.nanos();
+
+    Errand(
+        int partition,
+        LongFunction<CallMessage> request,
+        Consumer<byte[]> then,
+        Consumer<String> failed) {
+      this.partition = partition;
+      this.request = request;
+      this.then = then;
+      this.failed = failed;
+    }
+
+    void attempt() {
+      List<Address> members = whereabouts.known(partition);
+      if (members.isEmpty()) {
+        onResponse(noAnswer(""));
+      } else {
+        links.computeIfAbsent(members.get(0), Link::new).send(this);
+      }
+    }
+
+    void onResponse(Response response) {
+      timer.cancel();
+      if (response.status() == Status.OK) {
+        then.accept(response.body());
+        return;
+      }
+      String text = new String(response.body(), StandardCharsets.UTF_8);
+      if (response.status() == Status.INVALID) {
+        failed.accept("partition " + partition + " refused: " + text);
+      } else if (env.nanos() - beganNanos > patience.toNanos()) {
+        failed.accept(stalled(partition, response.status() == Status.UNCERTAIN ? text : ""));
+      } else {
+        if (response.status() != Status.OVERLOADED || failures > 0) {
+          whereabouts.doubt(partition);
+        }
+        env.schedule(pauseNanos(failures++), this::attempt);
+      }
+    }
+  }
+
+  private final class Link implements Channel.Handler<CallMessage> {
+    private final Address node;
+    private final Channel<CallMessage> channel;
+    private final TreeMap<Long, Errand> open = new TreeMap<>();
+
+    Link(Address node) {
+      this.node = node;
+      channel = switchboard.connect(node, Hello.Purpose.BACKUPS, CallMessage.CODEC, this);
+    }
+
+    void send(Errand errand) {
+      open.put(++lastTag, errand);
+      errand.timer =
+          env.schedule(attemptNanos(errand.failures), () -> end("no answer from " + node));
+      channel.send(errand.request.apply(lastTag));
+    }
+
+    @Override
+    public void onMessage(Channel<CallMessage> from, CallMessage message) {
+      if (message instanceof Response response && open.containsKey(response.tag())) {
+        open.remove(response.tag()).onResponse(response);
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<CallMessage> closed, Channel.Ending ending, String reason) {
+      end(reason);
+    }
+
+    private void end(String reason) {
+      channel.close();
+      links.remove(node, this);
+      while (!open.isEmpty()) {
+        open.pollFirstEntry().getValue().onResponse(noAnswer(reason));
+      }
+    }
+  }
+}
