@@ -181,7 +181,7 @@ final class Assignments {
   /** Returns false if it gives this node's place to another process, so that this must not ack. */
   boolean onRelayed(Configure news) {
     Config config = news.config();
-    node.deliveries.take(config.partition(), config.version());
+    node.pushedConfigs.take(config.partition(), config.version());
     boolean believed = parts.managers().believesPeerOf(news.era());
     Era own = parts.managers().era();
     if (!isNews(config) || own.isAfter(news.era())) {

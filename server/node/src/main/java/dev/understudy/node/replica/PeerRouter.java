@@ -26,12 +26,12 @@ final class PeerRouter implements Links.Listener {
       onOpen(link, open);
       return;
     } else if (message instanceof Configure news) {
-      if (!node.deliveries.hasTakeoverFor(news.config())) {
+      if (!node.pushedConfigs.hasTakeoverFor(news.config())) {
         node.assignments.onRelayed(news);
       }
       return;
     } else if (message instanceof PeerMessage.Resigned) {
-      node.deliveries.take(message.partition());
+      node.pushedConfigs.take(message.partition());
     }
     Replica replica = node.assignments.replica(message.partition());
     if (replica == null) {

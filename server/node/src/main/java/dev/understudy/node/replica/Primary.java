@@ -371,7 +371,7 @@ final class Primary implements Role {
 
   /** Whether only vouchers are left to see to, while other partitions have yet to change. */
   private boolean mayRaiseFloorLater() {
-    return hasItsMembers && followers.areSettled() && !replica.node.deliveries.isEmpty();
+    return hasItsMembers && followers.areSettled() && !replica.node.pushedConfigs.isEmpty();
   }
 
   private boolean isSettled() {

@@ -46,7 +46,7 @@ public final class Replicas {
   final List<Long> provenBoots;
   final Links links;
   final Assignments assignments;
-  final Deliveries deliveries;
+  final PushedConfigs pushedConfigs;
   final Divergences divergences = new Divergences(this);
   final Admission admission = new Admission();
   final LargeResults largeResults;
@@ -96,7 +96,7 @@ public final class Replicas {
     this.self = parts.log().self();
     this.bootNanos = bootNanos;
     this.assignments = new Assignments(this, registeredVersion, onRouteChanged);
-    this.deliveries = new Deliveries(this, registeredVersion, onRouteChanged);
+    this.pushedConfigs = new PushedConfigs(this, registeredVersion, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
     this.catchUps = new CatchUps(parts.env());
     this.appends = new Appends(this);
@@ -116,7 +116,7 @@ public final class Replicas {
 
   /** The latest configuration known here. */
   public @Nullable Config configOf(int partition) {
-    return deliveries.latest(partition);
+    return pushedConfigs.latest(partition);
   }
 
   /** What this node can tell others of where a partition is. */
@@ -180,25 +180,25 @@ public final class Replicas {
 
   /** Takes the configurations that came with the registration. */
   public void assign(List<Config> configs) {
-    deliveries.assign(configs);
+    pushedConfigs.assign(configs);
   }
 
   /** Receives configurations from the managers. The replicas may take some of them later. */
   public void onPushed(List<Config> configs) {
-    deliveries.add(configs);
+    pushedConfigs.add(configs);
   }
 
   public boolean hasTakenAllPushed() {
-    return deliveries.isEmpty();
+    return pushedConfigs.isEmpty();
   }
 
   public void takeAllPushed() {
-    deliveries.takeAll();
+    pushedConfigs.takeAll();
   }
 
   /** Gives a request to its partition's primary. Returns false if that is not here. */
   public boolean offer(Caller caller, CallMessage.Request request) {
-    deliveries.take(request.partition());
+    pushedConfigs.take(request.partition());
     Replica replica = assignments.replica(request.partition());
     Primary primary = replica == null ? null : replica.primary();
     if (primary == null) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * or a peer turns to its partition, or else once the backlog is gone. To the protocol, one that is
  * still here is a message on its way.
  */
-final class Deliveries {
+final class PushedConfigs {
   /** So few hold up nothing. */
   private static final int AT_ONCE = 128;
 
@@ -43,7 +43,7 @@ final class Deliveries {
   private boolean isUrgentDue;
   private boolean isLeisureDue;
 
-  Deliveries(Replicas node, long registeredVersion, IntConsumer onRouteChanged) {
+  PushedConfigs(Replicas node, long registeredVersion, IntConsumer onRouteChanged) {
     this.registeredVersion = registeredVersion;
     this.env = node.parts.env();
     this.node = node;
