@@ -1,5 +1,8 @@
 package dev.understudy.simulation;
 
+import java.util.stream.Stream;
+import dev.understudy.state.disk.EmulatedStore;
+import dev.understudy.state.disk.StoreFaults;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
@@ -64,7 +67,9 @@ final class HeapRig implements AutoCloseable {
   /** For the nodes that start from now on. */
   StateSettings state = Tuning.state(SETTINGS);
 
+  private final Map<Integer, StoreFaults> diskStores = new HashMap<>();
   private final Map<Integer, Node> running = new HashMap<>();
+  private final int size;
   private final BoundService contract;
   private final List<Address> managers;
   private final Client client;
@@ -81,6 +86,21 @@ final class HeapRig implements AutoCloseable {
 
   /** With so many partitions, each on so many of the nodes. */
   HeapRig(BoundService contract, Service first, int partitions, int replicas) {
+    this(contract, first, partitions, replicas, 3, false);
+  }
+
+  /** With the disk store, and so many partitions, each on one of the nodes. */
+  static HeapRig onDisks(BoundService service, int partitions) {
+    return new HeapRig(service, service, partitions, 1, 3, true);
+  }
+
+  /** With so many partitions on twice as many nodes, most of which share none. */
+  static HeapRig inAFleet(BoundService service, int partitions) {
+    return new HeapRig(service, service, partitions, 3, 2 * partitions, false);
+  }
+
+  private HeapRig(BoundService contract, Service first, int partitions, int replicas, int size, boolean onDisks) {
+    this.size = size;
     this.contract = contract;
     world.monitor(
         new Monitor() {
@@ -94,8 +114,11 @@ final class HeapRig implements AutoCloseable {
     manager = world.add("manager:0");
     managers = List.of(manager.address());
     startManagerWithInit(partitions, replicas);
-    for (int node = 0; node < 3; node++) {
+    for (int node = 0; node < size; node++) {
       nodes.add(world.add("node:" + node, node));
+      if (onDisks) {
+        diskStores.put(node, new StoreFaults(nodes.get(node)::blockWorker));
+      }
       start(node, first);
     }
     operator = new Operator(world.add("operator").start(), managers);
@@ -110,7 +133,7 @@ final class HeapRig implements AutoCloseable {
             0,
             manager.address(),
             managers,
-            Tuning.plan(SETTINGS, partitions, replicas, 3),
+            Tuning.plan(SETTINGS, partitions, replicas, size),
             Tuning.policy(SETTINGS),
             0),
         Observer.NONE);
@@ -132,7 +155,13 @@ final class HeapRig implements AutoCloseable {
             Tuning.timing(SETTINGS),
             Tuning.log(SETTINGS),
             state);
-    running.put(node, Node.start(machine.start(), options, service, null, Observer.NONE));
+    StoreFaults faults = diskStores.get(node);
+    List<EmulatedStore> stores = faults == null ? null : List.of(new EmulatedStore(faults, 0));
+    running.put(node, Node.start(machine.start(), options, service, stores, Observer.NONE));
+  }
+
+  void slowStores(Duration access) {
+    diskStores.values().forEach(store -> store.slow(access.toNanos()));
   }
 
   boolean isRegistered(int node) {
@@ -279,8 +308,13 @@ final class HeapRig implements AutoCloseable {
   }
 
   int primaryOf(int partition) {
-    return ask(new OperatorMessage.AskPartition(partition), OperatorMessage.PartitionStatus.class)
-        .primary();
+    return membersOf(partition).get(0);
+  }
+
+  /** The primary comes first. */
+  List<Integer> membersOf(int partition) {
+    var status = ask(new OperatorMessage.AskPartition(partition), OperatorMessage.PartitionStatus.class);
+    return Stream.concat(Stream.of(status.primary()), status.backups().stream()).toList();
   }
 
   void awaitWhole() {

@@ -51,6 +51,12 @@ interface Herald {
     }
   }
 
+  final class Lasting extends Plain {
+    Lasting(Store unused, Events<String> events) {
+      super(events);
+    }
+  }
+
   final class Forgetful extends Plain {
     Forgetful(Store unused, @KeepFor(value = 1, unit = SECONDS) Events<String> events) {
       super(events);

@@ -8,10 +8,10 @@ import dev.understudy.state.machine.PartitionMachine;
 import java.util.List;
 
 /** Reads events for a client, whose results are bounded as those of any call. */
-record EventQueryHandler(EventQuery query) implements SystemHandler {
+record EventQueryHandler(EventQuery query) implements RowsHandler {
   @Override
-  public Effect screen(Runner by, PartitionMachine machine, Request request) {
-    if (by.isClosedByRestore(machine) || !by.hasRoomForResult()) {
+  public Effect run(Runner by, PartitionMachine machine, Request request) {
+    if (!by.hasRoomForResult()) {
       return Runner.NO_ROOM;
     }
     List<EventPage> pages = EventFinder.answer(query, group -> by.latestRows(machine, group));

@@ -18,17 +18,14 @@ import java.util.List;
 import java.util.Objects;
 
 /** Turns the first items of the due index into commands. */
-record ListDueHandler(ListDue asked) implements SystemHandler {
+record ListDueHandler(ListDue asked) implements RowsHandler {
   /** Callers' writes wait behind so many. */
   private static final int MOST_COMMANDS = 32;
 
   private static final int ENOUGH_BYTES = 256 << 10;
 
   @Override
-  public Effect screen(Runner by, PartitionMachine machine, Request request) {
-    if (by.isClosedByRestore(machine)) {
-      return Runner.NO_ROOM;
-    }
+  public Effect run(Runner by, PartitionMachine machine, Request request) {
     SystemRows rows = group -> by.latestRows(machine, group);
     boolean isPaused = Setbacks.isPaused(rows);
     List<DueIndex.Item> items = new ArrayList<>();

@@ -444,17 +444,23 @@ public final class StoreCalls {
       if (by.isAbandoned()) {
         return null;
       }
+      if (miss != null) {
+        miss.deliver();
+        miss = null;
+      }
+      SystemHandler handler = request.handler();
+      if (!late && handler != null && handler.onlyUsesRows()) {
+        runOnRows(machine);
+        return null;
+      }
       Effect instead = late ? Runner.NO_ROOM : screen(machine);
       if (instead != null) {
         onOutcome(instead);
         return null;
       }
       Instance instance = by.instance(machine);
-      if (miss != null) {
-        miss.deliver();
-        miss = null;
-      }
-      backing.beforeCall(mayMiss(instance));
+      // A call that has missed runs again on a new instance, as the old may be half changed.
+      backing.beforeCall(mayMiss() && !instance.isDear);
       call =
           shared.host.service().usesStore()
               ? new StoreCall(by, instance, request)
@@ -462,12 +468,25 @@ public final class StoreCalls {
       return by.seat(call);
     }
 
-    /** A call that has missed runs again on a new instance, as the old may be half changed. */
-    private boolean mayMiss(Instance instance) {
-      return misses < MOST_MISSES
-          && request.handler() == null
-          && shared.host.service().usesStore()
-          && !instance.isDear;
+    private void runOnRows(PartitionMachine machine) {
+      backing.beforeCall(mayMiss());
+      try {
+        onOutcome(Objects.requireNonNull(screen(machine)));
+      } catch (Miss missed) {
+        onMiss(missed);
+      } finally {
+        backing.afterCall();
+      }
+    }
+
+    private boolean mayMiss() {
+      return misses < MOST_MISSES && shared.host.service().usesStore();
+    }
+
+    private void onMiss(Miss missed) {
+      miss = missed;
+      isMissNew = true;
+      misses++;
     }
 
     @Override
@@ -490,9 +509,7 @@ public final class StoreCalls {
         return;
       } else if (failure instanceof Miss missed) {
         by.discard(ended);
-        miss = missed;
-        isMissNew = true;
-        misses++;
+        onMiss(missed);
         return;
       }
       onOutcome(

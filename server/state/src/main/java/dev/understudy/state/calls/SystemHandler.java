@@ -32,6 +32,11 @@ interface SystemHandler {
   /** Its outcome, or null if that takes a run of its call. */
   @Nullable Effect screen(Runner by, PartitionMachine machine, Request request);
 
+  /** Whether that always gives the outcome, and may start again if it finds a row on the disk. */
+  default boolean onlyUsesRows() {
+    return false;
+  }
+
   /** As {@link SystemCommand#claim}. */
   default boolean claim(KeyedStore store, Instance instance) {
     return true;
@@ -86,13 +91,13 @@ interface SystemHandler {
   }
 
   /** For a write that needs its logged time. */
-  private static SystemHandler onRowsAt(BiFunction<SystemRows, Long, byte[]> work) {
+  private static RowsHandler onRowsAt(BiFunction<SystemRows, Long, byte[]> work) {
     return (by, machine, request) ->
-        onRows(rows -> work.apply(rows, request.entry().wallMillis())).screen(by, machine, request);
+        Amendment.of(by, machine, rows -> work.apply(rows, request.entry().wallMillis()));
   }
 
-  private static SystemHandler onRows(Function<SystemRows, byte[]> work) {
+  private static RowsHandler onRows(Function<SystemRows, byte[]> work) {
     return (by, machine, request) ->
-        by.isClosedByRestore(machine) ? Runner.NO_ROOM : Amendment.of(by, machine, work);
+        Amendment.of(by, machine, work);
   }
 }

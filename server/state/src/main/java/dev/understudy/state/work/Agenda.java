@@ -93,7 +93,7 @@ final class Agenda {
         }
         conclude(task);
       } else {
-        done.add(task);
+        endOrPark(task);
       }
     }
     missed.forEach(each -> batches.onMissed(each.miss, Objects.requireNonNull(each.track.parked)));
@@ -145,6 +145,10 @@ final class Agenda {
 
   private void conclude(Task call) {
     call.conclude();
+    endOrPark(call);
+  }
+
+  private void endOrPark(Task call) {
     Miss miss = call.takeMiss();
     if (miss == null) {
       done.add(call);

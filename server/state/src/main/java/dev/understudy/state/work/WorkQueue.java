@@ -95,7 +95,7 @@ public final class WorkQueue {
     /** Runs on the worker once that code has returned, thrown or been revoked. */
     default void conclude() {}
 
-    /** Comes after that. With a miss, its track waits for the fetch, and it then runs again. */
+    /** Comes last. With a miss, its track waits for the fetch, and it then runs again. */
     default @Nullable Miss takeMiss() {
       return null;
     }
