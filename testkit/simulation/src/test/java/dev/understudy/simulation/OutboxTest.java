@@ -234,6 +234,43 @@ class OutboxTest {
     }
   }
 
+  /** The sender's node is no member of the target, so nobody has told it. */
+  @Test
+  void aFirstMessageSoonFindsThatItsTargetHasAnotherPrimary() {
+    try (HeapRig rig = HeapRig.inAFleet(STORED, PARTITIONS)) {
+      String to = "bob";
+      int dead = rig.primaryOf(partitionOf(to));
+      String from =
+          keyWhere(
+              key ->
+                  !rig.membersOf(partitionOf(key)).contains(dead)
+                      && !rig.membersOf(partitionOf(to)).contains(rig.primaryOf(partitionOf(key))));
+      rig.call("send", from, List.of(to), "first");
+      rig.run(1);
+      rig.nodes.get(dead).powerLoss();
+      rig.run(2);
+      assertEquals(List.of("first"), rig.call("taken", to));
+      rig.call("send", from, List.of(to), "second");
+      rig.world.runFor(Duration.ofMillis(80));
+      assertEquals(List.of("first", "second"), rig.call("taken", to));
+    }
+  }
+
+  @Test
+  void aMessageOnItsWayToAKilledPrimaryFollowsTheNewRouteAtOnce() {
+    try (HeapRig rig = rigOf(Post.InAStore.class, 3)) {
+      String from = keyLedBy(rig, 0);
+      String to = keyLedBy(rig, 1);
+      rig.call("send", from, List.of(to), "first");
+      rig.world.runFor(Duration.ofMillis(20));
+      rig.call("send", from, List.of(to), "second");
+      rig.nodes.get(1).kill();
+      rig.call("taken", to);
+      rig.world.runFor(Duration.ofMillis(40));
+      assertEquals(List.of("first", "second"), rig.call("taken", to));
+    }
+  }
+
   @Test
   void aCutBetweenTwoNodesIsGoneRound() {
     try (HeapRig rig = rigOf(Post.InAStore.class, 1)) {

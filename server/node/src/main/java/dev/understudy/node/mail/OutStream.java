@@ -1,5 +1,6 @@
 package dev.understudy.node.mail;
 
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.state.machine.ListParcels;
 import dev.understudy.state.mail.Parcel;
@@ -26,6 +27,9 @@ final class OutStream {
 
   /** How many messages the outbox has for the target. */
   long messages;
+
+  /** Where the last batch went. */
+  int node = NodeIds.NONE;
 
   private final Sender sender;
   private final PostOffice office;
@@ -110,6 +114,7 @@ final class OutStream {
       search();
     } else {
       way.send(batch);
+      node = office.primaryOf(target);
       await(State.SENT);
     }
   }
@@ -143,6 +148,7 @@ final class OutStream {
   }
 
   void onReceipt(MailMessage.Receipt receipt) {
+    office.onHeard(node);
     Stamp before = taken;
     while (!held.isEmpty() && !held.element().parcel.stamp().isAfter(receipt.through())) {
       Parcel parcel = held.remove().parcel;
@@ -201,7 +207,7 @@ final class OutStream {
 
   private void await(State what) {
     enter(what);
-    office.watch(this, what == State.PAUSED);
+    office.watch(this, what == State.PAUSED || !office.hasJustHeard(node));
   }
 
   private void enter(State next) {

@@ -1,5 +1,7 @@
 package dev.understudy.node.mail;
 
+import org.agrona.collections.Long2LongHashMap;
+import java.util.stream.Stream;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeClock;
@@ -20,7 +22,8 @@ public final class PostOffice {
   /** Longer than a commit takes, and shorter than a failover. */
   private static final long PATIENCE_NANOS = 200_000_000;
 
-  private static final long PAUSE_NANOS = 50_000_000;
+  /** A pause, or the patience with a node that may have died long ago. */
+  private static final long BRIEF_NANOS = 30_000_000;
 
   /** Parcels beyond this wait in the store. */
   private static final long MOST_HELD_BYTES = 32 << 20;
@@ -41,8 +44,13 @@ public final class PostOffice {
   private final Map<Integer, Desk> desks = new HashMap<>();
 
   // Each is in the order in which its streams began to wait.
-  private final Set<OutStream> awaitingReceipt = new LinkedHashSet<>();
-  private final Set<OutStream> pausing = new LinkedHashSet<>();
+  private final Set<OutStream> waitingLong = new LinkedHashSet<>();
+  private final Set<OutStream> waitingBriefly = new LinkedHashSet<>();
+
+  /** When each node last answered. */
+  private final Long2LongHashMap heardNanos = new Long2LongHashMap(Long.MIN_VALUE);
+
+  private boolean haveRoutesChanged;
 
   private long heldBytes;
 
@@ -65,12 +73,36 @@ public final class PostOffice {
 
   private void onNewRoute(int partition) {
     searches.onNewRoute(partition);
+    if (!haveRoutesChanged) {
+      haveRoutesChanged = true;
+      env.atEndOfTurn(this::stopWaitingForTheDeposed);
+    }
+  }
+
+  private void stopWaitingForTheDeposed() {
+    haveRoutesChanged = false;
+    Stream.concat(waitingLong.stream(), waitingBriefly.stream())
+        .filter(stream -> stream.node != primaryOf(stream.target))
+        .toList()
+        .forEach(OutStream::onTimeOut);
+  }
+
+  int primaryOf(int partition) {
+    return atlas.primaryOf(partition);
+  }
+
+  void onHeard(int node) {
+    heardNanos.put(node, clock.turnNanos());
+  }
+
+  boolean hasJustHeard(int node) {
+    return heardNanos.get(node) > clock.turnNanos() - PATIENCE_NANOS;
   }
 
   public void onTick() {
     roads.onTick();
-    expire(awaitingReceipt, PATIENCE_NANOS);
-    expire(pausing, PAUSE_NANOS);
+    expire(waitingLong, PATIENCE_NANOS);
+    expire(waitingBriefly, BRIEF_NANOS);
   }
 
   private void expire(Set<OutStream> waiting, long nanos) {
@@ -113,18 +145,19 @@ public final class PostOffice {
           new MailMessage.Whereabouts(
               replicas.located(partition), self, desks.containsKey(partition), probe.detour()));
     } else if (message instanceof MailMessage.Whereabouts answer) {
+      onHeard(answer.node());
       searches.onAnswer(answer);
     }
   }
 
-  void watch(OutStream stream, boolean pauses) {
+  void watch(OutStream stream, boolean briefly) {
     stream.sinceNanos = clock.turnNanos();
-    (pauses ? pausing : awaitingReceipt).add(stream);
+    (briefly ? waitingBriefly : waitingLong).add(stream);
   }
 
   void unwatch(OutStream stream) {
-    if (!awaitingReceipt.remove(stream)) {
-      pausing.remove(stream);
+    if (!waitingLong.remove(stream)) {
+      waitingBriefly.remove(stream);
     }
   }
 
