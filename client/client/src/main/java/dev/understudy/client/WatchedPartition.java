@@ -186,20 +186,28 @@ final class WatchedPartition {
 
   private void followRoute() {
     if (link != null && link.node != all.routes.primary(number)) {
+      // That node may still lead, or think so, and its link may last for other partitions.
+      forgotten.addAll(topics.keySet());
+      unwatchForgotten();
       onLost();
     } else {
       ask();
     }
   }
 
+  private void unwatchForgotten() {
+    for (int from = 0; link != null && from < forgotten.size(); from += TOPICS_AT_ONCE) {
+      int to = Math.min(forgotten.size(), from + TOPICS_AT_ONCE);
+      link.send(new WatchMessage.Unwatch(number, List.copyOf(forgotten.subList(from, to))));
+    }
+    forgotten.clear();
+  }
+
   /** Returns whether it is still needed. */
   boolean onTick() {
     // A topic may be back, and its message is then on the way or yet to be sent.
     forgotten.removeIf(topics::containsKey);
-    if (link != null && !forgotten.isEmpty()) {
-      link.send(new WatchMessage.Unwatch(number, List.copyOf(forgotten)));
-    }
-    forgotten.clear();
+    unwatchForgotten();
     if (topics.isEmpty()) {
       leaveLink();
       unasked.clear();

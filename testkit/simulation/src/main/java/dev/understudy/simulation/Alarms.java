@@ -70,6 +70,8 @@ final class Alarms {
       return hasClockJumps;
     } else if (alarm.contains(DueQueue.DROP_ALARM)) {
       return deployment.mayFailCalls();
+    } else if (alarm.contains(DueQueue.NO_SPACE_ALARM)) {
+      return anyHost(each -> each.loops.stream().anyMatch(loop -> loop.drive().space() != null));
     } else if (alarm.contains(DueQueue.PUT_OFF_ALARM)) {
       return deployment.mayPutOffCalls();
     } else if (OF_OWN_DAMAGE.stream().anyMatch(alarm::contains)) {

@@ -11,6 +11,7 @@ import dev.understudy.api.Write;
 import java.time.Clock;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +28,10 @@ interface Bell {
   @Write
   long cancel(@Key String key, String name);
 
-  /** Also cancels the timer "victim". It crashes for the name "poison". */
+  /**
+   * Also cancels the timer "victim". It crashes for the name "poison", and takes much room for
+   * "grow".
+   */
   @Write
   long ring(@Key String key, String name);
 
@@ -92,7 +96,8 @@ interface Bell {
     @Override
     public long ring(String key, String name) {
       List<Ring> rings = new ArrayList<>(rings(key));
-      rings.add(new Ring(name, clock.millis()));
+      rings.addAll(
+          Collections.nCopies(name.equals("grow") ? 100 : 1, new Ring(name, clock.millis())));
       keep(key, rings);
       if (name.equals("poison")) {
         throw new AssertionError("poisoned");

@@ -1,12 +1,12 @@
 package dev.understudy.simulation;
 
-import dev.understudy.api.Cursor;
-import dev.understudy.service.Services;
-import dev.understudy.service.BoundService;
-import dev.understudy.protocol.Partitioning;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.Cursor;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,7 +23,8 @@ class ColdLaterCallsTest {
     return IntStream.range(0, 1000)
         .mapToObj(number -> "k" + number)
         .filter(key -> Partitioning.partitionOf(key, PARTITIONS) != cold)
-        .filter(key -> rig.primaryOf(Partitioning.partitionOf(key, PARTITIONS)) == rig.primaryOf(cold))
+        .filter(
+            key -> rig.primaryOf(Partitioning.partitionOf(key, PARTITIONS)) == rig.primaryOf(cold))
         .findFirst()
         .orElseThrow();
   }
@@ -80,7 +81,8 @@ class ColdLaterCallsTest {
       String warm = keyBeside(rig);
       rig.call("tell", COLD, "old", 1);
       cool(rig, service);
-      Follower follower = new Follower(rig.connect(rig.world.add("reader").start()), COLD, Cursor.OLDEST);
+      Follower follower =
+          new Follower(rig.connect(rig.world.add("reader").start()), COLD, Cursor.OLDEST);
       assertAlwaysPrompt(rig, Duration.ofSeconds(1), () -> rig.call("tell", warm, "", 0));
       assertEquals(List.of("old"), follower.values);
     }

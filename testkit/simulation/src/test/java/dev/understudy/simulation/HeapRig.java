@@ -1,8 +1,5 @@
 package dev.understudy.simulation;
 
-import java.util.stream.Stream;
-import dev.understudy.state.disk.EmulatedStore;
-import dev.understudy.state.disk.StoreFaults;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
@@ -37,6 +34,8 @@ import dev.understudy.service.Service;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.settings.Tuning;
 import dev.understudy.state.StateSettings;
+import dev.understudy.state.disk.EmulatedStore;
+import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Settings;
@@ -48,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,7 +99,13 @@ final class HeapRig implements AutoCloseable {
     return new HeapRig(service, service, partitions, 3, 2 * partitions, false);
   }
 
-  private HeapRig(BoundService contract, Service first, int partitions, int replicas, int size, boolean onDisks) {
+  private HeapRig(
+      BoundService contract,
+      Service first,
+      int partitions,
+      int replicas,
+      int size,
+      boolean onDisks) {
     this.size = size;
     this.contract = contract;
     world.monitor(
@@ -313,7 +319,8 @@ final class HeapRig implements AutoCloseable {
 
   /** The primary comes first. */
   List<Integer> membersOf(int partition) {
-    var status = ask(new OperatorMessage.AskPartition(partition), OperatorMessage.PartitionStatus.class);
+    var status =
+        ask(new OperatorMessage.AskPartition(partition), OperatorMessage.PartitionStatus.class);
     return Stream.concat(Stream.of(status.primary()), status.backups().stream()).toList();
   }
 

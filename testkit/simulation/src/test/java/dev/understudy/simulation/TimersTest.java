@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -184,6 +185,24 @@ class TimersTest {
       rig.run(20);
 
       assertEquals(List.of("later"), rung(rig));
+    }
+  }
+
+  @Test
+  void oneThatFindsNoSpaceSaysSoAndFiresOnceThereIsSome() {
+    try (HeapRig rig = rigOf(Bell.InAStore.class)) {
+      rig.call("set", "ann", "grow", 5000L);
+      for (var node : rig.nodes) {
+        node.drive().holdBallast(85_000_000);
+        node.drive().resize(100_000_000);
+      }
+      rig.run(7);
+      assertEquals(List.of(), rung(rig));
+      assertSays(DueQueue.NO_SPACE_ALARM, rig.alarms);
+      assertFalse(rig.alarms.toString().contains(DueQueue.PUT_OFF_ALARM));
+      rig.nodes.forEach(node -> node.drive().holdBallast(0));
+      rig.run(7);
+      assertTrue(rung(rig).contains("grow"));
     }
   }
 

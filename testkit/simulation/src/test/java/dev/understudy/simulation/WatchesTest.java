@@ -120,6 +120,22 @@ class WatchesTest {
   }
 
   @Test
+  void aPrimaryThatDoesNotKnowOfItsSuccessorIsToldToForgetTheWatches() {
+    try (Story story = story()) {
+      StoryClient reader = new StoryClient(story);
+      Follower follower = follow(story, reader);
+      Machine primary = story.node(story.primary());
+      story.world.cut(
+          List.of(primary),
+          story.world.machines().stream()
+              .filter(each -> each != primary && each != reader.machine)
+              .toList());
+      assertArrives(story, follower, "from the successor", ofSeconds(1));
+      assertEquals(1, story.count(Seen.received(WatchMessage.Unwatch.class)));
+    }
+  }
+
+  @Test
   void aWatcherThatCannotReachThePrimaryReadsThroughABackup() {
     try (Story story = story()) {
       StoryClient reader = new StoryClient(story);

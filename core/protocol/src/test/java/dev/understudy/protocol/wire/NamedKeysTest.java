@@ -92,6 +92,18 @@ class NamedKeysTest {
   }
 
   @Test
+  void onlyANodeDeliversMessagesBetweenKeys() {
+    assertTrue(isHeard(node(1), node(0), Hello.Purpose.MAIL, ANYONES));
+    assertFalse(isHeard(manager(1), node(0), Hello.Purpose.MAIL, ANYONES));
+    for (Rights rights : List.of(Rights.CLIENT, Rights.GATEWAY, Rights.OPERATOR)) {
+      Side caller = new Side(Identity.any(rights), NodeIds.NONE);
+      assertTrue(isHeard(caller, node(0), Hello.Purpose.WATCHES, ANYONES));
+      assertFalse(isHeard(caller, node(0), Hello.Purpose.MAIL, ANYONES));
+      assertFalse(isHeard(caller.as(1), node(0), Hello.Purpose.MAIL, ANYONES));
+    }
+  }
+
+  @Test
   void onlyAManagerVotesAndOnlyAsItself() {
     assertTrue(isHeard(manager(1), manager(0), RAFT, ANYONES));
     assertFalse(isHeard(node(1), manager(0), RAFT, ANYONES));

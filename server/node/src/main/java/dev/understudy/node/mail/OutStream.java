@@ -1,7 +1,7 @@
 package dev.understudy.node.mail;
 
-import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.state.machine.ListParcels;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;

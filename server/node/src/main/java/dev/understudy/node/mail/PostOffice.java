@@ -1,7 +1,5 @@
 package dev.understudy.node.mail;
 
-import org.agrona.collections.Long2LongHashMap;
-import java.util.stream.Stream;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeClock;
@@ -16,6 +14,8 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.agrona.collections.Long2LongHashMap;
 
 /** What the primaries of one loop share to send and take messages between keys. */
 public final class PostOffice {

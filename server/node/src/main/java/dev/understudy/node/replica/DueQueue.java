@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 public final class DueQueue {
   public static final String JUMP_ALARM = "Most clocks have jumped ahead";
   public static final String DROP_ALARM = "kept a timer or a message whose call has failed";
-  public static final String PUT_OFF_ALARM = "put off a timer or a message";
+  public static final String PUT_OFF_ALARM =
+      "put off a timer or a message until a version of the service leads it that has its method and can load its state";
+  public static final String NO_SPACE_ALARM =
+      "put off a timer or a message that would take more space, until its disks have room";
 
   private static final long NANOS_PER_MILLI = 1_000_000;
   private static final int STARTS_IN_A_TURN = 4;
@@ -133,12 +136,10 @@ public final class DueQueue {
     }
   }
 
-  void onPutOff(int partition) {
-    if (mayRaise(PUT_OFF_ALARM)) {
-      env.log(
-          Environment.Level.ALARM,
-          "partition %d has %s until a version of the service leads it that has its method and can load its state"
-              .formatted(partition, PUT_OFF_ALARM));
+  void onPutOff(int partition, boolean hasSpace) {
+    String alarm = hasSpace ? PUT_OFF_ALARM : NO_SPACE_ALARM;
+    if (mayRaise(alarm)) {
+      env.log(Environment.Level.ALARM, "partition " + partition + " has " + alarm);
     }
   }
 

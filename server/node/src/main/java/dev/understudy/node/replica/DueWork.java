@@ -147,7 +147,7 @@ final class DueWork implements SystemWork {
     } else if (effect.result().length == 0 && effect.length() > 0) {
       SystemCommand command = SystemCommand.in(Objects.requireNonNull(entry.write()));
       if (command instanceof Fire || command instanceof PutOff) {
-        queue.onPutOff(replica.partition);
+        queue.onPutOff(replica.partition, primary.writes.mayGrow());
       }
     }
   }

@@ -364,7 +364,7 @@ final class Writes {
     return first;
   }
 
-  private boolean mayGrow() {
+  boolean mayGrow() {
     return primary.followers.haveRoom(replica.node.parts.state().space().room());
   }
 

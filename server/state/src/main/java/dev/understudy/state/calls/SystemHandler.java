@@ -97,7 +97,6 @@ interface SystemHandler {
   }
 
   private static RowsHandler onRows(Function<SystemRows, byte[]> work) {
-    return (by, machine, request) ->
-        Amendment.of(by, machine, work);
+    return (by, machine, request) -> Amendment.of(by, machine, work);
   }
 }

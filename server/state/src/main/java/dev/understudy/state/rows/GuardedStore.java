@@ -6,6 +6,7 @@ import dev.understudy.api.Text;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.Names;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} that a service sees. Its rules are here, so that all stores share them. */
@@ -150,8 +151,9 @@ public final class GuardedStore implements KeyedStore {
 
     private void visit(byte[] from, byte[] to, boolean descending, Visitor visitor) {
       // The bounds are copied, as a visitor that changed them would tell the stores apart.
-      byte[] low = from.clone();
-      byte[] high = to.clone();
+      // A cache keeps them, so they are cut to a length at which they still select the same keys.
+      byte[] low = Arrays.copyOf(from, Math.min(from.length, MAX_KEY_BYTES + 1));
+      byte[] high = Arrays.copyOf(to, Math.min(to.length, MAX_KEY_BYTES));
       boolean wasWritable = writable;
       writable = false;
       try {

@@ -220,4 +220,17 @@ class GroupTableTest {
   private static String hex(byte[] bytes) {
     return HexFormat.of().formatHex(bytes);
   }
+
+  @Test
+  void aScansBoundsMayBeLongerThanAnyKey() {
+    GuardedStore store = new GuardedStore(new GroupTable(0));
+    store.setWritable(true);
+    Rows rows = store.rows("user");
+    rows.put(new byte[GuardedStore.MAX_KEY_BYTES], NAME);
+    rows.put(new byte[] {1}, NAME);
+    List<Integer> lengths = new ArrayList<>();
+    rows.ascend(new byte[1 << 20], new byte[] {2}, (key, value) -> lengths.add(key.length));
+    rows.descend(new byte[0], new byte[1 << 20], (key, value) -> lengths.add(key.length));
+    assertEquals(List.of(1, GuardedStore.MAX_KEY_BYTES), lengths);
+  }
 }
