@@ -129,7 +129,7 @@ final class BackupCommands {
   @Command(
       name = "restore",
       description = {
-        "Loads a backup into a new, empty cluster with as many partitions.",
+        "Loads a backup into a new, empty cluster with as many partitions, or a multiple.",
         "The cluster refuses calls meanwhile. After an interruption, run it again."
       })
   static final class Restore extends Transfer {

@@ -3,6 +3,7 @@ package dev.understudy.cli;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.understudy.cli.cluster.ClusterFile;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.remote.Cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ final class OneNode {
   final Path directory;
   private final Path scratch;
   private final int nodes;
+  private int partitions = 2;
   private String address = "";
 
   OneNode(Path scratch, String name) {
@@ -25,6 +27,15 @@ final class OneNode {
     this.nodes = nodes;
     this.scratch = scratch;
     directory = scratch.resolve(name);
+  }
+
+  OneNode withPartitions(int count) {
+    partitions = count;
+    return this;
+  }
+
+  Cluster connect() {
+    return Cluster.connect(address);
   }
 
   static String keyIn(int partition) {
@@ -41,7 +52,8 @@ final class OneNode {
 
   Run starting(Object... options) throws IOException {
     List<Object> all = new ArrayList<>(List.of("cluster", "up", "--dir", directory, "--small"));
-    all.addAll(List.of("--nodes=" + nodes, "--managers=1", "--replicas=1", "--partitions=2"));
+    all.addAll(
+        List.of("--nodes=" + nodes, "--managers=1", "--replicas=1", "--partitions=" + partitions));
     all.addAll(List.of(options));
     return Run.start(scratch, all.toArray());
   }

@@ -92,10 +92,18 @@ public final class Backup implements AutoCloseable {
 
   /** Reads a partition's saved state, and refuses one that the manifest does not list. */
   SnapshotFile.Contents read(int partition, Sequel.RowTaker taker) throws IOException {
-    SnapshotFile file = file(partition);
-    SnapshotFile.Contents contents = file.read(taker);
+    return listed(partition, file(partition).read(taker));
+  }
+
+  /** The same, for the names of its groups. */
+  SnapshotFile.Contents readGroups(int partition, Consumer<byte[]> taker) throws IOException {
+    return listed(partition, file(partition).readGroups(taker));
+  }
+
+  private SnapshotFile.Contents listed(int partition, SnapshotFile.Contents contents) {
     if (!contents.part().equals(manifest.parts().get(partition))) {
-      throw new SnapshotFile.Damaged(file.path(), "it is not the file that the manifest lists");
+      throw new SnapshotFile.Damaged(
+          file(partition).path(), "it is not the file that the manifest lists");
     }
     return contents;
   }

@@ -6,6 +6,10 @@ import dev.understudy.service.Setbacks;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
+import dev.understudy.state.owners.Division;
+import dev.understudy.state.owners.Owners;
+import dev.understudy.state.owners.Share;
+import dev.understudy.state.rows.Changes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -40,7 +44,7 @@ public final class Restorer {
     this.source = source;
     backup = source.manifest;
     id = source.id(time);
-    sweep = new Sweep(backup.parts().size());
+    sweep = new Sweep(partitions.count);
   }
 
   /** Those that have fallen due since might at once delete what the operator wants back. */
@@ -52,9 +56,11 @@ public final class Restorer {
     return restore(check());
   }
 
-  /** Changes nothing, and returns where each partition stops. */
+  /** Changes nothing, and returns where each partition of the backup stops. */
   List<Cut> check() {
-    requireSameShape();
+    Owners owners =
+        shareOf(0).isWhole() ? null : new Owners(partitions.schema, backup.parts().size());
+    requireService(backup.schema());
     if (Files.exists(source.directory.unfinished())) {
       System.err.println(
           "A later backup here is unfinished. Using that of " + backup.began() + ".");
@@ -62,7 +68,8 @@ public final class Restorer {
     List<Standing> found =
         sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::standing);
     requireEmpty(found);
-    List<Cut> cuts = sweep.run("checking the backup", atOnce, this::check);
+    Sweep reading = new Sweep(backup.parts().size());
+    List<Cut> cuts = reading.run("checking the backup", atOnce, at -> check(at, owners, reading));
     if (partitions.schema.hasOutbox()) {
       try {
         CommonCut.lower(source, cuts);
@@ -78,8 +85,7 @@ public final class Restorer {
         cuts.stream().map(Cut::schema).reduce(backup.schema(), Admissions::inheriting));
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed = closeAll();
-    List<Long> lastSteps =
-        sweep.run("loading", atOnce, at -> load(at, cuts.get(at).index(), closed.get(at)));
+    List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, cuts, closed.get(at)));
     sweep.run(
         "opening the partitions",
         atOnce,
@@ -116,7 +122,7 @@ public final class Restorer {
 
   private void requireUnspliced() {
     List<Integer> spliced =
-        IntStream.range(0, partitions.count).filter(source::isSpliced).boxed().toList();
+        IntStream.range(0, backup.parts().size()).filter(source::isSpliced).boxed().toList();
     if (!spliced.isEmpty()) {
       throw new Failure(
           ("the restore has ended, but partitions %s were saved after a `recover` had given up"
@@ -125,14 +131,8 @@ public final class Restorer {
     }
   }
 
-  private void requireSameShape() {
-    if (partitions.count != backup.parts().size()) {
-      throw new IllegalArgumentException(
-          ("the backup has %d partitions and this cluster has %d. Rows cannot move between"
-                  + " partitions, so create the cluster with --partitions %1$d")
-              .formatted(backup.parts().size(), partitions.count));
-    }
-    requireService(backup.schema());
+  private Share shareOf(int partition) {
+    return new Share(partitions.schema, backup.parts().size(), partitions.count, partition);
   }
 
   private void requireService(byte[] savedSchema) {
@@ -163,21 +163,38 @@ public final class Restorer {
             .formatted(partition, what, consequence));
   }
 
-  private Cut check(int partition) throws IOException {
-    SnapshotFile.Contents saved = source.read(partition, (group, key, value) -> {});
-    sweep.moved(saved.part().bytes());
+  /** With owners, each group must have one. */
+  private Cut check(int partition, @Nullable Owners owners, Sweep reading) throws IOException {
+    SnapshotFile.Contents saved =
+        source.readGroups(
+            partition,
+            group -> {
+              if (owners != null) {
+                owners.keyOf(group, partition);
+              }
+            });
+    reading.moved(saved.part().bytes());
     Cut cut = source.cut(partition, time);
     if (saved.isHalfRestored() && !cut.keepsWrites()) {
       throw Cut.withinRestore(partition);
     }
     requireService(cut.schema());
+    if (owners != null) {
+      source.forEachArchived(
+          partition,
+          (entry, arrival) -> {
+            if (entry.effect() != null && entry.index() <= cut.index()) {
+              Changes.forEachRow(entry, (group, key, value) -> owners.keyOf(group, partition));
+            }
+          });
+    }
     return cut;
   }
 
   /**
    * Sends the steps that the partition lacks, and returns the number of the last, which opens it.
    */
-  private long load(int partition, long cut, Standing standing) throws IOException {
+  private long load(int partition, List<Cut> cuts, Standing standing) throws IOException {
     if (standing.stage() != Stage.LOADING) {
       return standing.steps() - 1;
     }
@@ -190,7 +207,10 @@ public final class Restorer {
               }
               sweep.moved(bytes);
             });
-    byte[] ids = source.readThrough(partition, cut, steps);
+    Share share = shareOf(partition);
+    Division division = new Division(share, steps);
+    byte[] ids = source.readThrough(share.parent(), cuts.get(share.parent()).index(), division);
+    division.end();
     if (pausesTimers()) {
       steps.accept(Setbacks.group(), Setbacks.pauseKey(), new byte[0]);
     }

@@ -49,8 +49,8 @@ record SnapshotFile(Path path, int partition, Position position) {
   }
 
   /** Gives the name of each group, at least once. */
-  void readGroups(Consumer<byte[]> taker) throws IOException {
-    readRuns(
+  Contents readGroups(Consumer<byte[]> taker) throws IOException {
+    return readRuns(
         (group, count, bytes) -> {
           taker.accept(group);
           return (key, value) -> {};

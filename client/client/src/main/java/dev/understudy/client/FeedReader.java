@@ -7,7 +7,6 @@ import dev.understudy.service.events.StoredEvent;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,10 +45,13 @@ public final class FeedReader {
 
   private record Ready(int partition, EventPage page) {}
 
-  /** Throws {@link IllegalArgumentException} if a cursor is for another number of partitions. */
+  /**
+   * Throws {@link IllegalArgumentException} unless a cursor is for so many partitions, or for a
+   * fraction of them.
+   */
   public static void requireFits(FeedCursor cursor, int partitions) {
     int count = cursor.partitions().size();
-    if (count != 0 && count != partitions) {
+    if (count != 0 && partitions % count != 0) {
       throw new IllegalArgumentException(
           "the cursor is for %d partitions, but the cluster has %d".formatted(count, partitions));
     }
@@ -67,9 +69,10 @@ public final class FeedReader {
         watches.env.rarely("a feed reads in tiny pages")
             ? 2
             : Math.max(LEAST_PAGE_EVENTS, Math.min(EventQuery.MOST_EVENTS, HELD_EVENTS / count));
-    cursors =
-        (given.isEmpty() ? Collections.nCopies(count, Cursor.OLDEST) : given)
-            .toArray(Cursor[]::new);
+    cursors = new Cursor[count];
+    // A partition that was divided has left its whole feed to each of the new ones.
+    Arrays.setAll(
+        cursors, at -> given.isEmpty() ? Cursor.OLDEST : given.get(at / (count / given.size())));
     requests = new Watches.Request[count];
     for (int partition = 0; partition < count; partition++) {
       follow(partition);

@@ -99,7 +99,7 @@ public final class RemoteEvents<E> {
   /**
    * Follows the events of all keys.
    *
-   * @throws IllegalArgumentException if the cursor is for another number of partitions
+   * @throws IllegalArgumentException unless the partitions are a multiple of the cursor's
    */
   public Feed<E> feed(FeedCursor after) {
     return new Feed<>(this, after, true);

@@ -36,7 +36,7 @@ public record Setbacks(long putOff, long failed) {
   }
 
   /** One row takes the place of another. Null stands for none. */
-  static void onReplaced(SystemRows rows, @Nullable TimerRow old, @Nullable TimerRow next) {
+  public static void onReplaced(SystemRows rows, @Nullable TimerRow old, @Nullable TimerRow next) {
     Setbacks gone = of(old);
     Setbacks come = of(next);
     if (!gone.equals(come)) {

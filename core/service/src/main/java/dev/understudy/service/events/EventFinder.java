@@ -11,7 +11,6 @@ import dev.understudy.service.events.EventRows.FeedHead;
 import dev.understudy.service.events.EventRows.Linked;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link EventQuery} from a partition's rows. */
@@ -84,23 +83,37 @@ public final class EventFinder {
     if (after == null || verdict != Verdict.HOLDS || !head.latest().isAfter(after)) {
       return new EventPage(verdict, List.of(), head.latest());
     }
+    List<StoredEvent> events = new ArrayList<>();
+    Cursor passed = after.isAfter(head.expired()) ? after : head.expired();
+    while (events.isEmpty() && passed != null) {
+      passed = addFromFeed(feed, passed, limit, events);
+    }
+    return new EventPage(verdict, events, head.latest());
+  }
+
+  /** Returns the last event that it has looked at, or null if there was none. */
+  private @Nullable Cursor addFromFeed(
+      Rows feed, Cursor after, int limit, List<StoredEvent> events) {
     record Listed(byte[] name, byte[] key) {}
     List<Listed> listed = new ArrayList<>();
     feed.ascend(
-        EventRows.nameAfter(after.isAfter(head.expired()) ? after : head.expired()),
+        EventRows.nameAfter(after),
         EventRows.END,
         (name, key) -> listed.add(new Listed(name, key)) && listed.size() < limit);
-    List<StoredEvent> events = new ArrayList<>();
+    Cursor passed = null;
     for (Listed each : listed) {
-      byte[] row =
-          Objects.requireNonNull(groups.system(EventRows.groupOf(each.key)).get(each.name));
-      StoredEvent event = EventRows.eventIn(new String(each.key, UTF_8), each.name, row).event();
-      events.add(event);
-      if (!hasRoomAfter(event)) {
-        break;
+      passed = EventRows.cursorIn(each.name);
+      byte[] row = groups.system(EventRows.groupOf(each.key)).get(each.name);
+      // The feed of a partition that was divided still lists the keys that went elsewhere.
+      if (row != null) {
+        StoredEvent event = EventRows.eventIn(new String(each.key, UTF_8), each.name, row).event();
+        events.add(event);
+        if (!hasRoomAfter(event)) {
+          break;
+        }
       }
     }
-    return new EventPage(verdict, events, head.latest());
+    return passed;
   }
 
   private boolean hasRoomAfter(StoredEvent event) {

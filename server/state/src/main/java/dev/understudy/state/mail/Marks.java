@@ -6,8 +6,10 @@ import dev.understudy.service.SystemRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /**
  * The stamp of the last message that a partition has taken from each partition. It remembers those
@@ -54,6 +56,12 @@ public final class Marks {
       store.system(GROUP).put(OutboxTable.keyOf(unsavedSource), encode(mark));
       unsavedSource = -1;
     }
+  }
+
+  /** The keys that take the place of a mark's when each partition becomes so many. */
+  public static List<byte[]> dividedKeys(byte[] key, int factor) {
+    int first = ByteBuffer.wrap(key).getInt() * factor;
+    return IntStream.range(first, first + factor).mapToObj(OutboxTable::keyOf).toList();
   }
 
   /** The value that a row of any group has in a restored cluster. */

@@ -108,6 +108,27 @@ public final class OutboxTable {
     return before.plus(messages.size(), addedBytes);
   }
 
+  /**
+   * Adds a parcel that was addressed among fewer partitions, or as many. Each message keeps its
+   * stamp, by which its target knows whether it has been taken.
+   */
+  public void readdress(Parcel parcel, int partitions) {
+    List<Parcel.Message> messages = parcel.messages();
+    int[] targets =
+        messages.stream()
+            .mapToInt(each -> Partitioning.partitionOf(each.to(), 0, each.to().length, partitions))
+            .toArray();
+    for (int start = 0, end = 0; start < targets.length; start = end) {
+      while (end < targets.length && targets[end] == targets[start]) {
+        end++;
+      }
+      Backlog before =
+          Objects.requireNonNullElse(
+              backlogOf(targets[start]), new Backlog(targets[start], partitions, 0, 0, 0));
+      put(add(before, parcel.stamp().plus(start), messages.subList(start, end)));
+    }
+  }
+
   /** Removes those of the parcels that are still here. */
   public void remove(int target, List<Stamp> stamps, long wallMillis) {
     Backlog left = backlogOf(target);
