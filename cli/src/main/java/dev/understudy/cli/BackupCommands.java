@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -36,12 +37,20 @@ final class BackupCommands {
     @Option(
         names = "--timeout",
         paramLabel = "SECONDS",
-        description = "Give up on a partition that stands still this long. Default: 60.")
-    private int timeoutSeconds = 60;
+        description =
+            "Give up on a partition that stands still this long. Default: 60, and never for an endless archive.")
+    private @Nullable Integer timeoutSeconds;
 
     Partitions connect() {
+      return connect(Duration.ofMinutes(1));
+    }
+
+    Partitions connect(Duration byDefault) {
       return new Partitions(
-          options, Duration.ofSeconds(Ranges.require("--timeout", timeoutSeconds, 1, 86_400)));
+          options,
+          timeoutSeconds == null
+              ? byDefault
+              : Duration.ofSeconds(Ranges.require("--timeout", timeoutSeconds, 1, 86_400)));
     }
   }
 
@@ -73,6 +82,8 @@ final class BackupCommands {
         "Partitions that DIR already has unchanged are not fetched again."
       })
   static final class Backup extends Transfer {
+    private static final Duration FOREVER = ChronoUnit.CENTURIES.getDuration();
+
     @Option(
         names = "--to",
         required = true,
@@ -84,35 +95,37 @@ final class BackupCommands {
     @Option(
         names = "--resume",
         description =
-            "Finish an interrupted backup as of its own beginning, and keep all it saved.")
+            "Finish an interrupted backup as of its own beginning, or go on with its archive.")
     private boolean resume;
 
     @Option(
         names = "--archive",
-        paramLabel = "SECONDS",
+        paramLabel = "SECONDS|forever",
         description =
             "Also archive the log, from the start until this long after the last partition is saved.")
-    private @Nullable Integer archiveSeconds;
+    private @Nullable String archive;
 
     @Option(names = "--json", description = "Print the outcome as JSON.")
     private boolean json;
 
     @Override
     public Integer call() throws IOException {
-      if (resume && archiveSeconds != null) {
-        throw new IllegalArgumentException(
-            "an archive cannot be resumed: leave out --resume or --archive");
-      }
-      Duration archiving =
-          archiveSeconds == null
-              ? null
-              : Duration.ofSeconds(Ranges.require("--archive", archiveSeconds, 0, 31 * 86_400));
-      try (Partitions partitions = connect()) {
+      Duration archiving = archive == null ? null : durationOf(archive);
+      try (Partitions partitions = FOREVER.equals(archiving) ? connect(FOREVER) : connect()) {
         Saver saver = new Saver(partitions, directory, copiesAtOnce(partitions));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> print(saver.stopArchiving())));
         print(saver.save(resume, archiving));
         return 0;
       }
+    }
+
+    private static Duration durationOf(String text) {
+      if (!text.matches("forever|-?[0-9]{1,9}")) {
+        throw new IllegalArgumentException("--archive takes a number of seconds, or forever");
+      }
+      return text.equals("forever")
+          ? FOREVER
+          : Duration.ofSeconds(Ranges.require("--archive", Integer.parseInt(text), 0, 31 * 86_400));
     }
 
     private void print(Saver.@Nullable Report saved) {

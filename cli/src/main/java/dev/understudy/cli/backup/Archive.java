@@ -16,26 +16,26 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiConsumer;
 
 /** The log that follows a backup, as far as it was last synced. Opening it checks all of that. */
 final class Archive {
   static final Codec<Run> RUN = Records.codec(Run.class);
   static final Codec<Arrival> ARRIVAL = Records.codec(Arrival.class);
+  private static final Codec<Manifest.Part> PART = Records.codec(Manifest.Part.class);
   static final Codec<End> END = Records.codec(End.class);
 
   private static final Arrival UNKNOWN = new Arrival(Long.MIN_VALUE, Long.MAX_VALUE, new byte[0]);
 
   final End end;
   private final Path file;
-  private final Map<Integer, List<Place>> places = new HashMap<>();
-  private final List<Lineage> lineages;
+  private final List<List<Leg>> legs = new ArrayList<>();
 
-  /** A block of the archive. From format 2 on, an {@link Arrival} follows it in the block. */
+  /**
+   * A block of the archive. From format 2 on, an {@link Arrival} follows it in the block. From
+   * format 3 on, one without entries begins a {@link Leg}, whose saved state comes last.
+   */
   record Run(int partition, Entries entries) {}
 
   /**
@@ -54,11 +54,12 @@ final class Archive {
    */
   record End(long bytes, long throughMillis) {}
 
-  private record Place(long offset, long lastIndex, Arrival arrival) {}
-
   Archive(BackupDirectory directory, Manifest backup) throws IOException {
     file = directory.archive(backup);
-    lineages = backup.starts().stream().map(Lineage::new).toList();
+    for (int at = 0; at < backup.parts().size(); at++) {
+      legs.add(
+          new ArrayList<>(List.of(new Leg(backup.parts().get(at), backup.starts().get(at), null))));
+    }
     Path endFile = directory.archiveEnd(backup);
     try (InputStream in = open(endFile)) {
       end = END.fromBytes(next(in, endFile));
@@ -71,7 +72,13 @@ final class Archive {
         Run run = RUN.decode(fields);
         Arrival arrival = fields.remaining() == 0 ? UNKNOWN : ARRIVAL.decode(fields);
         schema = arrival.schema.length == 0 ? schema : arrival.schema;
-        add(run, offset, new Arrival(arrival.afterMillis, arrival.byMillis, schema));
+        Arrival whole = new Arrival(arrival.afterMillis, arrival.byMillis, schema);
+        if (run.entries.count() == 0) {
+          Manifest.Part saved = PART.decode(fields);
+          legs.get(run.partition).add(new Leg(saved, saved.position(), whole));
+        } else {
+          add(run, offset, whole);
+        }
         offset += Blocks.HEADER_BYTES + block.length;
       }
     }
@@ -90,57 +97,66 @@ final class Archive {
   }
 
   private void add(Run run, long offset, Arrival arrival) {
-    long before = lastIndex(run.partition);
+    Leg leg = lastLeg(run.partition);
+    long before = leg.gap == null ? leg.lastIndex() : leg.lineage.last().index();
     if (before > 0 && run.entries.firstIndex() != before + 1) {
       throw new SnapshotFile.Damaged(
           file, "partition " + run.partition + " has a gap after entry " + before);
     }
-    places
-        .computeIfAbsent(run.partition, absent -> new ArrayList<>())
-        .add(new Place(offset, run.entries.lastIndex(), arrival));
-    lineage(run.partition).add(run.entries);
+    leg.places.add(new Leg.Place(offset, run.entries.lastIndex(), arrival));
+    leg.lineage.add(run.entries);
   }
 
   static byte[] block(Run run, Arrival arrival) {
-    Encoder out = new Encoder(run.entries.weightBytes());
-    RUN.encode(run, out);
-    ARRIVAL.encode(arrival, out);
+    return encoded(run, arrival).toBytes();
+  }
+
+  /** The block that begins a leg. */
+  static byte[] block(int partition, Manifest.Part saved, Arrival gap) {
+    Encoder out = encoded(new Run(partition, new Entries(0, 0, 0, new byte[0])), gap);
+    PART.encode(saved, out);
     return out.toBytes();
   }
 
-  Lineage lineage(int partition) {
-    return lineages.get(partition);
+  private static Encoder encoded(Run run, Arrival arrival) {
+    Encoder out = new Encoder(run.entries.weightBytes());
+    RUN.encode(run, out);
+    ARRIVAL.encode(arrival, out);
+    return out;
   }
 
-  /** Gives all of a partition's entries in order. */
-  void forEach(int partition, BiConsumer<Entry, Arrival> taker) throws IOException {
-    for (Place place : places.getOrDefault(partition, List.of())) {
-      read(place).forEach(entry -> taker.accept(entry, place.arrival));
+  List<Leg> legs(int partition) {
+    return legs.get(partition);
+  }
+
+  Leg lastLeg(int partition) {
+    return legs(partition).get(legs(partition).size() - 1);
+  }
+
+  /** Gives all of a leg's entries in order. */
+  void forEach(Leg leg, BiConsumer<Entry, Arrival> taker) throws IOException {
+    for (Leg.Place place : leg.places) {
+      read(place).forEach(entry -> taker.accept(entry, place.arrival()));
     }
-  }
-
-  /** 0 if it has no entry of that partition. */
-  long lastIndex(int partition) {
-    List<Place> held = places.getOrDefault(partition, List.of());
-    return held.isEmpty() ? 0 : held.get(held.size() - 1).lastIndex;
   }
 
   /**
    * Some entries from an index on, which is at most the last. If it is too early, from the first.
    */
-  List<Entry> readFrom(int partition, long index) throws IOException {
-    List<Place> held = Objects.requireNonNull(places.get(partition));
+  List<Entry> readFrom(Leg leg, long index) throws IOException {
     int found =
         Collections.binarySearch(
-            held, new Place(0, index, UNKNOWN), Comparator.comparingLong(Place::lastIndex));
-    return read(held.get(found < 0 ? -found - 1 : found)).stream()
+            leg.places,
+            new Leg.Place(0, index, UNKNOWN),
+            Comparator.comparingLong(Leg.Place::lastIndex));
+    return read(leg.places.get(found < 0 ? -found - 1 : found)).stream()
         .filter(entry -> entry.index() >= index)
         .toList();
   }
 
-  private List<Entry> read(Place place) throws IOException {
+  private List<Entry> read(Leg.Place place) throws IOException {
     try (InputStream in = open(file)) {
-      in.skipNBytes(place.offset);
+      in.skipNBytes(place.offset());
       return LogMessage.entriesOf(RUN.fromBytes(next(in, file)).entries);
     }
   }

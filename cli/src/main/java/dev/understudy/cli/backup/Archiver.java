@@ -12,8 +12,10 @@ import dev.understudy.runtime.DurableFiles;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.reach.Whereabouts;
 import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -21,16 +23,22 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the partitions' logs to an archive, from where a backup began. */
@@ -42,8 +50,10 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private final Path endFile;
   private final FileOutputStream out;
   private final RealEnvironment env;
-  private final ExecutorService locators = Executors.newFixedThreadPool(4);
+  private final Mender mender;
+  private final Queue<Gap> gaps = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> syncing;
+  private final AtomicLong lastGapEndMillis = new AtomicLong();
   private volatile Archive.End synced;
   private volatile @Nullable RuntimeException failure;
   private volatile boolean hasForked;
@@ -54,25 +64,57 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private final boolean[] located;
   private final List<Lineage> lineages;
   private final Map<Integer, Position> saved = new HashMap<>();
-  private byte[] schema;
+  private final Whereabouts whereabouts;
+  private final ObjIntConsumer<Position> tail;
+  private byte[] schema = {};
   private long bytes;
 
-  Archiver(Partitions partitions, BackupDirectory directory, Manifest plan) throws IOException {
+  /** No member of a partition has the entries after that position any more. */
+  record Gap(int partition, Position last) {}
+
+  /**
+   * Saves those partitions anew, and tells of each with {@link #onSavedAgain}. It may take long.
+   */
+  @FunctionalInterface
+  interface Mender {
+    void mend(List<Gap> gaps, Archiver archiver);
+  }
+
+  /** Goes on from where an earlier one was last synced, if there is one. */
+  Archiver(
+      Partitions partitions,
+      BackupDirectory directory,
+      Manifest plan,
+      @Nullable Archive earlier,
+      Mender mender)
+      throws IOException {
     this.partitions = partitions;
+    this.mender = mender;
     endFile = directory.archiveEnd(plan);
-    out = new FileOutputStream(directory.archive(plan).toFile());
-    synced = new Archive.End(0, Instant.parse(plan.began()).toEpochMilli());
+    synced =
+        earlier == null
+            ? new Archive.End(0, Instant.parse(plan.began()).toEpochMilli())
+            : earlier.end;
+    bytes = synced.bytes();
+    out = new FileOutputStream(directory.archive(plan).toFile(), true);
+    out.getChannel().truncate(bytes);
     writeEnd(synced);
     throughMillis = new long[partitions.count];
-    lineages = plan.starts().stream().map(Lineage::new).toList();
-    schema = plan.schema();
+    List<Position> starts =
+        earlier == null
+            ? plan.starts()
+            : IntStream.range(0, partitions.count)
+                .mapToObj(at -> earlier.lastLeg(at).lineage.last())
+                .toList();
+    lineages = new ArrayList<>(starts.stream().map(Lineage::new).toList());
     located = new boolean[partitions.count];
     Arrays.fill(throughMillis, synced.throughMillis());
     env =
         RealEnvironment.start(
             RuntimeOptions.client("archiver", partitions.security, Halt::process));
     Switchboard switchboard = new Switchboard(env, partitions.cluster, Member.NOBODY);
-    env.execute(() -> LogTail.start(env, switchboard, plan.starts(), this));
+    whereabouts = env.call(() -> new Whereabouts(env, switchboard, partitions.managers)).join();
+    tail = env.call(() -> LogTail.start(env, switchboard, starts, this)).join();
     syncing = Waiting.inBackground("archive-sync", this::keepSyncing);
   }
 
@@ -83,6 +125,28 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
           saved.put(partition, position);
           compare(partition);
         });
+  }
+
+  /** Begins a new leg from a state that is synced, and that was saved before it was traced. */
+  void onSavedAgain(int partition, Manifest.Part part, LogMessage.Traced traced) {
+    env.execute(
+        () -> {
+          long byMillis = Math.max(env.wallMillis(), traced.wallMillis() + Cut.SKEW_MILLIS);
+          append(Archive.block(partition, part, arrival(partition, byMillis, traced.schema())));
+          lineages.set(partition, new Lineage(part.position()));
+          saved.remove(partition);
+          lastGapEndMillis.accumulateAndGet(byMillis, Math::max);
+          tail.accept(part.position(), partition);
+        });
+  }
+
+  /** Returns whether there were any. */
+  private boolean mendGaps() {
+    List<Gap> found = Stream.generate(gaps::poll).takeWhile(Objects::nonNull).toList();
+    if (!found.isEmpty()) {
+      mender.mend(found, this);
+    }
+    return !found.isEmpty();
   }
 
   private void compare(int partition) {
@@ -101,7 +165,9 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   boolean joinsSaved() {
     long deadline = System.nanoTime() + partitions.patience.toNanos();
     while (!env.call(this::agreesWithSaved).join()) {
-      if (failure != null || System.nanoTime() > deadline) {
+      if (failure == null && mendGaps()) {
+        deadline = System.nanoTime() + partitions.patience.toNanos();
+      } else if (failure != null || System.nanoTime() > deadline) {
         return false;
       }
       Waiting.millis(SYNC_MILLIS);
@@ -138,9 +204,11 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     long untilMillis = System.currentTimeMillis() + lasting.toMillis();
     ProgressLine line = new ProgressLine();
     long movedNanos = System.nanoTime();
-    for (long seenMillis = 0; synced.throughMillis() < untilMillis; Waiting.millis(SYNC_MILLIS)) {
+    for (long seenMillis = 0;
+        synced.throughMillis() < Math.max(untilMillis, lastGapEndMillis.get());
+        Waiting.millis(SYNC_MILLIS)) {
       Archive.End end = synced;
-      if (end.throughMillis() != seenMillis) {
+      if ((failure == null && mendGaps()) || end.throughMillis() != seenMillis) {
         seenMillis = end.throughMillis();
         movedNanos = System.nanoTime();
       }
@@ -199,29 +267,33 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   public void locate(int partition, Consumer<List<Address>> then) {
     boolean again = located[partition];
     located[partition] = true;
-    locators.execute(
-        () -> {
-          List<Address> members = partitions.route(partition, again).members();
-          env.execute(() -> then.accept(members));
-        });
+    if (again) {
+      whereabouts.lookUp(partition, then);
+    } else {
+      whereabouts.whenLoaded(() -> then.accept(whereabouts.known(partition)));
+    }
   }
 
-  /** After a failed write, the end stays where it was. */
   @Override
   public void onEntries(int partition, Entries run, byte[] covering) {
     if (failure == null) {
       lineages.get(partition).add(run);
       compare(partition);
     }
+    append(
+        Archive.block(
+            new Archive.Run(partition, run), arrival(partition, env.wallMillis(), covering)));
+  }
+
+  private Archive.Arrival arrival(int partition, long byMillis, byte[] covering) {
     byte[] before = schema;
     schema = covering;
-    byte[] block =
-        Archive.block(
-            new Archive.Run(partition, run),
-            new Archive.Arrival(
-                throughMillis[partition],
-                env.wallMillis(),
-                Arrays.equals(before, schema) ? new byte[0] : schema));
+    return new Archive.Arrival(
+        throughMillis[partition], byMillis, Arrays.equals(before, schema) ? new byte[0] : schema);
+  }
+
+  /** After a failed write, the end stays where it was. */
+  private void append(byte[] block) {
     try {
       if (failure == null) {
         Blocks.append(out, block, block.length);
@@ -241,13 +313,12 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
 
   @Override
   public void onBroken(int partition, LogTail.Break cause) {
-    String why =
-        switch (cause) {
-          case TRIMMED -> " has dropped entries that were not yet archived";
-          case FORKED -> " has given up entries, as after `recover`";
-        };
-    hasForked |= cause == LogTail.Break.FORKED;
-    failure = new Failure("partition " + partition + why);
+    if (cause == LogTail.Break.TRIMMED) {
+      gaps.add(new Gap(partition, lineages.get(partition).last()));
+    } else {
+      hasForked = true;
+      failure = new Failure("partition " + partition + " has given up entries, as after `recover`");
+    }
   }
 
   @Override
@@ -257,7 +328,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
       syncing.join();
     } finally {
       env.close();
-      locators.shutdownNow();
+
       out.close();
     }
   }

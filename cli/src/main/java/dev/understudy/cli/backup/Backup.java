@@ -26,6 +26,9 @@ public final class Backup implements AutoCloseable {
   private final @Nullable Archive archive;
   private final DirectoryLock lock;
 
+  /** Of each partition, the last leg that has begun by this time is used. */
+  private long legsMillis = Long.MAX_VALUE;
+
   public Backup(Path from) throws IOException {
     directory = new BackupDirectory(from);
     if (!Files.exists(directory.finished())) {
@@ -43,6 +46,61 @@ public final class Backup implements AutoCloseable {
     }
     lock = taken;
     archive = manifest.archived() ? new Archive(directory, manifest) : null;
+  }
+
+  /**
+   * Chooses the legs from which to restore through a time, or else as much as it can.
+   *
+   * @param areTied whether partitions depend on each other, so that all need legs of one moment
+   */
+  void aimAt(@Nullable Instant at, boolean areTied) {
+    if (at == null && !areTied) {
+      return;
+    }
+    long millis = at == null ? through().toEpochMilli() : at.toEpochMilli();
+    for (Archive.Arrival gap = gapAround(millis); gap != null; gap = gapAround(millis)) {
+      if (at != null) {
+        throw new IllegalArgumentException(
+            "the archive had fallen behind, and lacks some of the log from %s to %s. Choose another time"
+                .formatted(
+                    Instant.ofEpochMilli(gap.afterMillis()), Instant.ofEpochMilli(gap.byMillis())));
+      }
+      millis = gap.afterMillis();
+    }
+    legsMillis = millis;
+  }
+
+  private Archive.@Nullable Arrival gapAround(long millis) {
+    for (int partition = 0; archive != null && partition < manifest.parts().size(); partition++) {
+      for (Leg leg : archive.legs(partition)) {
+        if (leg.gap != null && leg.gap.afterMillis() < millis && !leg.hasBegunBy(millis)) {
+          return leg.gap;
+        }
+      }
+    }
+    return null;
+  }
+
+  private Leg leg(int partition) {
+    if (archive == null) {
+      Manifest.Part saved = manifest.parts().get(partition);
+      return new Leg(saved, saved.position(), null);
+    }
+    return archive.legs(partition).stream()
+        .filter(leg -> leg.hasBegunBy(legsMillis))
+        .reduce((earlier, later) -> later)
+        .orElseThrow();
+  }
+
+  /** The legs that are used have every write that was acknowledged before this time. */
+  long usedThroughMillis() {
+    return Math.min(legsMillis, through().toEpochMilli());
+  }
+
+  /** What a service must be able to run, to read a partition as it was saved. */
+  byte[] savedSchema(int partition) {
+    Archive.Arrival gap = leg(partition).gap;
+    return gap == null ? manifest.schema() : Manifest.newerSchema(manifest.schema(), gap.schema());
   }
 
   private static Object identityOf(Path file) throws IOException {
@@ -81,7 +139,7 @@ public final class Backup implements AutoCloseable {
       throw new IllegalArgumentException(
           "the backup has partitions 0 to " + (manifest.parts().size() - 1));
     }
-    return manifest.parts().get(partition).position();
+    return leg(partition).saved.position();
   }
 
   SnapshotFile file(int partition) {
@@ -101,7 +159,7 @@ public final class Backup implements AutoCloseable {
   }
 
   private SnapshotFile.Contents listed(int partition, SnapshotFile.Contents contents) {
-    if (!contents.part().equals(manifest.parts().get(partition))) {
+    if (!contents.part().equals(leg(partition).saved)) {
       throw new SnapshotFile.Damaged(
           file(partition).path(), "it is not the file that the manifest lists");
     }
@@ -117,26 +175,24 @@ public final class Backup implements AutoCloseable {
   }
 
   public long lastIndex(int partition) {
-    boolean goesOn = archive != null && !isSpliced(partition);
     return Math.max(
-        position(partition).index(),
-        goesOn ? Objects.requireNonNull(archive).lastIndex(partition) : 0);
+        position(partition).index(), isSpliced(partition) ? 0 : leg(partition).lastIndex());
   }
 
   /** Format 1 let a partition be saved from another history than its archive's. */
   boolean isSpliced(int partition) {
-    return archive != null && archive.lineage(partition).contradicts(position(partition));
+    return archive != null && leg(partition).lineage.contradicts(position(partition));
   }
 
   void forEachArchived(int partition, BiConsumer<Entry, Archive.Arrival> taker) throws IOException {
     if (archive != null && !isSpliced(partition)) {
-      archive.forEach(partition, taker);
+      archive.forEach(leg(partition), taker);
     }
   }
 
   /** Some archived entries from an index on. */
   public List<Entry> readFrom(int partition, long index) throws IOException {
-    return Objects.requireNonNull(archive).readFrom(partition, index);
+    return Objects.requireNonNull(archive).readFrom(leg(partition), index);
   }
 
   /** Where a restore through that time stops. Without a time, it takes all. */
@@ -149,7 +205,7 @@ public final class Backup implements AutoCloseable {
       throw new IllegalArgumentException(
           "--at must be from %s to %s, where the archive ends"
               .formatted(manifest.began(), through()));
-    } else if (archive.lineage(partition).last().index() < position(partition).index()) {
+    } else if (leg(partition).lineage.last().index() < position(partition).index()) {
       throw Cut.savedTooLate(partition, at.toEpochMilli());
     }
     return new Cut(this, partition, at);

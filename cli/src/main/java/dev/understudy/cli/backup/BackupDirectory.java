@@ -1,9 +1,11 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.runtime.DurableFiles;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +47,19 @@ record BackupDirectory(Path path) {
           Files.delete(file);
         }
       }
+    }
+  }
+
+  /**
+   * Replaces a file that has other links by a copy, since another generation may need all of it.
+   */
+  void unshare(Path file) throws IOException {
+    if ((Integer) Files.getAttribute(Backup.requirePresent(file), "unix:nlink") > 1) {
+      Path copy =
+          Files.copy(file, incoming().resolve("archive"), StandardCopyOption.REPLACE_EXISTING);
+      DurableFiles.sync(copy);
+      Files.move(copy, file, StandardCopyOption.ATOMIC_MOVE);
+      DurableFiles.sync(path);
     }
   }
 

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cut {
   /** Two primaries' times differ by less, unless a clock is wrong. */
-  private static final long SKEW_MILLIS = 1000;
+  static final long SKEW_MILLIS = 1000;
 
   /** The same for the cluster's clock and the archiving machine's. */
   private static final long FOREIGN_SKEW_MILLIS = 60_000;
@@ -36,8 +36,8 @@ final class Cut {
     savedIndex = backup.position(partition).index();
     atMillis = at == null ? Long.MAX_VALUE : at.toEpochMilli();
     index = savedIndex;
-    throughMillis = Math.min(atMillis, backup.through().toEpochMilli());
-    schema = backup.manifest.schema();
+    throughMillis = Math.min(atMillis, backup.usedThroughMillis());
+    schema = backup.savedSchema(partition);
     backup.forEachArchived(partition, this::take);
     if (isWithinRestore) {
       throw withinRestore(partition);

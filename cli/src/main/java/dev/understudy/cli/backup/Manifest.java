@@ -24,7 +24,7 @@ import java.util.List;
 record Manifest(
     String cluster, String began, byte[] schema, List<Part> parts, List<Position> starts) {
   /** It also fixes how {@link Steps} cuts a file, on which a resumed restore relies. */
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /**
    * A partition's file. The size and the checksum are 0 and empty while the backup is under way.

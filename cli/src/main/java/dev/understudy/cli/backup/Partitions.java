@@ -47,6 +47,7 @@ public final class Partitions implements AutoCloseable {
   public final int nodes;
   public final Schema schema;
   final Security security;
+  final List<Address> managers;
 
   /** How long a partition may make no progress. */
   final Duration patience;
@@ -71,6 +72,7 @@ public final class Partitions implements AutoCloseable {
   public Partitions(ClusterOptions options, Duration patience) {
     this.patience = patience;
     security = options.security(Rights.OPERATOR);
+    managers = options.managers();
     operations = options.operations();
     OperatorMessage.Status status = operations.status();
     if (status.partitions() == 0) {

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a directory holds when a backup into it begins, and the rules for replacing that. */
@@ -22,11 +23,14 @@ final class Predecessor {
   /** Read first, since a new archive would fall behind while a long one is gone through. */
   private final List<Position> ends;
 
+  /** The saved states of its archive's legs. */
+  private final List<Path> legFiles = new ArrayList<>();
+
   /** Refuses a directory that this cluster's backup must not go into now. */
   Predecessor(Partitions partitions, BackupDirectory directory) throws IOException {
     this.partitions = partitions;
     this.directory = directory;
-    requireSameCluster();
+    requireSameCluster(partitions, directory);
     finished =
         DurableFiles.exists(directory.finished()) ? Manifest.read(directory.finished()) : null;
     if (finished != null) {
@@ -52,7 +56,8 @@ final class Predecessor {
   /**
    * A position names a state only within its cluster, and a new cluster must not replace a backup.
    */
-  private void requireSameCluster() throws IOException {
+  static void requireSameCluster(Partitions partitions, BackupDirectory directory)
+      throws IOException {
     List<Path> manifests =
         List.of(directory.finished(), directory.unfinished()).stream()
             .filter(DurableFiles::exists)
@@ -82,7 +87,10 @@ final class Predecessor {
       return IntStream.range(0, saved.size())
           .mapToObj(
               at -> {
-                Position archived = archive.lineage(at).last();
+                archive
+                    .legs(at)
+                    .forEach(leg -> legFiles.add(directory.file(at, leg.saved.position()).path()));
+                Position archived = archive.lastLeg(at).lineage.last();
                 return archived.index() > saved.get(at).index() ? archived : saved.get(at);
               })
           .toList();
@@ -105,7 +113,9 @@ final class Predecessor {
 
   /** Without this, what failed runs have left would keep a full disk full. */
   void deleteLeftovers(List<SnapshotFile> wanted) throws IOException {
-    deleteAllBut(finished, wanted);
+    deleteAllBut(
+        finished,
+        Stream.concat(wanted.stream().map(SnapshotFile::path), legFiles.stream()).toList());
   }
 
   /** Makes a backup the directory's own. It waits for a restore that has begun meanwhile. */
@@ -137,8 +147,8 @@ final class Predecessor {
             .formatted(directory.path(), consequence));
   }
 
-  private void deleteAllBut(@Nullable Manifest backup, List<SnapshotFile> more) throws IOException {
-    List<Path> kept = new ArrayList<>(more.stream().map(SnapshotFile::path).toList());
+  private void deleteAllBut(@Nullable Manifest backup, List<Path> more) throws IOException {
+    List<Path> kept = new ArrayList<>(more);
     if (backup != null) {
       kept.addAll(List.of(directory.archive(backup), directory.archiveEnd(backup)));
       for (int partition = 0; partition < backup.parts().size(); partition++) {

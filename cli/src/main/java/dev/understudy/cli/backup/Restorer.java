@@ -68,6 +68,7 @@ public final class Restorer {
     List<Standing> found =
         sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::standing);
     requireEmpty(found);
+    source.aimAt(time, partitions.schema.hasOutbox());
     Sweep reading = new Sweep(backup.parts().size());
     List<Cut> cuts = reading.run("checking the backup", atOnce, at -> check(at, owners, reading));
     if (partitions.schema.hasOutbox()) {

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -49,17 +50,72 @@ public final class Saver {
   /**
    * Saves every partition.
    *
-   * @param resume whether to finish an interrupted backup as of its own beginning, if there is one
+   * @param resume whether to finish an interrupted backup as of its own beginning, if there is one.
+   *     One with an archive goes on with that, or starts over if it had not saved every partition.
    * @param archiving for how long to go on archiving the log afterwards, if at all
    */
   public Report save(boolean resume, @Nullable Duration archiving) throws IOException {
-    if (!partitions.schema.hasOutbox()) {
-      return saveAs(resume, archiving);
-    } else if (resume) {
-      throw new IllegalArgumentException(
-          "a service with an outbox is saved with an archive, which cannot be resumed: leave out --resume");
+    if (archiving == null && !partitions.schema.hasOutbox()) {
+      return saveAs(resume, null);
     }
-    return saveAs(false, archiving == null ? Duration.ZERO : archiving);
+    Duration lasting = Objects.requireNonNullElse(archiving, Duration.ZERO);
+    boolean hasArchive =
+        resume
+            && DurableFiles.exists(directory.finished())
+            && !DurableFiles.exists(directory.unfinished())
+            && Manifest.read(directory.finished()).archived();
+    return hasArchive ? resumeArchive(lasting) : saveAs(false, lasting);
+  }
+
+  private Report resumeArchive(Duration lasting) throws IOException {
+    DurableFiles.createDirectories(directory.incoming());
+    try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
+      Predecessor.requireSameCluster(partitions, directory);
+      Manifest backup = Manifest.read(directory.finished());
+      kept.set(partitions.count);
+      directory.unshare(directory.archive(backup));
+      try (Archiver archiver =
+          new Archiver(
+              partitions, directory, backup, new Archive(directory, backup), menderWith(fetcher))) {
+        return goOnArchiving(backup, archiver, lasting);
+      } finally {
+        ending = null;
+      }
+    }
+  }
+
+  private Report goOnArchiving(Manifest backup, Archiver archiver, Duration lasting) {
+    ending = () -> report(backup, archiver.stop().toString());
+    System.err.println("The archive goes on.");
+    return report(backup, archiver.follow(lasting).toString());
+  }
+
+  private Archiver.Mender menderWith(Fetcher fetcher) {
+    return (gaps, archiver) -> {
+      System.err.printf(
+          "The archive has fallen behind the logs of %d partitions, which are saved again.%n",
+          gaps.size());
+      new Sweep(gaps.size())
+          .run("saving again", atOnce, at -> saveAgain(fetcher, gaps.get(at), archiver));
+    };
+  }
+
+  private Manifest.Part saveAgain(Fetcher fetcher, Archiver.Gap gap, Archiver archiver)
+      throws IOException {
+    int partition = gap.partition();
+    requireHeld(partition, gap.last());
+    SnapshotFile draft =
+        fetcher.fetch(
+            partition,
+            partitions.end(partition),
+            position -> requireHeld(partition, position),
+            () -> {});
+    SnapshotFile twin = directory.file(partition, draft.position());
+    // An earlier leg may list that very file, and another replica's bytes would differ.
+    Manifest.Part part = DurableFiles.exists(twin.path()) ? twin.check().part() : putInPlace(draft);
+    DurableFiles.sync(directory.path());
+    archiver.onSavedAgain(partition, part, requireHeld(partition, gap.last()));
+    return part;
   }
 
   private Report saveAs(boolean resume, @Nullable Duration archiving) throws IOException {
@@ -74,7 +130,9 @@ public final class Saver {
       predecessor.deleteLeftovers(usable);
       plan.write(directory.unfinished());
       try (Archiver archiver =
-          archiving == null ? null : new Archiver(partitions, directory, plan)) {
+          archiving == null
+              ? null
+              : new Archiver(partitions, directory, plan, null, menderWith(fetcher))) {
         Manifest backup = saveAll(fetcher, plan, usable, archiver);
         if (Schema.decode(backup.schema()).hasOutbox()) {
           awaitCommonMoment(backup.archived() ? archiver : null);
@@ -88,12 +146,9 @@ public final class Saver {
                       + " without it, with every write from before %s.")
                   .formatted(archiver.trouble(), backup.began()));
         }
-        ending = () -> report(backup, archiver.stop().toString());
         System.err.println(
-            "The partitions were saved by "
-                + Instant.now().truncatedTo(ChronoUnit.MILLIS)
-                + ". The archive goes on.");
-        return report(backup, archiver.follow(archiving).toString());
+            "The partitions were saved by " + Instant.now().truncatedTo(ChronoUnit.MILLIS) + ".");
+        return goOnArchiving(backup, archiver, archiving);
       } finally {
         ending = null;
       }
@@ -165,7 +220,7 @@ public final class Saver {
   }
 
   /** It also learns of an upgrade, whose rows the position may have. */
-  private void requireHeld(int partition, Position position) {
+  private LogMessage.Traced requireHeld(int partition, Position position) {
     LogMessage.Traced traced = partitions.trace(partition, position);
     if (!traced.holds()) {
       throw forked("partition " + partition);
@@ -173,6 +228,7 @@ public final class Saver {
     synchronized (this) {
       schema = Manifest.newerSchema(schema, traced.schema());
     }
+    return traced;
   }
 
   private Manifest plan(boolean archived) {
@@ -218,8 +274,12 @@ public final class Saver {
       throws IOException {
     // A history that has lost that position might never get as far again.
     requireHeld(partition, end);
-    SnapshotFile draft =
-        fetcher.fetch(partition, end, position -> requireHeld(partition, position), watchdog);
+    return putInPlace(
+        fetcher.fetch(partition, end, position -> requireHeld(partition, position), watchdog));
+  }
+
+  private Manifest.Part putInPlace(SnapshotFile draft) throws IOException {
+    int partition = draft.partition();
     SnapshotFile.Contents contents = draft.check();
     if (contents.isHalfRestored()) {
       throw Partitions.beingRestored(partition);

@@ -43,6 +43,8 @@ final class Partition implements PartitionLog {
   private long checkpointedIndex;
 
   private long retainedAfter = Long.MAX_VALUE;
+  private long heldAfter = Long.MAX_VALUE;
+  private long heldInCacheAfter = Long.MAX_VALUE;
 
   /** Counts truncations and resets, which overtake work on the entries they drop. */
   int cuts;
@@ -232,7 +234,7 @@ final class Partition implements PartitionLog {
   @Override
   public void uncacheThrough(long index) {
     uncachedIndex = Math.min(Math.max(uncachedIndex, index), lastIndex());
-    evictThrough(uncachedIndex);
+    evictUnneeded();
   }
 
   @Override
@@ -286,6 +288,13 @@ final class Partition implements PartitionLog {
   @Override
   public void retainAfter(long index) {
     retainedAfter = index;
+  }
+
+  @Override
+  public void holdForReaders(long index, long cachedAfter) {
+    heldAfter = index;
+    heldInCacheAfter = cachedAfter;
+    evictUnneeded();
   }
 
   @Override
@@ -389,7 +398,7 @@ final class Partition implements PartitionLog {
 
   /** The base may rise to this index without costing an absent member anything either. */
   long unneededIndex() {
-    return Math.max(baseIndex(), Math.min(checkpointedIndex(), retainedAfter));
+    return Math.max(baseIndex(), Math.min(checkpointedIndex(), Math.min(retainedAfter, heldAfter)));
   }
 
   /** The caller sees to it that the new base becomes durable. */
@@ -473,7 +482,7 @@ final class Partition implements PartitionLog {
     storedIndex = writtenIndex;
     resetWriting = false;
     noteWriting = false;
-    evictThrough(uncachedIndex);
+    evictUnneeded();
   }
 
   /** Makes the changes of a failed batch wait again. The next batch has a manifest. */
@@ -504,6 +513,10 @@ final class Partition implements PartitionLog {
   private void reshape() {
     reshaped = true;
     log.writer.onChange(this, 0);
+  }
+
+  private void evictUnneeded() {
+    evictThrough(Math.min(uncachedIndex, heldInCacheAfter));
   }
 
   private void evictThrough(long index) {

@@ -99,6 +99,12 @@ public interface PartitionLog {
   void retainAfter(long index);
 
   /**
+   * The same for readers from outside the cluster. The entries after the second index also stay in
+   * memory, while the cache has room.
+   */
+  void holdForReaders(long index, long cachedAfter);
+
+  /**
    * Whether entries that were once durable may be missing. What remains is still a true prefix. The
    * flag survives restarts until it is cleared.
    */

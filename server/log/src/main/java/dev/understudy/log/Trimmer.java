@@ -64,6 +64,7 @@ final class Trimmer {
   void makeRoom() {
     if (log.segments.count() > 1 && leavesTail()) {
       log.all().forEach(partition -> partition.retainAfter(Long.MAX_VALUE));
+      log.all().forEach(partition -> partition.holdForReaders(Long.MAX_VALUE, Long.MAX_VALUE));
       log.segments.keepNoSurplus();
       // Writes are using up the room that the manifest needs.
       reviewAfter(0);

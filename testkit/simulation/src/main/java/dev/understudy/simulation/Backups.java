@@ -21,9 +21,11 @@ import dev.understudy.state.snapshot.Identity;
 import dev.understudy.state.snapshot.SnapshotReader;
 import dev.understudy.workload.scenario.Fleet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +44,9 @@ final class Backups implements LogTail.Listener, Snapshots {
   private final Environment env;
   private final Switchboard switchboard;
   private final Copies copies;
+  private final BitSet trimmed = new BitSet();
+  private final long[] lastIndexes;
+  private ObjIntConsumer<Position> tail = (after, partition) -> {};
 
   /** The world's thread writes it between windows. */
   private final List<List<Address>> members = new ArrayList<>();
@@ -51,6 +56,7 @@ final class Backups implements LogTail.Listener, Snapshots {
     this.check = check;
     partitions = fleet.partitions();
     members.addAll(Collections.nCopies(partitions, List.of()));
+    lastIndexes = new long[partitions];
     machine = world.add("archiver");
     env = machine.start();
     switchboard = new Switchboard(env, 0, Member.NOBODY);
@@ -63,19 +69,46 @@ final class Backups implements LogTail.Listener, Snapshots {
     env.schedule(
         0,
         () ->
-            LogTail.start(env, switchboard, Collections.nCopies(partitions, Position.EMPTY), this));
+            tail =
+                LogTail.start(
+                    env, switchboard, Collections.nCopies(partitions, Position.EMPTY), this));
     env.schedule(PERIOD_NANOS, this::backUp);
   }
 
   private void backUp() {
-    int partition = env.random().nextInt(partitions);
+    copy(env.random().nextInt(partitions), () -> env.schedule(PERIOD_NANOS, this::backUp));
+  }
+
+  private void copy(int partition, Runnable then) {
     Supplier<List<Address>> sources =
         () -> {
+          if (trimmed.get(partition)) {
+            locate(partition, found -> {});
+          }
           List<Address> primaryLast = new ArrayList<>(members.get(partition));
           Collections.reverse(primaryLast);
           return primaryLast;
         };
-    copies.receive(partition, 1, sources, false, () -> env.schedule(PERIOD_NANOS, this::backUp));
+    copies.receive(partition, 1, sources, false, then);
+  }
+
+  /** A copy that was under way already may be from before the last archived entry. */
+  private void onCopied(int partition, Position position) {
+    if (trimmed.get(partition) && position.index() >= lastIndexes[partition]) {
+      env.reached("an archive goes on from a new copy");
+      trimmed.clear(partition);
+      lastIndexes[partition] = position.index();
+      machine.tell(() -> check.onGap(partition, position.index()));
+      tail.accept(position, partition);
+    } else {
+      env.schedule(0, () -> copyIfTrimmed(partition));
+    }
+  }
+
+  private void copyIfTrimmed(int partition) {
+    if (trimmed.get(partition) && !copies.isReceiving(partition)) {
+      copy(partition, () -> {});
+    }
   }
 
   @Override
@@ -94,6 +127,7 @@ final class Backups implements LogTail.Listener, Snapshots {
 
   @Override
   public void onEntries(int partition, Entries run, byte[] schema) {
+    lastIndexes[partition] = run.lastIndex();
     machine.tell(() -> check.onArchived(partition, run));
   }
 
@@ -108,6 +142,8 @@ final class Backups implements LogTail.Listener, Snapshots {
     env.reached(
         cause == LogTail.Break.TRIMMED ? "an archive breaks off" : "an archive meets a recovery");
     machine.tell(() -> check.onBroken(partition, cause));
+    trimmed.set(partition, cause == LogTail.Break.TRIMMED);
+    copyIfTrimmed(partition);
   }
 
   @Override
@@ -136,6 +172,7 @@ final class Backups implements LogTail.Listener, Snapshots {
         machine.tell(
             () -> check.onSaved(partition, new ArchiveCheck.Saved(position, rows, reader.ids())));
         done.onComplete(null);
+        onCopied(partition, position);
       }
 
       @Override

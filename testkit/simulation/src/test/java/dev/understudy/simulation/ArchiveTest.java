@@ -19,6 +19,7 @@ import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -30,6 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveTest implements LogTail.Listener {
+  private static final int WRITES_WITHIN_LIMIT = 1500;
+
   private List<Address> members = List.of();
   private boolean caughtUp;
   private boolean managersAnswer = true;
@@ -267,6 +270,47 @@ class ArchiveTest implements LogTail.Listener {
       assertTrue(archivedIndex > 13);
       assertEquals(
           1, story.count(Seen.sent(LogMessage.Found.class, found -> !found.runs().isEmpty())));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPrimaryKeepsItsLogForAPausedReaderUpToItsLimit(boolean overTheLimit) {
+    try (Story story = Story.withSmallLog(1, "memory", "16KB", "settings.log_bytes", "1MB")) {
+      members = List.of(story.node(story.primary()).address());
+      Machine archiver = startArchiver(story);
+      story.await(() -> caughtUp);
+      archiver.pause();
+      for (int write = 0; write < (overTheLimit ? 5000 : WRITES_WITHIN_LIMIT); write++) {
+        story.client.append("x".repeat(200));
+      }
+      story.run(ofSeconds(30));
+      archiver.resume();
+      story.run(ofSeconds(10));
+      assertEquals(overTheLimit ? List.of(LogTail.Break.TRIMMED) : List.of(), breaks);
+      assertEquals(!overTheLimit, archivedIndex > WRITES_WITHIN_LIMIT);
+    }
+  }
+
+  @Test
+  void idlePartitionsCostOnePollForEachNode() {
+    try (Story story =
+        new Story(
+            1, "fleet.partitions", 300, "fleet.replicas", 1, "fleet.racks", 1, "fleet.nodes", 1)) {
+      members = List.of(story.node(0).address());
+      Environment env = story.world.add("archiver").start();
+      archiverEnv = env;
+      LogTail.start(
+          env,
+          new Switchboard(env, 0, Member.NOBODY),
+          Collections.nCopies(300, Position.EMPTY),
+          this);
+      story.run(ofSeconds(2));
+      long before = story.count(Seen.sent(LogMessage.class));
+      caughtUp = false;
+      story.run(ofSeconds(10));
+      assertTrue(caughtUp);
+      assertTrue(story.count(Seen.sent(LogMessage.class)) - before <= 2 * 51);
     }
   }
 

@@ -1,9 +1,25 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.protocol.CallMessage;
+import java.util.function.BiConsumer;
 
 /** Where the answer to a request goes. */
 public interface Caller {
+  /** For a request that the node makes itself. */
+  static Caller of(BiConsumer<CallMessage.Status, byte[]> then) {
+    return new Caller() {
+      @Override
+      public void answer(long tag, CallMessage.Status status, byte[] body) {
+        then.accept(status, body);
+      }
+
+      @Override
+      public void redirect(long tag, int partition, CallMessage.Status status) {
+        then.accept(status, new byte[0]);
+      }
+    };
+  }
+
   void answer(long tag, CallMessage.Status status, byte[] body);
 
   /** Answers that this node does not lead the partition, and says who does if it knows. */

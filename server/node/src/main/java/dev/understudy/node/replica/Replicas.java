@@ -211,6 +211,15 @@ public final class Replicas {
     return true;
   }
 
+  /** A partition's commit point, if it is led here and no successor can have gone on. Else -1. */
+  public long surelyLatestIndex(int partition, long nowNanos) {
+    Replica replica = assignments.replica(partition);
+    Primary primary = replica == null ? null : replica.primary();
+    return primary != null && new Lead(primary).wasSolePrimaryAt(nowNanos, nowNanos)
+        ? primary.replica.commitIndex()
+        : -1;
+  }
+
   /** Counts a request that was refused before it reached a replica. */
   public void countRefusal() {
     refused++;

@@ -7,7 +7,8 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.ArrayDeque;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -15,11 +16,14 @@ import java.util.function.LongFunction;
 
 /** Puts questions to nodes, a few at a time to each, so that their answers cannot pile up. */
 public final class LogLinks {
+  /** Giving up closes a link that other partitions share, with all that is on its way there. */
+  public static final long PATIENCE_NANOS = 10_000_000_000L;
+
   private static final int OPEN_AT_ONCE = 16;
 
   private final Environment env;
   private final Switchboard switchboard;
-  private final Map<Address, Link> links = new HashMap<>();
+  private final Map<Address, Link> links = new LinkedHashMap<>();
   private long lastTag;
 
   private record Question(LogMessage message, long patienceNanos, Consumer<LogMessage> then) {}
@@ -45,11 +49,29 @@ public final class LogLinks {
     link.sendMore();
   }
 
+  /** The question is a {@link LogMessage.Follow}. */
+  void follow(
+      Address node,
+      LongFunction<LogMessage> question,
+      long pauseNanos,
+      LogStream.Follower follower) {
+    Link link = links.computeIfAbsent(node, Link::new);
+    link.channel.send(question.apply(++lastTag));
+    link.stream.add(lastTag, follower, pauseNanos);
+  }
+
+  /** Every open question gets NotNow. */
+  public void close() {
+    List.copyOf(links.values()).forEach(Link::end);
+  }
+
   private final class Link implements Channel.Handler<LogMessage> {
     final ArrayDeque<Question> waiting = new ArrayDeque<>();
     private final Address node;
     private final Channel<LogMessage> channel;
     private final Map<Long, Open> open = new TreeMap<>();
+    private final LogStream stream;
+    private byte[] schema = {};
     private long answers;
     private long pieces;
 
@@ -57,6 +79,7 @@ public final class LogLinks {
       this.node = node;
       channel = switchboard.connect(node, Hello.Purpose.LOGS, LogMessage.CODEC, this);
       channel.receivePieces();
+      stream = new LogStream(env, then -> ask(node, LogMessage.Poll::new, PATIENCE_NANOS, then));
     }
 
     void sendMore() {
@@ -95,7 +118,14 @@ public final class LogLinks {
     @Override
     public void onMessage(Channel<LogMessage> from, LogMessage answer) {
       answers++;
-      settle(answer);
+      LogMessage whole = answer instanceof LogMessage.Found found ? withSchema(found) : answer;
+      stream.onAnswer(whole);
+      settle(whole);
+    }
+
+    private LogMessage withSchema(LogMessage.Found found) {
+      schema = found.schema().length == 0 ? schema : found.schema();
+      return found.withSchema(schema);
     }
 
     private void settle(LogMessage answer) {
@@ -118,6 +148,7 @@ public final class LogLinks {
       open.values().forEach(each -> each.timer.cancel());
       open.values().forEach(each -> waiting.add(each.question));
       open.clear();
+      stream.onEnded();
       for (Question next = waiting.poll(); next != null; next = waiting.poll()) {
         next.then.accept(new LogMessage.NotNow(next.message.tag()));
       }

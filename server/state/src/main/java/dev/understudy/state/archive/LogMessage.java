@@ -10,7 +10,7 @@ import dev.understudy.state.machine.Position;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What an operator asks a node about its logs. A tag comes back unchanged. */
+/** What an operator or a standby asks a node about its logs. A tag comes back unchanged. */
 public sealed interface LogMessage {
   long tag();
 
@@ -24,13 +24,36 @@ public sealed interface LogMessage {
       implements LogMessage, AboutPartition {}
 
   /**
+   * As an {@link Ask} of the primary, but the node holds it until a {@link Poll} finds something to
+   * tell, and keeps the entries after that position for the reader.
+   */
+  record Follow(long tag, int partition, Position after, long reader)
+      implements LogMessage, AboutPartition {}
+
+  /** Has the node look at every {@link Follow} that it holds on this connection. */
+  record Poll(long tag) implements LogMessage {}
+
+  /**
+   * The answer to that. Any other {@link Follow} that is held has every write that was acknowledged
+   * before the poll.
+   *
+   * @param due the tags of those that will be answered
+   */
+  record Polled(long tag, List<Long> due) implements LogMessage {}
+
+  /**
    * The next entries, which need not reach the commit point.
    *
-   * @param schema the enabled one with the answering node's codecs, which covers them
+   * @param schema the enabled one with the answering node's codecs, which covers them. On the wire
+   *     it is empty if it is that of the last answer.
    * @param coveredTerm the schema also covers all that will ever be logged through this term
    */
   record Found(long tag, long committedIndex, List<Entries> runs, byte[] schema, long coveredTerm)
       implements LogMessage {
+    public Found withSchema(byte[] other) {
+      return new Found(tag, committedIndex, runs, other, coveredTerm);
+    }
+
     @Override
     public String toString() {
       return "Found[tag="
@@ -60,8 +83,9 @@ public sealed interface LogMessage {
    *
    * @param holds false also where writes were given up since, and the log no longer shows which
    * @param schema as in {@link Found}, for every entry so far
+   * @param wallMillis the time that the node would log now
    */
-  record Traced(long tag, boolean holds, byte[] schema) implements LogMessage {
+  record Traced(long tag, boolean holds, byte[] schema, long wallMillis) implements LogMessage {
     @Override
     public String toString() {
       return "Traced[tag=" + tag + ", holds=" + holds + "]";
@@ -89,5 +113,8 @@ public sealed interface LogMessage {
           .with(5, Describe.class)
           .with(6, Description.class)
           .with(7, Trace.class)
-          .with(8, Traced.class);
+          .with(8, Traced.class)
+          .with(9, Follow.class)
+          .with(10, Poll.class)
+          .with(11, Polled.class);
 }

@@ -7,32 +7,33 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Follows every partition's committed log through failovers, and gives each entry once, in order.
- * Nodes keep nothing for it, so it breaks off if it falls behind what all members still hold.
+ * Follows partitions' committed logs through failovers, and gives each entry once, in order. A
+ * primary keeps only so much for it. Beyond that, its user must go on from a full copy.
  */
 public final class LogTail {
-  private static final long BUSY_PAUSE_NANOS = 200_000_000;
-  private static final long IDLE_PAUSE_NANOS = 1_000_000_000;
+  private static final long PAUSE_NANOS = 200_000_000;
   private static final long ROUTE_PAUSE_NANOS = 1_000_000_000;
 
   /** Then the members take turns, since restored managers can name the wrong primary. */
   private static final int TRIES_OF_THE_NAMED = 10;
 
-  /** Giving up closes a link that other partitions share, with all that is on its way there. */
-  private static final long PATIENCE_NANOS = 10_000_000_000L;
-
   private final Environment env;
   private final LogLinks links;
-  private final Listener listener;
+  private final long pollPauseNanos;
+  private final Set<Cursor> cursors = new LinkedHashSet<>();
+  private boolean isWatching;
 
   /** Tells the way, and takes what is found. */
   public interface Listener {
@@ -60,23 +61,53 @@ public final class LogTail {
     FORKED
   }
 
-  private LogTail(Environment env, Switchboard switchboard, Listener listener) {
+  /** The pause is between a node's answer and the next poll. */
+  public LogTail(Environment env, LogLinks links, long pollPauseNanos) {
     this.env = env;
-    this.listener = listener;
-    links = new LogLinks(env, switchboard);
+    this.links = links;
+    this.pollPauseNanos = pollPauseNanos;
   }
 
-  /** Follows each partition from after its position. */
-  public static void start(
+  /**
+   * Follows each partition from after its position, at the pace of an archive. What it returns
+   * takes up again a partition that has broken off.
+   */
+  public static ObjIntConsumer<Position> start(
       Environment env, Switchboard switchboard, List<Position> starts, Listener listener) {
-    LogTail tail = new LogTail(env, switchboard, listener);
+    LogTail tail = new LogTail(env, new LogLinks(env, switchboard), PAUSE_NANOS);
+    long reader = env.wallMillis();
+    ObjIntConsumer<Position> follow =
+        (after, partition) -> tail.follow(partition, after, reader, listener);
     for (int partition = 0; partition < starts.size(); partition++) {
-      tail.new Cursor(partition, starts.get(partition)).locate();
+      follow.accept(starts.get(partition), partition);
+    }
+    return follow;
+  }
+
+  /** A node keeps entries for each reader, from where that one asked last. */
+  public Cursor follow(int partition, Position after, long reader, Listener listener) {
+    Cursor cursor = new Cursor(partition, after, reader, listener);
+    cursors.add(cursor);
+    if (!isWatching) {
+      watchRoutes();
+    }
+    cursor.locate();
+    return cursor;
+  }
+
+  private void watchRoutes() {
+    List.copyOf(cursors).forEach(Cursor::watchRoute);
+    isWatching = !cursors.isEmpty();
+    if (isWatching) {
+      env.schedule(ROUTE_PAUSE_NANOS / 4, this::watchRoutes);
     }
   }
 
-  private final class Cursor {
+  /** One partition that is being followed. */
+  public final class Cursor {
     private final int partition;
+    private final long reader;
+    private final Listener listener;
 
     /** By term, the first schema that was known to cover every entry through that term. */
     private final TreeMap<Long, byte[]> covers = new TreeMap<>();
@@ -105,17 +136,29 @@ public final class LogTail {
 
     private @Nullable Address lastPrimary;
 
-    Cursor(int partition, Position at) {
+    private @Nullable Question open;
+    private boolean isStopped;
+
+    private Cursor(int partition, Position at, long reader, Listener listener) {
       this.partition = partition;
       this.at = at;
+      this.reader = reader;
+      this.listener = listener;
+    }
+
+    /** Its listener hears nothing more. */
+    public void stop() {
+      isStopped = true;
+      settled++;
+      cursors.remove(this);
     }
 
     /** Partitions serve without managers, so the members are tried in turn while those are slow. */
-    void locate() {
+    private void locate() {
       long question = settled;
       Consumer<List<Address>> once =
           found -> {
-            if (settled == question) {
+            if (settled == question && !isStopped) {
               onLocated(found);
             }
           };
@@ -165,70 +208,107 @@ public final class LogTail {
     }
 
     /** The patience that a slow link needs must not be spent on a node that is replaced. */
-    private void watchRoute(long question, int member) {
-      env.schedule(
-          ROUTE_PAUSE_NANOS,
-          () -> {
-            if (settled == question) {
-              lookUp(found -> onRouteWhileWaiting(question, member, found));
-            }
-          });
-    }
-
-    private void onRouteWhileWaiting(long question, int member, List<Address> found) {
-      if (settled != question) {
-        return;
-      }
-      int place = found.indexOf(members.get(member));
-      if (found.isEmpty() || (member == 0 ? place == 0 : place >= 0)) {
-        watchRoute(question, member);
-      } else {
-        onLocated(found);
+    private void watchRoute() {
+      Question waiting = open;
+      if (waiting != null && waiting.isWanted() && env.nanos() >= waiting.doubtNanos) {
+        waiting.doubtNanos = Long.MAX_VALUE;
+        lookUp(waiting::onRoute);
       }
     }
 
     private void retry() {
       failures++;
-      env.schedule(BUSY_PAUSE_NANOS, this::locate);
+      env.schedule(PAUSE_NANOS, this::locate);
     }
 
-    /** A primary that has just had a full copy lacks older entries, which another may have. */
     private void ask(int member, boolean goneSoFar) {
-      long askedMillis = env.wallMillis();
-      long question = settled;
-      watchRoute(question, member);
-      links.ask(
-          members.get(member),
-          tag -> new LogMessage.Ask(tag, partition, at, member == 0),
-          PATIENCE_NANOS,
-          answer -> {
-            if (settled != question) {
-              return;
-            }
-            settled++;
-            if (answer instanceof LogMessage.Found || answer instanceof LogMessage.Gone) {
-              failures = 0;
-            }
-            boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
-            if (answer instanceof LogMessage.Found found) {
-              onFound(found, member == 0, askedMillis);
-            } else if (answer instanceof LogMessage.Forked) {
-              listener.onBroken(partition, Break.FORKED);
-            } else if ((member > 0 || gone) && member + 1 < members.size()) {
-              env.reached("an archive asks a backup for its log");
-              ask(member + 1, gone);
-            } else if (gone) {
-              listener.onBroken(partition, Break.TRIMMED);
-            } else {
-              retry();
-            }
-          });
+      Question question = new Question(member, goneSoFar);
+      open = question;
+      if (member == 0) {
+        links.follow(
+            members.get(0),
+            tag -> new LogMessage.Follow(tag, partition, at, reader),
+            pollPauseNanos,
+            question);
+      } else {
+        links.ask(
+            members.get(member),
+            tag -> new LogMessage.Ask(tag, partition, at, false),
+            LogLinks.PATIENCE_NANOS,
+            answer -> question.onAnswer(answer, 0));
+      }
+    }
+
+    private void breakOff(Break cause) {
+      stop();
+      listener.onBroken(partition, cause);
+    }
+
+    private final class Question implements LogStream.Follower {
+      long doubtNanos = env.nanos() + ROUTE_PAUSE_NANOS;
+      private final long number = settled;
+      private final int member;
+      private final boolean goneSoFar;
+
+      Question(int member, boolean goneSoFar) {
+        this.member = member;
+        this.goneSoFar = goneSoFar;
+      }
+
+      @Override
+      public boolean isWanted() {
+        return settled == number && !isStopped;
+      }
+
+      void onRoute(List<Address> found) {
+        doubtNanos = env.nanos() + ROUTE_PAUSE_NANOS;
+        if (isWanted() && !found.isEmpty()) {
+          int place = found.indexOf(members.get(member));
+          if (member == 0 ? place != 0 : place < 0) {
+            onLocated(found);
+          }
+        }
+      }
+
+      @Override
+      public void onQuiet(long askedMillis) {
+        doubtNanos = env.nanos() + ROUTE_PAUSE_NANOS;
+        failures = 0;
+        lastPrimary = members.get(0);
+        listener.onCaughtUp(partition, askedMillis);
+      }
+
+      /** A primary that has just had a full copy lacks older entries, which another may have. */
+      @Override
+      public void onAnswer(LogMessage answer, long askedMillis) {
+        if (!isWanted()) {
+          return;
+        }
+        settled++;
+        if (answer instanceof LogMessage.Found || answer instanceof LogMessage.Gone) {
+          failures = 0;
+        }
+        boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
+        if (answer instanceof LogMessage.Found found) {
+          onFound(found, member == 0, askedMillis);
+        } else if (answer instanceof LogMessage.Forked) {
+          breakOff(Break.FORKED);
+        } else if ((member > 0 || gone) && member + 1 < members.size()) {
+          env.reached("an archive asks a backup for its log");
+          ask(member + 1, gone);
+        } else if (gone) {
+          breakOff(Break.TRIMMED);
+        } else {
+          retry();
+        }
+      }
     }
 
     private void onFound(LogMessage.Found found, boolean fromPrimary, long askedMillis) {
       lastPrimary = fromPrimary ? members.get(0) : lastPrimary;
       covers.putIfAbsent(found.coveredTerm(), found.schema());
-      for (Entries run : found.runs()) {
+      for (int i = 0; i < found.runs().size() && !isStopped; i++) {
+        Entries run = found.runs().get(i);
         at = new Position(run.lastIndex(), run.term());
         // The service may have been upgraded since the run was logged.
         Map.Entry<Long, byte[]> cover = covers.ceilingEntry(run.term());
@@ -239,16 +319,13 @@ public final class LogTail {
         goalIndex = found.committedIndex();
         goalMillis = askedMillis;
       }
-      if (at.index() >= goalIndex) {
+      if (at.index() >= goalIndex && !isStopped) {
         goalIndex = Long.MAX_VALUE;
 
         listener.onCaughtUp(partition, goalMillis);
       }
-      if (!fromPrimary || at.index() < found.committedIndex()) {
+      if (!isStopped) {
         ask(0, true);
-      } else {
-        env.schedule(
-            found.runs().isEmpty() ? IDLE_PAUSE_NANOS : BUSY_PAUSE_NANOS, () -> ask(0, true));
       }
     }
   }

@@ -10,6 +10,7 @@ import dev.understudy.state.machine.Position;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -46,11 +47,12 @@ public final class ArchiveCheck {
   public record Saved(Position position, Table table, byte[] ids) {}
 
   private static final class Followed {
-    final List<Entry> archived = new ArrayList<>();
+    final TreeMap<Long, Entry> archived = new TreeMap<>();
     final Map<Long, Long> appliedTerms = new HashMap<>();
     final TreeMap<Long, Long> committedByNanos = new TreeMap<>();
     final TreeSet<Long> writeIndexes = new TreeSet<>();
     final List<Saved> backups = new ArrayList<>();
+    long lastIndex;
     long throughNanos;
 
     boolean isBroken;
@@ -74,22 +76,29 @@ public final class ArchiveCheck {
   }
 
   public void onArchived(int partition, Entries run) {
-    List<Entry> archived = partitions.get(partition).archived;
-    if (run.firstIndex() != archived.size() + 1) {
+    Followed followed = partitions.get(partition);
+    if (run.firstIndex() != followed.lastIndex + 1) {
       verdicts.broken(
           RULE,
           partition,
-          "entry %d was archived after entry %d".formatted(run.firstIndex(), archived.size()));
+          "entry %d was archived after entry %d".formatted(run.firstIndex(), followed.lastIndex));
     }
-    archived.addAll(LogMessage.entriesOf(run));
+    LogMessage.entriesOf(run).forEach(entry -> followed.archived.put(entry.index(), entry));
+    followed.lastIndex = run.lastIndex();
+  }
+
+  /** The archive goes on from a copy at that index. */
+  public void onGap(int partition, long index) {
+    partitions.get(partition).lastIndex = index;
   }
 
   public void onCaughtUp(int partition, long nanos) {
     Followed followed = partitions.get(partition);
     followed.throughNanos = nanos;
+    followed.isBroken = false;
 
     Map.Entry<Long, Long> committed = followed.committedByNanos.lowerEntry(nanos);
-    Long firstMissing = followed.writeIndexes.higher((long) followed.archived.size());
+    Long firstMissing = followed.writeIndexes.higher(followed.lastIndex);
     if (committed != null && firstMissing != null && firstMissing <= committed.getValue()) {
       report(
           partition,
@@ -114,7 +123,7 @@ public final class ArchiveCheck {
     int compared = 0;
     for (int partition = 0; partition < partitions.size(); partition++) {
       Followed followed = partitions.get(partition);
-      for (Entry entry : followed.archived) {
+      for (Entry entry : followed.archived.values()) {
         if (followed.appliedTerms.getOrDefault(entry.index(), entry.term()) != entry.term()) {
           report(
               partition, "the archive has another entry " + entry.index() + " than the replicas");
@@ -139,14 +148,20 @@ public final class ArchiveCheck {
     followed.backups.sort(Comparator.comparingLong(saved -> saved.position.index()));
     Saved before = new Saved(Position.EMPTY, new Table(), new byte[0]);
     for (Saved saved : followed.backups) {
-      if (saved.position.index() > followed.archived.size() || hasLostWrites(partition)) {
+      if (saved.position.index() > followed.lastIndex || hasLostWrites(partition)) {
         break;
       }
+      Collection<Entry> between =
+          followed
+              .archived
+              .subMap(before.position.index(), false, saved.position.index(), true)
+              .values();
+      if (between.size() < saved.position.index() - before.position.index()) {
+        before = saved;
+        continue;
+      }
       Sequel sequel = new Sequel(before.position, before.ids);
-      followed
-          .archived
-          .subList((int) before.position.index(), (int) saved.position.index())
-          .forEach(sequel::apply);
+      between.forEach(sequel::apply);
       Table rolled = new Table();
       Sequel.RowTaker kept = sequel.kept(rolled);
       before.table.rows.forEach(

@@ -1,0 +1,149 @@
+package dev.understudy.node.readers;
+
+import dev.understudy.log.NodeLog;
+import dev.understudy.log.PartitionLog;
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.replica.Caller;
+import dev.understudy.node.replica.Replicas;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.service.Schemas;
+import dev.understudy.service.Service;
+import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.RestoreStep;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/** Answers questions about committed entries, for an archive, a standby or an incident. */
+public final class LogCalls {
+  private static final byte[] EMPTY_READ = RestoreStep.bare(0, 0, false).encode();
+
+  final NodeParts parts;
+  final Replicas replicas;
+  final Holds holds;
+  final String description;
+  private final NodeLog logs;
+  private final byte[] ownSchema;
+  private final Supplier<byte[]> enabledSchema;
+  private byte[] comparedSchema = {};
+  private byte[] writtenSchema = {};
+  private boolean isAllEnabled;
+
+  private LogCalls(
+      NodeParts parts,
+      Replicas replicas,
+      Service service,
+      String description,
+      Supplier<byte[]> enabledSchema) {
+    this.parts = parts;
+    this.enabledSchema = enabledSchema;
+    this.replicas = replicas;
+    this.description = description;
+    logs = parts.log();
+    holds = new Holds(parts.env(), logs);
+    ownSchema = service.schema();
+  }
+
+  public static void accept(
+      NodeParts parts,
+      Replicas replicas,
+      Service service,
+      String description,
+      Supplier<byte[]> enabledSchema) {
+    LogCalls calls = new LogCalls(parts, replicas, service, description, enabledSchema);
+    parts
+        .switchboard()
+        .accept(Hello.Purpose.LOGS, LogMessage.CODEC, () -> new ReaderConnection(calls));
+  }
+
+  /**
+   * Gives an index through which the log has all that was acknowledged before now, or -1 unless the
+   * partition's primary is here and may read. That may be more than is known to be committed.
+   */
+  void asPrimary(int partition, LongConsumer then) {
+    Caller caller =
+        Caller.of(
+            (status, body) ->
+                then.accept(
+                    status == Status.OK
+                        ? RestoreStep.Standing.CODEC.fromBytes(body).position().index()
+                        : -1));
+    if (!replicas.offer(caller, new CallMessage.ReadRequest(0, partition, false, EMPTY_READ))) {
+      then.accept(-1);
+    }
+  }
+
+  LogMessage trace(LogMessage.Trace trace, long readIndex) {
+    Config config = readIndex < 0 ? null : replicas.configOf(trace.partition());
+    if (config == null || readIndex > logs.partition(trace.partition()).lastIndex()) {
+      return new LogMessage.NotNow(trace.tag());
+    }
+    boolean holds = trace.position().precedesEndOf(logs.partition(trace.partition()), config);
+    return new LogMessage.Traced(trace.tag(), holds, writtenSchema(), parts.clock().wallMillis());
+  }
+
+  /**
+   * Whether a primary's log ends at that position, as far as it is committed through that index.
+   */
+  boolean endsAt(int partition, Position position, long committedIndex) {
+    return position.index() == committedIndex && position.isIn(logs.partition(partition));
+  }
+
+  /** The index is what {@link #asPrimary} has given, or 0 if any member may answer. */
+  void read(LogMessage.Ask ask, long readIndex, int roomBytes, Consumer<LogMessage> then) {
+    long tag = ask.tag();
+    if (readIndex < 0) {
+      then.accept(new LogMessage.NotNow(tag));
+      return;
+    }
+    PartitionLog log = logs.partition(ask.partition());
+    long after = ask.after().index();
+    long committed = Math.max(readIndex, log.committedIndex());
+    Config config = replicas.configOf(ask.partition());
+    if (committed > log.lastIndex()) {
+      then.accept(new LogMessage.NotNow(tag));
+    } else if (ask.ofPrimary() && config != null && config.forcedAt() > ask.after().term()) {
+      then.accept(new LogMessage.Forked(tag));
+    } else if (after < log.baseIndex()) {
+      then.accept(
+          new LogMessage.Gone(tag, new Position(log.baseIndex(), log.termAt(log.baseIndex()))));
+    } else if (!ask.after().isIn(log)) {
+      then.accept(ask.ofPrimary() ? new LogMessage.Forked(tag) : new LogMessage.NotNow(tag));
+    } else {
+      Consumer<List<Entries>> answer =
+          runs ->
+              then.accept(
+                  runs.isEmpty() && (after < committed || !ask.ofPrimary())
+                      ? new LogMessage.NotNow(tag)
+                      : found(ask, committed, runs));
+      // A log that was reset for a copy begins after its commit point.
+      new Gathering(log, ask.after(), Math.max(after, committed), roomBytes, answer).goOn();
+    }
+  }
+
+  private byte[] writtenSchema() {
+    byte[] enabled = enabledSchema.get();
+    if (!Arrays.equals(enabled, comparedSchema)) {
+      comparedSchema = enabled;
+      writtenSchema = Schemas.writtenBy(ownSchema, enabled);
+      isAllEnabled = Schemas.objection(enabled, ownSchema) == null;
+    }
+    return writtenSchema;
+  }
+
+  /** A term ends with its primary's process, so it never runs more than that one's code has. */
+  private LogMessage found(LogMessage.Ask ask, long committed, List<Entries> runs) {
+    byte[] schema = writtenSchema();
+    Config config = replicas.configOf(ask.partition());
+    long coveredTerm =
+        isAllEnabled && config != null && config.primary().equals(logs.self()) ? config.term() : 0;
+    return new LogMessage.Found(ask.tag(), committed, runs, schema, coveredTerm);
+  }
+}

@@ -1,0 +1,181 @@
+package dev.understudy.node.readers;
+
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Hello;
+import dev.understudy.state.archive.LogMessage;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** One reader's questions, and the partitions that it follows here. */
+final class ReaderConnection implements Channel.Handler<LogMessage> {
+  private static final int ASKED_BYTES = 256 << 10;
+
+  /** A partition gets one answer for each poll, which takes a round trip to another region. */
+  private static final int FOLLOWED_BYTES = 4 << 20;
+
+  private static final int GATHERED_AT_ONCE = 8;
+  private static final long MOST_UNSENT_BYTES = 12 << 20;
+
+  private final LogCalls calls;
+  private final Map<Place, Followed> followed = new LinkedHashMap<>();
+  private final ArrayDeque<Runnable> toGather = new ArrayDeque<>();
+  private @Nullable Channel<LogMessage> channel;
+  private byte[] sentSchema = {};
+  private int gathering;
+  private boolean isStarting;
+
+  private record Place(int partition, long reader) {}
+
+  private static final class Followed {
+    /** Null between an answer and the next question. */
+    LogMessage.@Nullable Follow question;
+
+    Holds.@Nullable Hold hold;
+    boolean isDue;
+
+    /** A first question is always answered, since the answer has the schema. */
+    boolean wasFound;
+  }
+
+  ReaderConnection(LogCalls calls) {
+    this.calls = calls;
+  }
+
+  @Override
+  public void onOpen(Channel<LogMessage> opened, Hello hello) {
+    channel = opened;
+    opened.sendPieces();
+  }
+
+  @Override
+  public void onMessage(Channel<LogMessage> from, LogMessage message) {
+    if (message instanceof LogMessage.Follow follow) {
+      onFollow(follow);
+    } else if (message instanceof LogMessage.Poll) {
+      onPoll(message.tag());
+    } else if (message instanceof LogMessage.Describe) {
+      send(new LogMessage.Description(message.tag(), calls.description));
+    } else if (message instanceof LogMessage.Trace trace) {
+      calls.asPrimary(trace.partition(), readIndex -> send(calls.trace(trace, readIndex)));
+    } else if (!(message instanceof LogMessage.Ask ask)) {
+      from.close();
+    } else if (ask.ofPrimary()) {
+      calls.asPrimary(
+          ask.partition(), readIndex -> calls.read(ask, readIndex, ASKED_BYTES, this::send));
+    } else {
+      calls.read(
+          ask,
+          calls.parts.log().partitions().contains(ask.partition()) ? 0 : -1,
+          ASKED_BYTES,
+          this::send);
+    }
+  }
+
+  private void onFollow(LogMessage.Follow follow) {
+    Config config = calls.replicas.configOf(follow.partition());
+    if (config == null || !config.primary().equals(calls.parts.log().self())) {
+      send(new LogMessage.NotNow(follow.tag()));
+      return;
+    }
+    Followed each =
+        followed.computeIfAbsent(
+            new Place(follow.partition(), follow.reader()), absent -> new Followed());
+    each.question = follow;
+    each.isDue = false;
+    each.hold = calls.holds.place(follow.partition(), follow.reader(), follow.after().index());
+  }
+
+  private void onPoll(long tag) {
+    long now = calls.parts.env().nanos();
+    List<Long> due = new ArrayList<>();
+    List<Runnable> lookings = new ArrayList<>();
+    for (Followed each : followed.values()) {
+      LogMessage.Follow question = each.question;
+      if (question == null) {
+        continue;
+      }
+      Objects.requireNonNull(each.hold).heardNanos = now;
+      if (!each.isDue) {
+        long latest = calls.replicas.surelyLatestIndex(question.partition(), now);
+        if (latest >= 0
+            && each.wasFound
+            && calls.endsAt(question.partition(), question.after(), latest)) {
+          continue;
+        }
+        each.isDue = true;
+        lookings.add(() -> look(each, question, latest));
+      }
+      due.add(question.tag());
+    }
+    send(new LogMessage.Polled(tag, due));
+    gatherMore();
+    lookings.forEach(Runnable::run);
+  }
+
+  private void look(Followed each, LogMessage.Follow question, long latest) {
+    LongConsumer queue =
+        readIndex -> {
+          toGather.add(() -> gather(each, question, readIndex));
+          gatherMore();
+        };
+    if (latest >= 0) {
+      queue.accept(latest);
+    } else {
+      calls.asPrimary(question.partition(), queue);
+    }
+  }
+
+  /** What finds the connection full waits for the next poll. */
+  private void gatherMore() {
+    if (!isStarting) {
+      isStarting = true;
+      while (gathering < GATHERED_AT_ONCE
+          && !toGather.isEmpty()
+          && Objects.requireNonNull(channel).backlogBytes() < MOST_UNSENT_BYTES) {
+        gathering++;
+        toGather.remove().run();
+      }
+      isStarting = false;
+    }
+  }
+
+  private void gather(Followed each, LogMessage.Follow question, long readIndex) {
+    LogMessage.Ask ask =
+        new LogMessage.Ask(question.tag(), question.partition(), question.after(), true);
+    calls.read(
+        ask,
+        readIndex,
+        FOLLOWED_BYTES,
+        answer -> {
+          if (question.equals(each.question)) {
+            each.question = null;
+            each.wasFound = answer instanceof LogMessage.Found;
+          }
+          send(answer);
+          gathering--;
+          gatherMore();
+        });
+  }
+
+  private void send(LogMessage answer) {
+    LogMessage sent = answer;
+    if (answer instanceof LogMessage.Found found) {
+      sent = Arrays.equals(found.schema(), sentSchema) ? found.withSchema(new byte[0]) : found;
+      sentSchema = found.schema();
+    }
+    Objects.requireNonNull(channel).send(sent);
+  }
+
+  @Override
+  public void onClosed(Channel<LogMessage> closed, Channel.Ending ending, String reason) {
+    toGather.clear();
+  }
+}

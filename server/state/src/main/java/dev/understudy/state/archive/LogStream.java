@@ -1,0 +1,101 @@
+package dev.understudy.state.archive;
+
+import dev.understudy.env.Environment;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The partitions that a reader follows at one node. One poll asks after all of them. */
+final class LogStream {
+  /** A poll visits each, so they are rarer where there are thousands. */
+  private static final long PAUSE_NANOS_PER_PARTITION = 25_000;
+
+  private final Environment env;
+  private final Consumer<Consumer<LogMessage>> poller;
+  private final Map<Long, Held> held = new LinkedHashMap<>();
+  private boolean isPolling;
+
+  /** Hears of one {@link LogMessage.Follow}. The times are by this machine's wall clock. */
+  interface Follower {
+    boolean isWanted();
+
+    /** No write that was acknowledged before that time comes after its position. */
+    void onQuiet(long askedMillis);
+
+    /** The node has looked after that time. */
+    void onAnswer(LogMessage answer, long askedMillis);
+  }
+
+  private static final class Held {
+    final long tag;
+    final Follower follower;
+    long askedMillis;
+    boolean isDue;
+
+    Held(long tag, Follower follower, long askedMillis) {
+      this.tag = tag;
+      this.follower = follower;
+      this.askedMillis = askedMillis;
+    }
+  }
+
+  /** The poller sends a poll, and gives its answer. */
+  LogStream(Environment env, Consumer<Consumer<LogMessage>> poller) {
+    this.env = env;
+    this.poller = poller;
+  }
+
+  /** The question with that tag has just been sent. */
+  void add(long tag, Follower follower, long pauseNanos) {
+    held.put(tag, new Held(tag, follower, env.wallMillis()));
+    if (!isPolling) {
+      isPolling = true;
+      env.atEndOfTurn(() -> poll(pauseNanos));
+    }
+  }
+
+  private void poll(long pauseNanos) {
+    isPolling = !held.isEmpty();
+    if (isPolling) {
+      long askedMillis = env.wallMillis();
+      poller.accept(
+          answer -> {
+            if (answer instanceof LogMessage.Polled polled) {
+              onPolled(polled, askedMillis);
+            }
+            env.schedule(
+                Math.max(pauseNanos, PAUSE_NANOS_PER_PARTITION * held.size()),
+                () -> poll(pauseNanos));
+          });
+    }
+  }
+
+  private void onPolled(LogMessage.Polled polled, long askedMillis) {
+    for (long tag : polled.due()) {
+      Held due = held.get(tag);
+      if (due != null && !due.isDue) {
+        due.isDue = true;
+        due.askedMillis = askedMillis;
+      }
+    }
+    for (Held each : List.copyOf(held.values())) {
+      if (!each.follower.isWanted()) {
+        held.remove(each.tag);
+      } else if (!each.isDue && each.tag < polled.tag()) {
+        each.follower.onQuiet(askedMillis);
+      }
+    }
+  }
+
+  void onAnswer(LogMessage answer) {
+    Held asked = held.remove(answer.tag());
+    if (asked != null && asked.follower.isWanted()) {
+      asked.follower.onAnswer(answer, asked.askedMillis);
+    }
+  }
+
+  void onEnded() {
+    List.copyOf(held.keySet()).forEach(tag -> onAnswer(new LogMessage.NotNow(tag)));
+  }
+}
