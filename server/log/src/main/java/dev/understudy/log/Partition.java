@@ -221,11 +221,6 @@ final class Partition implements PartitionLog {
     return shape.warm() + note.length;
   }
 
-  /** The same for a review of what can be dropped. */
-  long warmSections() {
-    return shape.lastIndex() + checkpointedIndex + (sections == null ? 0 : sections.bytes());
-  }
-
   /** The same for what {@link #writeChanges} needs. */
   long warmForWriting() {
     return warm() + (sections == null ? 0 : sections.warm());
@@ -350,6 +345,7 @@ final class Partition implements PartitionLog {
     shape.become(other.shape);
     sections = other.sections;
     other.sections = null;
+    log.trimmer.onHandover();
     storedIndex = lastIndex();
     writtenIndex = storedIndex;
     committedIndex = other.committedIndex;

@@ -11,7 +11,10 @@ import java.util.List;
 final class Positions {
   private static final List<LogSummary.Run> UNTOUCHED = List.of(new LogSummary.Run(0, 0));
 
-  /** Replaced and never changed, because terms change rarely and summaries can then share it. */
+  /**
+   * Replaced and never changed, because terms change rarely and summaries can then share it. The
+   * first may start before the base, which rises often.
+   */
   private List<LogSummary.Run> runs = UNTOUCHED;
 
   private long baseIndex;
@@ -34,13 +37,22 @@ final class Positions {
   }
 
   LogSummary summary() {
+    if (runs.get(0).firstIndex() != baseIndex) {
+      List<LogSummary.Run> exact = new ArrayList<>(runs);
+      exact.set(0, new LogSummary.Run(baseIndex, runs.get(0).term()));
+      runs = List.copyOf(exact);
+    }
     return new LogSummary(runs, lastIndex);
   }
 
-  long termAt(long index) {
+  private void requireWithin(long index) {
     if (index < baseIndex || index > lastIndex) {
       throw new IllegalArgumentException(index + " is outside " + summary());
     }
+  }
+
+  long termAt(long index) {
+    requireWithin(index);
     return index >= lastTermIndex ? lastTerm : runs.get(runAt(index)).term();
   }
 
@@ -69,10 +81,10 @@ final class Positions {
   }
 
   void raiseBase(long index) {
-    long term = termAt(index);
-    List<LogSummary.Run> rest = new ArrayList<>(runs.subList(runAt(index), runs.size()));
-    rest.set(0, new LogSummary.Run(index, term));
-    runs = List.copyOf(rest);
+    requireWithin(index);
+    if (runs.size() > 1) {
+      runs = List.copyOf(runs.subList(runAt(index), runs.size()));
+    }
     baseIndex = index;
   }
 
@@ -100,7 +112,7 @@ final class Positions {
   void encode(Encoder out) {
     out.putVar(runs.size());
     for (int i = 0; i < runs.size(); i++) {
-      out.putVar(runs.get(i).firstIndex()).putVar(runs.get(i).term());
+      out.putVar(Math.max(baseIndex, runs.get(i).firstIndex())).putVar(runs.get(i).term());
     }
     out.putVar(lastIndex);
   }

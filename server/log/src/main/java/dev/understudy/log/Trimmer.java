@@ -1,11 +1,11 @@
 package dev.understudy.log;
 
+import dev.understudy.env.Stroll;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.Entry;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,14 +30,25 @@ final class Trimmer {
   /** Tells a partition that cannot checkpoint from one that is waiting for its turn. */
   private static final int ASKS_BEFORE_CARRYING = 2;
 
+  /** Scales a review's stretches to the log, so that a tiny one meets their interleavings too. */
+  private static final int SEGMENT_BYTES_PER_VISIT = 4 << 10;
+
   private final SharedLog log;
   private final LogSettings given;
+  private final Stroll stroll;
 
   /** Those that were given, or less where the disk is short of space. */
   private LogSettings settings;
 
   private @Nullable Timer timer;
   private boolean soon;
+  private boolean reviewing;
+
+  /** Whether another review has become due during this one. */
+  private boolean overdue;
+
+  /** Counts the times that entries have passed from one partition's log to another's. */
+  private int handovers;
 
   /** Whether the log was over its limit when the present step of a review began. */
   private boolean keepsNothingForOthers;
@@ -52,6 +63,8 @@ final class Trimmer {
     this.log = log;
     this.given = settings;
     this.settings = settings;
+    int visits = Math.max(1, settings.segmentBytes() / SEGMENT_BYTES_PER_VISIT);
+    stroll = new Stroll(log.env, Math.min(Stroll.USUAL_STRETCH, visits));
   }
 
   /** A new segment has begun, or a second has passed without one. */
@@ -84,6 +97,10 @@ final class Trimmer {
     }
   }
 
+  void onHandover() {
+    handovers++;
+  }
+
   void reviewSoon() {
     if (!soon) {
       // A review visits every partition, so it must be rarer where there are thousands.
@@ -102,62 +119,28 @@ final class Trimmer {
   private void review() {
     soon = false;
     timer = null;
-    Segments segments = log.segments;
-    if (segments.count() == 1 || !(isOverLimit() || leavesTail())) {
-      return;
+    overdue = reviewing;
+    if (!reviewing) {
+      reviewing = true;
+      reviewOldest();
     }
-    List<Partition> holders = those(log.all(), Partition::hasEntries);
-    while (segments.count() > 1 && (isOverLimit() || leavesTail())) {
-      long end = segments.oldest().end();
+  }
+
+  private void reviewOldest() {
+    if (log.segments.count() > 1 && (isOverLimit() || leavesTail())) {
       keepsNothingForOthers = isOverLimit();
-      if (segments.liveBytes() <= settings.replayBytes()
-          && !isOldestExpired()
-          && holders.stream().anyMatch(each -> pins(each, end))) {
-        return;
-      }
-      List<Partition> pinning = those(holders, each -> pins(each, end));
-      if (!pinning.isEmpty()) {
-        timer = log.env.schedule(AGAIN_NANOS, this::onStep);
-        release(pinning, holders, end);
-        return;
-      }
-      dropThrough(isOverLimit() ? end : unneededEnd(holders), holders);
+      Step step = new Step();
+      stroll.through(log.all(), step::survey, step::decide);
+    } else {
+      endReview();
     }
   }
 
-  /**
-   * The end of the last segment that can go, if the oldest can. A round of checkpoints frees
-   * dozens, and visiting thousands of partitions for each would stop the loop for a tenth of a
-   * second.
-   */
-  private long unneededEnd(List<Partition> holders) {
-    List<Long> ends = log.segments.endsBeforeTail(settings.tailBytes());
-    int last = ends.size() - 1;
-    for (Partition holder : holders) {
-      while (last > 0 && holder.sections().lastIndexBelow(ends.get(last)) > floor(holder)) {
-        last--;
-      }
+  private void endReview() {
+    reviewing = false;
+    if (overdue) {
+      reviewAfter(0);
     }
-    return ends.get(last);
-  }
-
-  private void dropThrough(long end, List<Partition> holders) {
-    holders.forEach(each -> each.raiseBase(each.sections().lastIndexBelow(end)));
-    while (log.segments.oldest().start < end) {
-      Segment dropped = log.segments.detachOldest();
-      log.writer.saveManifest(() -> log.reader.afterOpenReads(() -> log.segments.retire(dropped)));
-    }
-  }
-
-  private List<Partition> those(List<Partition> partitions, Predicate<Partition> wanted) {
-    List<Partition> found = new ArrayList<>();
-    for (int i = 0; i < partitions.size(); i++) {
-      log.walk.before(partitions, i, Partition::warmSections);
-      if (wanted.test(partitions.get(i))) {
-        found.add(partitions.get(i));
-      }
-    }
-    return found;
   }
 
   private boolean pins(Partition partition, long end) {
@@ -187,36 +170,6 @@ final class Trimmer {
     return partition.sections().bytes() / held * (partition.lastIndex() - index);
   }
 
-  private void release(List<Partition> pinning, List<Partition> holders, long end) {
-    long size = log.segments.liveBytes();
-    boolean nearLimit = size > nearLimitBytes();
-    boolean farOver = size > settings.limitBytes() / 8 * 9;
-    // What is carried by choice stays within a quarter of the replay size.
-    long share = settings.replayBytes() / 4 / holders.size();
-    // Some partitions cannot checkpoint, such as those that wait for a copy. Carrying them is
-    // worthwhile as long as it frees more than it writes.
-    boolean forced =
-        isOverLimit()
-            && pinning.stream().mapToLong(each -> bytesAfter(each, floor(each))).sum() < size / 2;
-    List<Partition> due = new ArrayList<>();
-    for (Partition partition : pinning) {
-      long needed = bytesAfter(partition, floor(partition));
-      boolean cheap = needed <= Math.min(share, Math.max(FEW_BYTES, partition.checkpointCost / 4));
-      long checkpointed = partition.checkpointedIndex();
-      if (!cheap
-          && partition.sections().lastIndexBelow(end) > checkpointed
-          && (nearLimit || bytesAfter(partition, checkpointed) >= 2 * partition.checkpointCost)) {
-        due.add(partition);
-      }
-      if (cheap || (forced && (farOver || partition.unansweredAsks >= ASKS_BEFORE_CARRYING))) {
-        carry(partition, end);
-      }
-    }
-    int atOnce =
-        Math.max(LEAST_CHECKPOINTS, holders.size() / (holders.size() > MANY_PARTITIONS ? 8 : 16));
-    askForCheckpoints(due, atOnce, nearLimit ? atOnce : asksInAStep(holders.size()) - asksThisStep);
-  }
-
   private long nearLimitBytes() {
     return settings.limitBytes() / 4 * 3;
   }
@@ -242,13 +195,15 @@ final class Trimmer {
                         || now - each.checkpointAskedNanos >= AGAIN_NANOS)
             .toList();
     int room = (int) Math.max(0, Math.min(allowed, atOnce - (due.size() - ready.size())));
-    for (Partition partition : ready.subList(0, Math.min(room, ready.size()))) {
-      partition.checkpointAskedNanos = now;
-      partition.unansweredAsks++;
-      asksThisStep++;
-      if (!partition.isShelved()) {
-        log.listener.onCheckpointWanted(partition.number);
-      }
+    stroll.through(ready.subList(0, Math.min(room, ready.size())), this::ask, this::endReview);
+  }
+
+  private void ask(Partition partition) {
+    partition.checkpointAskedNanos = log.env.nanos();
+    partition.unansweredAsks++;
+    asksThisStep++;
+    if (!partition.isShelved()) {
+      log.listener.onCheckpointWanted(partition.number);
     }
   }
 
@@ -277,5 +232,123 @@ final class Trimmer {
             log.writer.carry(partition, durable, done);
           }
         });
+  }
+
+  /**
+   * Deals with the oldest segment. The partitions go on changing between its turns, so what the
+   * survey has found only chooses the action, which asks each partition again.
+   */
+  private final class Step {
+    private final long oldestEnd = log.segments.oldest().end();
+
+    /** The ends of the segments that may go. A round of checkpoints frees dozens at once. */
+    private final List<Long> ends =
+        keepsNothingForOthers
+            ? List.of(oldestEnd)
+            : log.segments.endsBeforeTail(settings.tailBytes());
+
+    private final List<Partition> pinning = new ArrayList<>();
+    private final List<Partition> due = new ArrayList<>();
+    private int lastUnneeded = ends.size() - 1;
+    private int holders;
+    private long neededBytes;
+
+    void survey(Partition partition) {
+      if (!partition.hasEntries()) {
+        return;
+      }
+      holders++;
+      if (pins(partition, oldestEnd)) {
+        pinning.add(partition);
+        neededBytes += bytesAfter(partition, floor(partition));
+      }
+      while (pinning.isEmpty() && lastUnneeded > 0 && pins(partition, ends.get(lastUnneeded))) {
+        lastUnneeded--;
+      }
+    }
+
+    void decide() {
+      if (pinning.isEmpty()) {
+        drop(ends.get(lastUnneeded));
+      } else if (log.segments.liveBytes() <= settings.replayBytes() && !isOldestExpired()) {
+        endReview();
+      } else {
+        if (timer == null) {
+          timer = log.env.schedule(AGAIN_NANOS, Trimmer.this::onStep);
+        }
+        release();
+      }
+    }
+
+    private void drop(long end) {
+      int handoversBefore = handovers;
+      stroll.through(
+          log.all(),
+          partition -> raiseBase(partition, end),
+          () -> {
+            // A handover may have taken entries to a log that had already been visited.
+            if (pinning.isEmpty() && handovers == handoversBefore) {
+              detachThrough(end);
+              reviewOldest();
+            } else {
+              log.writer.saveManifest(Trimmer.this::reviewSoon);
+              endReview();
+            }
+          });
+    }
+
+    private void raiseBase(Partition partition, long end) {
+      if (partition.hasEntries() && pins(partition, end)) {
+        pinning.add(partition);
+      } else if (partition.hasEntries()) {
+        partition.raiseBase(partition.sections().lastIndexBelow(end));
+      }
+    }
+
+    /** A newer segment may have failed and gone since the survey, and one must stay. */
+    private void detachThrough(long end) {
+      while (log.segments.count() > 1 && log.segments.oldest().start < end) {
+        Segment dropped = log.segments.detachOldest();
+        log.writer.saveManifest(() -> log.reader.afterOpenReads(() -> log.segments.retire(dropped)));
+      }
+    }
+
+    private void release() {
+      long size = log.segments.liveBytes();
+      boolean nearLimit = size > nearLimitBytes();
+      boolean farOver = size > settings.limitBytes() / 8 * 9;
+      // Some partitions cannot checkpoint, such as those that wait for a copy. Carrying them is
+      // worthwhile as long as it frees more than it writes.
+      boolean forced = isOverLimit() && neededBytes < size / 2;
+      int asksBeforeCarrying = !forced ? Integer.MAX_VALUE : farOver ? 0 : ASKS_BEFORE_CARRYING;
+      int atOnce = Math.max(LEAST_CHECKPOINTS, holders / (holders > MANY_PARTITIONS ? 8 : 16));
+      stroll.through(
+          pinning,
+          partition -> release(partition, nearLimit, asksBeforeCarrying),
+          () ->
+              askForCheckpoints(
+                  due, atOnce, nearLimit ? atOnce : asksInAStep(holders) - asksThisStep));
+    }
+
+    private void release(Partition partition, boolean nearLimit, int asksBeforeCarrying) {
+      if (!pins(partition, oldestEnd)) {
+        // Nothing else may bring the review that finds the segment free.
+        reviewSoon();
+        return;
+      }
+      // What is carried by choice stays within a quarter of the replay size.
+      long share = settings.replayBytes() / 4 / holders;
+      long needed = bytesAfter(partition, floor(partition));
+      boolean cheap = needed <= Math.min(share, Math.max(FEW_BYTES, partition.checkpointCost / 4));
+      long checkpointed = partition.checkpointedIndex();
+      if (!cheap
+          && partition.sections().lastIndexBelow(oldestEnd) > checkpointed
+          && (nearLimit || bytesAfter(partition, checkpointed) >= 2 * partition.checkpointCost)) {
+        due.add(partition);
+      }
+      if (cheap || partition.unansweredAsks >= asksBeforeCarrying) {
+        carry(partition, oldestEnd);
+      }
+    }
   }
 }
