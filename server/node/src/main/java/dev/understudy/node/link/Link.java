@@ -22,7 +22,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private final Environment env;
   private final int peer;
   private final PortCheck port;
-  private final List<Runnable> beforeHeartbeat = new ArrayList<>();
+  private final List<Runnable> riders = new ArrayList<>();
   private List<Runnable> afterHeartbeat = new ArrayList<>();
   private Member remote = Member.NOBODY;
   private Leases leases = new Leases();
@@ -114,9 +114,17 @@ public final class Link implements Channel.Handler<PeerMessage> {
     }
   }
 
-  /** Runs a task once, just before the next heartbeat, so that what it sends costs no frame. */
-  public void withNextHeartbeat(Runnable task) {
-    beforeHeartbeat.add(task);
+  /** Runs a task once, by the next heartbeat, at a time when what it sends costs no frame. */
+  public void addRider(Runnable task) {
+    riders.add(task);
+  }
+
+  /** Runs those tasks now, since a frame is about to leave anyway. */
+  public void sendRiders() {
+    for (int i = 0; i < riders.size(); i++) {
+      riders.get(i).run();
+    }
+    riders.clear();
   }
 
   public boolean holdsLease(long nanos, long wallMillis) {
@@ -384,10 +392,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     if (!up || channel == null) {
       return;
     }
-    for (int i = 0; i < beforeHeartbeat.size(); i++) {
-      beforeHeartbeat.get(i).run();
-    }
-    beforeHeartbeat.clear();
+    sendRiders();
     heartbeatSentNanos = env.nanos();
     channel.send(
         leases.next(
@@ -417,7 +422,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       links.listener.onDown(this);
       leases = new Leases();
       congestion = new Congestion(links.timing);
-      beforeHeartbeat.clear();
+      riders.clear();
       wakeWaiters();
     }
   }

@@ -41,6 +41,9 @@ final class Appends {
       for (Primary primary : primaries) {
         primary.writes.logRan();
       }
+      for (Primary primary : primaries) {
+        primary.followers.forEach(Follower::fillFrame);
+      }
     }
   }
 }

@@ -490,11 +490,21 @@ final class Follower {
     link.send(new PeerMessage.Prepare(replica.partition, sentCommitIndex, entries));
   }
 
-  /** The commit point rides on the next prepare or, failing that, on the next heartbeat. */
+  /** Lets other partitions' commit points share the frame that carries this one's new entries. */
+  void fillFrame() {
+    if (stage == Stage.LIVE) {
+      link.sendRiders();
+    }
+  }
+
+  /**
+   * The commit point rides on the link's next frame of entries or, failing that, on its heartbeat.
+   * Left to heartbeats alone, thousands would come at once, and all to cold partitions.
+   */
   void onCommitted() {
     if (!commitNoticeDue && stage == Stage.LIVE) {
       commitNoticeDue = true;
-      link.withNextHeartbeat(this::sendCommitNotice);
+      link.addRider(this::sendCommitNotice);
     }
   }
 
