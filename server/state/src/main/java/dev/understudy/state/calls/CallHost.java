@@ -46,7 +46,7 @@ public final class CallHost {
   final Set<StoreCalls> running = new LinkedHashSet<>();
 
   /** For the loop only. */
-  final Slots<StoreCalls.Read> heldReads = new Slots<>();
+  final Slots<CallToRead> heldReads = new Slots<>();
 
   /** Only the worker changes it. */
   final Slots<Entry> pendingEntries = new Slots<>();

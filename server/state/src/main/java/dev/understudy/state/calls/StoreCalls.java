@@ -27,14 +27,11 @@ public final class StoreCalls {
   private static final byte[] NOTHING = {};
   private static final int JOB_BYTES = 256;
 
-  /** Each repeats the work before it, so after so many a call waits for the disk on the worker. */
-  private static final int MOST_MISSES = 4;
-
   public final Track track;
   final CallHost shared;
   final Backing backing;
   private final int partition;
-  private final Slots<Read>.Queue held;
+  private final Slots<CallToRead>.Queue held;
   private @Nullable Runner runner;
 
   /** Null unless a heap service has a runner. */
@@ -147,6 +144,14 @@ public final class StoreCalls {
     sendHeld();
   }
 
+  long appliedIndex() {
+    return appliedIndex;
+  }
+
+  void hold(CallToRead read) {
+    held.add(read);
+  }
+
   private void sendHeld() {
     while (!held.isEmpty() && held.oldest().sawIndex <= appliedIndex) {
       held.removeOldest().send();
@@ -170,13 +175,13 @@ public final class StoreCalls {
       shared.queue.add(track, () -> draft, then);
     } else {
       shared.queue.add(
-          new Run(
+          new CallToWrite(this, 
               runner(), Request.toWrite(draft, write).growingIf(then.mayGrow()), verdict, then));
     }
   }
 
   public void read(byte[] command, Answer answer) {
-    Read read = new Read(runner(), Request.toRead(command), answer);
+    CallToRead read = new CallToRead(this, runner(), Request.toRead(command), answer);
     if (shared.host.service().usesStore()) {
       shared.queue.add(read);
     } else {
@@ -378,256 +383,4 @@ public final class StoreCalls {
     }
   }
 
-  private abstract class Call extends StoreJob {
-    final Runner by;
-    final Request request;
-    private final long deadlineNanos;
-
-    private final long enabledVersion = shared.host.enabledVersion();
-    private @Nullable RowCall call;
-    private @Nullable String warning;
-    private int cost = 1;
-    private boolean late;
-    private @Nullable Miss miss;
-    private boolean isMissNew;
-    private byte misses;
-
-    Call(Runner by, Request request, long deadlineNanos) {
-      super(StoreCalls.this);
-      this.deadlineNanos = deadlineNanos;
-      this.by = by;
-      this.request = request;
-    }
-
-    /** Takes the outcome, on the worker. It does not come if the term or the state has ended. */
-    abstract void onOutcome(Effect effect);
-
-    abstract void deliver();
-
-    /** The outcome of a call that must not run, or null if it may. */
-    @Nullable Effect screen(PartitionMachine machine) {
-      return by.screen(machine, request);
-    }
-
-    @Override
-    public final int cost() {
-      return cost;
-    }
-
-    @Override
-    public int warmOutcome() {
-      return track().mark() + (by.isAbandoned() || closed ? 1 : 0);
-    }
-
-    @Override
-    public final long deadlineNanos() {
-      return deadlineNanos;
-    }
-
-    @Override
-    public final void onLate() {
-      late = true;
-    }
-
-    @Override
-    public final boolean isCall() {
-      return true;
-    }
-
-    @Override
-    public final Request request() {
-      return request;
-    }
-
-    @Override
-    final @Nullable Invocation begin(PartitionMachine machine) {
-      if (by.isAbandoned()) {
-        return null;
-      }
-      if (miss != null) {
-        miss.deliver();
-        miss = null;
-      }
-      SystemHandler handler = request.handler();
-      if (!late && handler != null && handler.onlyUsesRows()) {
-        runOnRows(machine);
-        return null;
-      }
-      Effect instead = late ? Runner.NO_ROOM : screen(machine);
-      if (instead != null) {
-        onOutcome(instead);
-        return null;
-      }
-      Instance instance = by.instance(machine);
-      // A call that has missed runs again on a new instance, as the old may be half changed.
-      backing.beforeCall(mayMiss() && !instance.isDear);
-      call =
-          shared.host.service().usesStore()
-              ? new StoreCall(by, instance, request)
-              : new HeapCall(by, instance, List.of(request), enabledVersion);
-      return by.seat(call);
-    }
-
-    private void runOnRows(PartitionMachine machine) {
-      backing.beforeCall(mayMiss());
-      try {
-        onOutcome(Objects.requireNonNull(screen(machine)));
-      } catch (Miss missed) {
-        onMiss(missed);
-      } finally {
-        backing.afterCall();
-      }
-    }
-
-    private boolean mayMiss() {
-      return misses < MOST_MISSES && shared.host.service().usesStore();
-    }
-
-    private void onMiss(Miss missed) {
-      miss = missed;
-      isMissNew = true;
-      misses++;
-    }
-
-    @Override
-    public final @Nullable Miss takeMiss() {
-      boolean isNew = isMissNew;
-      isMissNew = false;
-      return isNew ? miss : null;
-    }
-
-    @Override
-    final void end() {
-      RowCall ended = Objects.requireNonNull(call);
-      call = null;
-      ended.settle();
-      cost = ended.cost();
-      Throwable failure = ended.failure();
-      backing.afterCall();
-      if (by.isAbandoned()) {
-        // It may have been revoked for that alone, and can be tried on the next primary.
-        return;
-      } else if (failure instanceof Miss missed) {
-        by.discard(ended);
-        onMiss(missed);
-        return;
-      }
-      onOutcome(
-          failure == null ? ended.effect() : by.drop(backing.machine(), ended, request, failure));
-      if (failure != null && !(failure instanceof StoreCall.Crowded)) {
-        warning = by.warningOf(request, failure);
-      }
-    }
-
-    @Override
-    final void report() {
-      if (warning != null) {
-        shared.warn(warning);
-      }
-      deliver();
-    }
-
-    /**
-     * The node has bounded the bytes of its requests, and a slow partition's must not fill the
-     * queue.
-     */
-    @Override
-    public final int weightBytes() {
-      return 0;
-    }
-  }
-
-  private final class Run extends Call {
-    private final Completed then;
-    private final @Nullable Effect verdict;
-    private @Nullable Entry ran;
-
-    Run(Runner by, Request request, @Nullable Effect verdict, Completed then) {
-      super(by, request, then.deadlineNanos());
-      this.verdict = verdict;
-      this.then = then;
-    }
-
-    @Override
-    @Nullable Effect screen(PartitionMachine machine) {
-      return verdict == null ? super.screen(machine) : by.afterDrop(machine, request, verdict);
-    }
-
-    @Override
-    void onOutcome(Effect effect) {
-      ran = by.keep(request, effect);
-    }
-
-    @Override
-    public int warmOutcome() {
-      Effect effect = ran == null ? null : ran.effect();
-      return effect == null
-          ? 0
-          : effect.result().length
-              + warmBytes(effect.bytes(), effect.offset(), effect.length())
-              + warmBytes(request.bytes(), request.offset(), request.length())
-              + request.write().length()
-              + then.warm()
-              + super.warmOutcome();
-    }
-
-    @Override
-    void deliver() {
-      if (ran != null && !by.isAbandoned()) {
-        then.accept(ran);
-      }
-    }
-  }
-
-  final class Read extends Call {
-    private final Answer answer;
-    private final int mark = track.mark();
-    private final long wallMillis = shared.host.events().wallMillis();
-    private final long queuedNanos = shared.host.env().nanos();
-    private Status status = Status.NOT_PRIMARY;
-    private byte[] result = NOTHING;
-    long sawIndex;
-
-    Read(Runner by, Request request, Answer answer) {
-      super(by, request, answer.deadlineNanos());
-      this.answer = answer;
-    }
-
-    @Override
-    @Nullable Effect screen(PartitionMachine machine) {
-      by.readMillis = wallMillis;
-      String bar = request.handler() != null ? null : track.barOn(request.bytes(), queuedNanos);
-      if (bar != null) {
-        return by.dropped(request, bar);
-      }
-      return track.isJammedSince(mark) ? Runner.NO_ROOM : super.screen(machine);
-    }
-
-    @Override
-    void onOutcome(Effect effect) {
-      status = effect.status();
-      result = effect.result();
-      sawIndex = by.lastPendingIndex();
-      by.open(result.length);
-    }
-
-    @Override
-    void deliver() {
-      if (sawIndex <= appliedIndex || by.isAbandoned()) {
-        send();
-      } else {
-        held.add(this);
-      }
-    }
-
-    void send() {
-      by.close(result.length);
-      if (closed || sawIndex > (by.isAbandoned() ? 0 : appliedIndex)) {
-        // By now another primary's entry may have been applied at that index.
-        answer.accept(Status.NOT_PRIMARY, NOTHING);
-      } else {
-        answer.accept(status, result);
-      }
-    }
-  }
 }

@@ -14,7 +14,7 @@ public abstract class StoreJob implements WorkQueue.Task {
   private static final int LINE_BYTES = 64;
   private static final int WARMED_BYTES = 4096;
 
-  private final StoreCalls calls;
+  final StoreCalls calls;
   private final Track track;
   private @Nullable String damage;
 

@@ -1,0 +1,184 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.env.Slots;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.rows.Changes;
+import dev.understudy.state.rows.Miss;
+import dev.understudy.state.work.Invocation;
+import dev.understudy.state.work.Track;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One call on its way to the worker, through the service's code, and back. */
+abstract class CallJob extends StoreJob {
+  /** Each repeats the work before it, so after so many a call waits for the disk on the worker. */
+  private static final int MOST_MISSES = 4;
+
+  final Runner by;
+  final Request request;
+  private final long deadlineNanos;
+
+  private final long enabledVersion = calls.shared.host.enabledVersion();
+  private @Nullable RowCall call;
+  private @Nullable String warning;
+  private int cost = 1;
+  private boolean late;
+  private @Nullable Miss miss;
+  private boolean isMissNew;
+  private byte misses;
+
+  CallJob(StoreCalls calls, Runner by, Request request, long deadlineNanos) {
+    super(calls);
+    this.deadlineNanos = deadlineNanos;
+    this.by = by;
+    this.request = request;
+  }
+
+  /** Takes the outcome, on the worker. It does not come if the term or the state has ended. */
+  abstract void onOutcome(Effect effect);
+
+  abstract void deliver();
+
+  /** The outcome of a call that must not run, or null if it may. */
+  @Nullable Effect screen(PartitionMachine machine) {
+    return by.screen(machine, request);
+  }
+
+  @Override
+  public final int cost() {
+    return cost;
+  }
+
+  @Override
+  public int warmOutcome() {
+    return track().mark() + (by.isAbandoned() || calls.isClosed() ? 1 : 0);
+  }
+
+  @Override
+  public final long deadlineNanos() {
+    return deadlineNanos;
+  }
+
+  @Override
+  public final void onLate() {
+    late = true;
+  }
+
+  @Override
+  public final boolean isCall() {
+    return true;
+  }
+
+  @Override
+  public final Request request() {
+    return request;
+  }
+
+  @Override
+  final @Nullable Invocation begin(PartitionMachine machine) {
+    if (by.isAbandoned()) {
+      return null;
+    }
+    if (miss != null) {
+      miss.deliver();
+      miss = null;
+    }
+    SystemHandler handler = request.handler();
+    if (!late && handler != null && handler.onlyUsesRows()) {
+      runOnRows(machine);
+      return null;
+    }
+    Effect instead = late ? Runner.NO_ROOM : screen(machine);
+    if (instead != null) {
+      onOutcome(instead);
+      return null;
+    }
+    Instance instance = by.instance(machine);
+    // A call that has missed runs again on a new instance, as the old may be half changed.
+    calls.backing.beforeCall(mayMiss() && !instance.isDear);
+    call =
+        calls.shared.host.service().usesStore()
+            ? new StoreCall(by, instance, request)
+            : new HeapCall(by, instance, List.of(request), enabledVersion);
+    return by.seat(call);
+  }
+
+  private void runOnRows(PartitionMachine machine) {
+    calls.backing.beforeCall(mayMiss());
+    try {
+      onOutcome(Objects.requireNonNull(screen(machine)));
+    } catch (Miss missed) {
+      onMiss(missed);
+    } finally {
+      calls.backing.afterCall();
+    }
+  }
+
+  private boolean mayMiss() {
+    return misses < MOST_MISSES && calls.shared.host.service().usesStore();
+  }
+
+  private void onMiss(Miss missed) {
+    miss = missed;
+    isMissNew = true;
+    misses++;
+  }
+
+  @Override
+  public final @Nullable Miss takeMiss() {
+    boolean isNew = isMissNew;
+    isMissNew = false;
+    return isNew ? miss : null;
+  }
+
+  @Override
+  final void end() {
+    RowCall ended = Objects.requireNonNull(call);
+    call = null;
+    ended.settle();
+    cost = ended.cost();
+    Throwable failure = ended.failure();
+    calls.backing.afterCall();
+    if (by.isAbandoned()) {
+      // It may have been revoked for that alone, and can be tried on the next primary.
+      return;
+    } else if (failure instanceof Miss missed) {
+      by.discard(ended);
+      onMiss(missed);
+      return;
+    }
+    onOutcome(
+        failure == null ? ended.effect() : by.drop(calls.backing.machine(), ended, request, failure));
+    if (failure != null && !(failure instanceof StoreCall.Crowded)) {
+      warning = by.warningOf(request, failure);
+    }
+  }
+
+  @Override
+  final void report() {
+    if (warning != null) {
+      calls.shared.warn(warning);
+    }
+    deliver();
+  }
+
+  /**
+   * The node has bounded the bytes of its requests, and a slow partition's must not fill the
+   * queue.
+   */
+  @Override
+  public final int weightBytes() {
+    return 0;
+  }
+}
+

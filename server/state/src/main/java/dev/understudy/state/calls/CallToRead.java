@@ -1,0 +1,75 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.env.Slots;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.rows.Changes;
+import dev.understudy.state.rows.Miss;
+import dev.understudy.state.work.Invocation;
+import dev.understudy.state.work.Track;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A read, whose answer waits until all that it could see is committed. */
+final class CallToRead extends CallJob {
+  private static final byte[] NOTHING = {};
+
+  private final Answer answer;
+  private final int mark = calls.track.mark();
+  private final long wallMillis = calls.shared.host.events().wallMillis();
+  private final long queuedNanos = calls.shared.host.env().nanos();
+  private Status status = Status.NOT_PRIMARY;
+  private byte[] result = NOTHING;
+  long sawIndex;
+
+  CallToRead(StoreCalls calls, Runner by, Request request, Answer answer) {
+    super(calls, by, request, answer.deadlineNanos());
+    this.answer = answer;
+  }
+
+  @Override
+  @Nullable Effect screen(PartitionMachine machine) {
+    by.readMillis = wallMillis;
+    String bar = request.handler() != null ? null : calls.track.barOn(request.bytes(), queuedNanos);
+    if (bar != null) {
+      return by.dropped(request, bar);
+    }
+    return calls.track.isJammedSince(mark) ? Runner.NO_ROOM : super.screen(machine);
+  }
+
+  @Override
+  void onOutcome(Effect effect) {
+    status = effect.status();
+    result = effect.result();
+    sawIndex = by.lastPendingIndex();
+    by.open(result.length);
+  }
+
+  @Override
+  void deliver() {
+    if (sawIndex <= calls.appliedIndex() || by.isAbandoned()) {
+      send();
+    } else {
+      calls.hold(this);
+    }
+  }
+
+  void send() {
+    by.close(result.length);
+    if (calls.isClosed() || sawIndex > (by.isAbandoned() ? 0 : calls.appliedIndex())) {
+      // By now another primary's entry may have been applied at that index.
+      answer.accept(Status.NOT_PRIMARY, NOTHING);
+    } else {
+      answer.accept(status, result);
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.env.Slots;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.rows.Changes;
+import dev.understudy.state.rows.Miss;
+import dev.understudy.state.work.Invocation;
+import dev.understudy.state.work.Track;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A write that runs on its own, and comes back as an entry with its effect. */
+final class CallToWrite extends CallJob {
+  private final Completed then;
+  private final @Nullable Effect verdict;
+  private @Nullable Entry ran;
+
+  CallToWrite(StoreCalls calls, Runner by, Request request, @Nullable Effect verdict, Completed then) {
+    super(calls, by, request, then.deadlineNanos());
+    this.verdict = verdict;
+    this.then = then;
+  }
+
+  @Override
+  @Nullable Effect screen(PartitionMachine machine) {
+    return verdict == null ? super.screen(machine) : by.afterDrop(machine, request, verdict);
+  }
+
+  @Override
+  void onOutcome(Effect effect) {
+    ran = by.keep(request, effect);
+  }
+
+  @Override
+  public int warmOutcome() {
+    Effect effect = ran == null ? null : ran.effect();
+    return effect == null
+        ? 0
+        : effect.result().length
+            + warmBytes(effect.bytes(), effect.offset(), effect.length())
+            + warmBytes(request.bytes(), request.offset(), request.length())
+            + request.write().length()
+            + then.warm()
+            + super.warmOutcome();
+  }
+
+  @Override
+  void deliver() {
+    if (ran != null && !by.isAbandoned()) {
+      then.accept(ran);
+    }
+  }
+}
+
