@@ -1,6 +1,7 @@
 package dev.understudy.state;
 
 import dev.understudy.env.Environment;
+import dev.understudy.env.Stroll;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Config;
@@ -8,7 +9,6 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.StoredConfig;
-import dev.understudy.protocol.report.DiskUse.Size;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Schema;
@@ -120,28 +120,12 @@ public final class NodeStates implements NodeState {
     Host host = new Host(env, service, settings, observer, new EngineEvents());
     engine = diskStores == null ? new MemoryEngine(host) : new SpreadEngine(host, diskStores);
 
-    space = new SpaceGauge(env, log, engine, () -> sizes(settings.ballastBytes()));
+    Census census = new Census(new Stroll(env), partitions, settings.ballastBytes());
+    space = new SpaceGauge(env, log, engine, () -> census.sizes(copies()));
     converter = new Converter(host, engine);
     copies =
         new Copies(
             env, switchboard, new Transfers(), settings.copy(), settings.ballastBytes(), observer);
-  }
-
-  /** A copy counts as a usual replica from when it begins to take space. */
-  private List<Size> sizes(long ballastBytes) {
-    Map<Integer, Long> bytes = new TreeMap<>();
-    partitions.forEach(
-        (partition, handle) -> {
-          if (handle.takesSpace()) {
-            bytes.put(partition, handle.storedBytes() + ballastBytes);
-          }
-        });
-    for (CopyProgress copy : copies.progress()) {
-      if (copy.receivedBytes() > 0) {
-        bytes.putIfAbsent(copy.partition(), 0L);
-      }
-    }
-    return bytes.entrySet().stream().map(each -> new Size(each.getKey(), each.getValue())).toList();
   }
 
   @Override

@@ -23,7 +23,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   private static final long RETRY_NANOS = 1_000_000_000;
 
   private final NodeStates node;
-  private final int partition;
+  final int partition;
   private final PartitionLog currentLog;
 
   /** Where the state is durable, or null if there is none, not even shelved. */

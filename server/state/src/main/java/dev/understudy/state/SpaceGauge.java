@@ -134,7 +134,7 @@ public final class SpaceGauge {
     List<Size> largest =
         counted.stream()
             .filter(each -> each.bytes() > 2 * usual)
-            .sorted(Comparator.comparingLong(each -> -each.bytes()))
+            .sorted(Comparator.comparingLong(Size::bytes).reversed().thenComparing(Size::partition))
             .limit(MOST_LISTED)
             .map(each -> new Size(each.partition(), (long) (scale * each.bytes())))
             .toList();

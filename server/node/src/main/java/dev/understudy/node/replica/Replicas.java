@@ -22,7 +22,6 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Versions;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -300,10 +299,7 @@ public final class Replicas {
     long periodNanos = Math.max(1, now - loadSinceNanos);
     loadSinceNanos = now;
     List<PartitionLoad> busiest =
-        recentlyCalled.stream()
-            .filter(Primary::isServing)
-            .sorted(Comparator.comparingInt(primary -> -primary.recentRequests))
-            .limit(BUSIEST_REPORTED)
+        busiestOfRecentlyCalled().stream()
             .map(
                 primary ->
                     new PartitionLoad(
@@ -320,6 +316,22 @@ public final class Replicas {
         busiest,
         divergences.partitions(),
         stops.report());
+  }
+
+  /** Sorting thousands would stop the loop for milliseconds. */
+  private List<Primary> busiestOfRecentlyCalled() {
+    List<Primary> busiest = new ArrayList<>();
+    for (Primary primary : recentlyCalled) {
+      int place = busiest.size();
+      while (place > 0 && busiest.get(place - 1).recentRequests < primary.recentRequests) {
+        place--;
+      }
+      if (place < BUSIEST_REPORTED && primary.isServing()) {
+        busiest.add(place, primary);
+        busiest.subList(Math.min(busiest.size(), BUSIEST_REPORTED), busiest.size()).clear();
+      }
+    }
+    return busiest;
   }
 
   /** False while its disk has stopped, it hears no peer, or it serves none of what it leads. */

@@ -1,20 +1,9 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.env.Slots;
-import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
-import dev.understudy.protocol.Entries;
-import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Write;
-import dev.understudy.state.DiskStore;
-import dev.understudy.state.PartitionState.Answer;
-import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.machine.PartitionMachine;
-import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.work.Invocation;
-import dev.understudy.state.work.Track;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -158,7 +147,9 @@ abstract class CallJob extends StoreJob {
       return;
     }
     onOutcome(
-        failure == null ? ended.effect() : by.drop(calls.backing.machine(), ended, request, failure));
+        failure == null
+            ? ended.effect()
+            : by.drop(calls.backing.machine(), ended, request, failure));
     if (failure != null && !(failure instanceof StoreCall.Crowded)) {
       warning = by.warningOf(request, failure);
     }
@@ -173,12 +164,10 @@ abstract class CallJob extends StoreJob {
   }
 
   /**
-   * The node has bounded the bytes of its requests, and a slow partition's must not fill the
-   * queue.
+   * The node has bounded the bytes of its requests, and a slow partition's must not fill the queue.
    */
   @Override
   public final int weightBytes() {
     return 0;
   }
 }
-

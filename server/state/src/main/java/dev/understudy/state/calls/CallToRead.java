@@ -1,22 +1,9 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.env.Slots;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
-import dev.understudy.protocol.Entries;
-import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Write;
-import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState.Answer;
-import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.machine.PartitionMachine;
-import dev.understudy.state.rows.Changes;
-import dev.understudy.state.rows.Miss;
-import dev.understudy.state.work.Invocation;
-import dev.understudy.state.work.Track;
-import java.util.Collections;
-import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A read, whose answer waits until all that it could see is committed. */

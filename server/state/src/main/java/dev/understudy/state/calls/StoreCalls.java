@@ -16,7 +16,6 @@ import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -175,8 +174,12 @@ public final class StoreCalls {
       shared.queue.add(track, () -> draft, then);
     } else {
       shared.queue.add(
-          new CallToWrite(this, 
-              runner(), Request.toWrite(draft, write).growingIf(then.mayGrow()), verdict, then));
+          new CallToWrite(
+              this,
+              runner(),
+              Request.toWrite(draft, write).growingIf(then.mayGrow()),
+              verdict,
+              then));
     }
   }
 
@@ -382,5 +385,4 @@ public final class StoreCalls {
       return weightBytes;
     }
   }
-
 }
