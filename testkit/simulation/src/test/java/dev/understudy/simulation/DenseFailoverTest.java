@@ -27,12 +27,12 @@ class DenseFailoverTest {
   private static final int USERS = 600;
 
   @Test
-  void thousandsOfPartitionsAreDecidedInTwoBatchesAndSpreadEvenly() {
+  void thousandsOfPartitionsAreDecidedInOneBatchAndSpreadEvenly() {
     try (Story story = new Story(1, "fleet.partitions", 4500)) {
       story.stop(2, Machine::powerLoss);
       story.run(ofSeconds(1));
 
-      assertEquals(2, story.count(decided(Kind.RECONFIGURED)));
+      assertEquals(1, story.count(decided(Kind.RECONFIGURED)));
       Map<Integer, Long> led =
           configs(story).stream()
               .collect(Collectors.groupingBy(each -> each.primary().node(), Collectors.counting()));
