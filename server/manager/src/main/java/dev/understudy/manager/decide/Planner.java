@@ -444,7 +444,8 @@ public final class Planner {
           }
         });
     int room = agenda.isRushed() ? 0 : MAX_FOLLOW_UPS - agenda.urgentWork();
-    agenda.takeFollowUps(Math.max(MIN_FOLLOW_UPS, room), partition -> cohorts.take(partition, round));
+    agenda.takeFollowUps(
+        Math.max(MIN_FOLLOW_UPS, room), partition -> cohorts.take(partition, round));
     // Otherwise each partition of a backlog is reviewed twice: to ask its members, and to decide.
     askAhead();
     for (Draft draft : round.drafts.values()) {
