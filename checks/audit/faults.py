@@ -210,7 +210,7 @@ class Faults(Injector):
         self.cluster.start()
 
     def damaged_bytes(self):
-        self._damage(self._nodes(), ["log-*", "checkpoint*", "*.sst", "MANIFEST-*"])
+        self._damage(self._nodes(), ["log-*", "checkpoint*", "store-*"])
 
     def old_damage(self):
         """Once its log is repaired the node counts as intact, also after a torn write, so two other disks are lost."""

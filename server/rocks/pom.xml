@@ -8,11 +8,13 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>understudy-rocks</artifactId>
-  <description>The on-disk store, on RocksDB.</description>
+  <description>Migrates the RocksDB stores of earlier releases.</description>
 
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-state</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-runtime</artifactId></dependency>
     <dependency><groupId>org.rocksdb</groupId><artifactId>rocksdbjni</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-inbox</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -1,11 +1,11 @@
 import com.sun.management.GarbageCollectionNotificationInfo;
+import dev.understudy.state.DiskStore;
 import com.sun.management.OperatingSystemMXBean;
 import dev.understudy.env.Address;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
-import dev.understudy.rocks.RocksStore;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
@@ -13,7 +13,7 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.StateSettings;
-import dev.understudy.state.disk.DiskEngine;
+import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
@@ -68,7 +68,7 @@ public final class StoreBench implements Host.Events {
 
   public static void main(String[] args) throws InterruptedException {
     StoreBench bench = new StoreBench(Path.of(args[1]), Long.parseLong(args[3]));
-    bench.env.execute(() -> bench.open(args[0].equals("disk"), Path.of(args[1])));
+    bench.env.execute(() -> bench.open(args[0].equals("disk")));
     bench.report(Integer.parseInt(args[2]));
     Runtime.getRuntime().halt(0);
   }
@@ -102,10 +102,10 @@ public final class StoreBench implements Host.Events {
     return draws;
   }
 
-  private void open(boolean disk, Path directory) {
+  private void open(boolean disk) {
     Host host = new Host(env, service, StateSettings.DEFAULTS, Observer.NONE, this);
     Engine engine =
-        disk ? new DiskEngine(host, new RocksStore(directory.resolve("store"))) : new MemoryEngine(host);
+        disk ? new RunEngine(host, new DiskStore(1)) : new MemoryEngine(host);
     engine.open(
         found -> {
           Arrays.setAll(states, partition -> engine.attach(partition, Position.EMPTY));

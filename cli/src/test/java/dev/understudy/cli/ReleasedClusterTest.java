@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The directories of clusters that earlier releases ran. A manager keeps its address, so the tests
- * need ports 9740 to 9743 and 25100 to 25123.
+ * need ports 9740 to 9743, 20900 to 20903 and 25100 to 25123.
  */
 class ReleasedClusterTest {
   @TempDir private Path scratch;
@@ -33,12 +33,13 @@ class ReleasedClusterTest {
   }
 
   /**
-   * It ran on RocksDB, with a log of 64 KiB. Each of six users got 300 messages. One node was
-   * stopped before the last ten, and the rest killed after them.
+   * They ran on RocksDB, with a log of 64 KiB. Each of six users got 300 messages, and then the
+   * nodes were killed. In the first, one was stopped before the last ten. The second had two workers.
    */
-  @Test
-  void theFirstOpensWhole() throws Exception {
-    try (Cluster cluster = open("/left-by-6bfe78a.zip")) {
+  @ParameterizedTest
+  @ValueSource(strings = {"6bfe78a", "6434e623"})
+  void theFirstTwoOpenWhole(String release) throws Exception {
+    try (Cluster cluster = open("/left-by-" + release + ".zip")) {
       for (int user = 0; user < 6; user++) {
         assertEquals(300, checkAndAppend(cluster.service(Inbox.class).blocking(), "u" + user));
       }

@@ -17,7 +17,6 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
-import dev.understudy.rocks.RocksStore;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
@@ -26,10 +25,10 @@ import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.service.Versions;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.calls.CallLimits;
-import dev.understudy.state.disk.DiskEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
@@ -37,6 +36,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Upgrade;
 import dev.understudy.state.memory.MemoryEngine;
+import dev.understudy.state.runs.RunEngine;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -49,7 +49,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -73,7 +72,6 @@ class SlowCallTest implements Host.Events {
   private final CompletableFuture<String> stayAlarm = new CompletableFuture<>();
   private final long[] lastIndex = new long[2];
   private RealEnvironment env;
-  private @Nullable RocksStore store;
   private List<LiveState> partitions;
 
   public interface Counting {
@@ -550,7 +548,6 @@ class SlowCallTest implements Host.Events {
         RealEnvironment.start(
             RuntimeOptions.server(
                 "slow", new Address("127.0.0.1", 0), directory, Security.LOOPBACK));
-    store = disk ? new RocksStore(directory.resolve("store")) : null;
     Environment gauged =
         (Environment)
             Proxy.newProxyInstance(
@@ -570,7 +567,7 @@ class SlowCallTest implements Host.Events {
     CompletableFuture<List<LiveState>> opened = new CompletableFuture<>();
     env.execute(
         () -> {
-          Engine engine = store == null ? new MemoryEngine(host) : new DiskEngine(host, store);
+          Engine engine = disk ? new RunEngine(host, new DiskStore(1)) : new MemoryEngine(host);
           engine.open(
               none ->
                   opened.complete(
@@ -616,9 +613,6 @@ class SlowCallTest implements Host.Events {
   @AfterEach
   void stop() {
     env.close();
-    if (store != null) {
-      store.close();
-    }
   }
 
   @Override

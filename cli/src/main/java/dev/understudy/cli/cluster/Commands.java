@@ -46,7 +46,7 @@ final class Commands {
   }
 
   /** Everything up to and including the main class. */
-  List<String> java(Place place, List<String> moreOptions) {
+  List<String> java(Place place) {
     List<String> command = new ArrayList<>();
     if (cores != null) {
       command.addAll(
@@ -97,7 +97,6 @@ final class Commands {
       options.removeIf(Commands::choosesCollector);
     }
     command.addAll(options);
-    command.addAll(moreOptions);
     command.addAll(launch.jvm());
     command.addAll(List.of("-cp", System.getProperty("java.class.path"), Main.class.getName()));
     return command;

@@ -146,10 +146,9 @@ public final class LocalCluster implements AutoCloseable {
     for (LocalProcess process : down) {
       addressesOf(process).forEach(address -> Ports.requireFree(security.bindable(address)));
     }
-    List<String> shared = down.isEmpty() ? List.of() : SharedFiles.prepare(root, file.launch());
     for (LocalProcess process : down) {
       Place place = process.place();
-      List<String> command = new ArrayList<>(commands.java(place, shared));
+      List<String> command = new ArrayList<>(commands.java(place));
       command.addAll(commands.arguments(place, process.directory(), file.foundingNodes()));
       if (file.launch().faults()) {
         Files.createDirectories(process.faultFile().getParent());

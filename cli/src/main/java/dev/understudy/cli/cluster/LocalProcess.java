@@ -95,7 +95,7 @@ public final class LocalProcess {
             .redirectErrorStream(true);
     // By default the C library keeps up to eight heaps for each core of the machine.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "4");
-    // The cache of rows is read at random, and a killed process frees huge pages much sooner.
+    // The cache of blocks is read at random, and a killed process frees huge pages much sooner.
     builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     Process started = builder.start();
     pid = started.pid();

@@ -18,12 +18,12 @@ import java.util.stream.Stream;
 final class DataFiles {
   private DataFiles() {}
 
-  /** The files that hold data: not the nameplate, nor the diary that RocksDB keeps. */
+  /** The files that hold data, as the nameplate does not. */
   static List<Path> under(Path directory) {
     File[] entries = Objects.requireNonNullElse(directory.toFile().listFiles(), new File[0]);
     return Arrays.stream(entries)
         .sorted()
-        .filter(entry -> !entry.getName().matches("process\\.txt|unsynced|LOG.*"))
+        .filter(entry -> !entry.getName().matches("process\\.txt|unsynced"))
         .flatMap(
             entry ->
                 entry.isDirectory() ? under(entry.toPath()).stream() : Stream.of(entry.toPath()))

@@ -33,7 +33,7 @@ final class Limits {
     for (Fault fault : scenario.faults()) {
       if (fault.kind() == Kind.SLOW_STORE || fault.kind() == Kind.CORRUPT_STORE) {
         throw new IllegalArgumentException(
-            "a drill cannot inject " + fault.kind() + " into RocksDB; `sim` can, into its twin");
+            "a drill cannot inject " + fault.kind() + ", but `sim` can");
       }
       if (fault.kind() == Kind.ROLL) {
         throw new IllegalArgumentException("a drill has no supervisor for a roll; `sim` has");

@@ -7,17 +7,15 @@ import dev.understudy.log.PartitionLog;
 import dev.understudy.log.SharedLog;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
-import dev.understudy.rocks.RocksStore;
-import dev.understudy.rocks.StoreDirectories;
+import dev.understudy.rocks.Migration;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.StoreChoice;
-import dev.understudy.state.disk.DiskEngine;
-import dev.understudy.state.disk.SpreadEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
+import dev.understudy.state.runs.RunEngine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -32,12 +30,12 @@ public final class NodeStretch implements Stretch {
   private final ScratchCopy copy;
   private final int partition;
   private final BlockingLoop loop;
-  private @Nullable DiskStore store;
   private @Nullable PartitionLog log;
 
   public NodeStretch(Path nodeDirectory, int loopNumber, int partition) throws IOException {
     this.partition = partition;
     copy = ScratchCopy.of(nodeDirectory, loopNumber, partition);
+    Migration.run(copy.directory(), copy.directory(), note -> {});
     loop = new BlockingLoop(copy.directory());
   }
 
@@ -49,12 +47,9 @@ public final class NodeStretch implements Stretch {
   @Override
   public LiveState open(Host host) {
     log = openLog();
-    if (StoreChoice.isDisk(loop.env.disk().filesAtStart().keySet())) {
-      List<Path> stores = StoreDirectories.in(copy.directory(), 1);
-      store = new RocksStore(stores.get(SpreadEngine.storeOf(partition, stores.size())));
-    }
+    boolean onDisk = StoreChoice.isDisk(loop.env.disk().filesAtStart().keySet());
     Engine engine =
-        loop.get(() -> store == null ? new MemoryEngine(host) : new DiskEngine(host, store));
+        loop.get(() -> onDisk ? new RunEngine(host, new DiskStore(1)) : new MemoryEngine(host));
     TreeMap<Integer, Position> stored = loop.await(engine::open);
     return loop.get(() -> attach(engine, stored.getOrDefault(partition, Position.EMPTY)));
   }
@@ -114,9 +109,6 @@ public final class NodeStretch implements Stretch {
   @Override
   public void close() {
     loop.close();
-    if (store != null) {
-      store.close();
-    }
     copy.close();
   }
 }

@@ -110,7 +110,7 @@ public final class Playback {
       this.player = player;
       name = player.head.name();
       Setup setup = player.head.setup();
-      Program program = new Program(setup, setup.node() == null ? null : hosted(setup), List.of());
+      Program program = new Program(setup, setup.node() == null ? null : hosted(setup));
       Schema described = setup.node() == null ? null : Schema.decode(setup.schema());
       Narrator narrator =
           new Narrator(

@@ -1,7 +1,6 @@
 package dev.understudy.cli.cluster;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -38,13 +37,5 @@ class ChildArgumentsTest {
         assertThrows(Failure.class, () -> ChildArguments.builder(List.of("日本"), ISO_8859_1));
 
     assertTrue(String.valueOf(refusal.getMessage()).contains("LC_ALL"));
-  }
-
-  @Test
-  void aDirectoryThatTheDiskStoreWouldSpellOtherwiseIsRefused() {
-    SharedFiles.requireRocksDbFinds("/srv/grüß", UTF_8);
-    SharedFiles.requireRocksDbFinds("/srv/plain", ISO_8859_1);
-
-    assertThrows(Failure.class, () -> SharedFiles.requireRocksDbFinds("/srv/grüß", ISO_8859_1));
   }
 }

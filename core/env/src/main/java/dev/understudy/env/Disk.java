@@ -29,6 +29,9 @@ public interface Disk {
     return open(name, lane);
   }
 
+  /** For work that is offloaded. */
+  BlockingReads blockingReads();
+
   /** Renames atomically, replacing any file of the new name. Open handles stay valid. */
   void rename(String from, String to, Lane lane, Completion done);
 

@@ -20,6 +20,8 @@ public enum Work {
   WRITE,
   /** A worker runs a call, beyond what {@link #WRITE} covers. */
   CALL,
+  /** A worker of the disk store freezes a memtable. */
+  FREEZE,
   /** A node takes another role in a partition. */
   ROLE,
   /** The leading manager reviews a partition. */
@@ -33,7 +35,7 @@ public enum Work {
 
   /** Whether it keeps the loop from other work. */
   public boolean isOnLoop() {
-    return this != CALL && this != SYNC && this != DISK_BYTE;
+    return this != CALL && this != FREEZE && this != SYNC && this != DISK_BYTE;
   }
 
   /** How many of it a price is for. */

@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.understudy.env.BlockingReads;
 import java.io.File;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -34,6 +35,7 @@ final class DataDirectory implements Storage {
   private final FileChannel lock;
   private final TreeMap<String, Long> filesAtStart = new TreeMap<>();
   private final Set<FileChannel> openFiles = ConcurrentHashMap.newKeySet();
+  private final SharedReads reads = new SharedReads(this::routeTo);
   private volatile boolean takesDirectWrites;
 
   /** By which its files are reached. */
@@ -136,6 +138,15 @@ final class DataDirectory implements Storage {
   }
 
   @Override
+  public BlockingReads blockingReads() {
+    return reads;
+  }
+
+  private Path routeTo(String name) {
+    return route.resolve(name);
+  }
+
+  @Override
   public void rename(String from, String to) throws IOException {
     Files.move(resolve(from), route.resolve(to), StandardCopyOption.ATOMIC_MOVE);
   }
@@ -143,6 +154,7 @@ final class DataDirectory implements Storage {
   @Override
   public void delete(String name) throws IOException {
     Files.deleteIfExists(resolve(name));
+    reads.forget(name);
   }
 
   @Override
@@ -184,6 +196,7 @@ final class DataDirectory implements Storage {
     for (FileChannel file : openFiles) {
       file.close();
     }
+    reads.close();
     lock.close();
   }
 

@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
@@ -55,6 +56,11 @@ final class LaneDisk implements Disk {
   @Override
   public DiskFile openSequential(String name, Lane lane) {
     return new LaneFile(() -> storage.openSequential(name), lane);
+  }
+
+  @Override
+  public BlockingReads blockingReads() {
+    return storage.blockingReads();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.understudy.runtime;
 
+import dev.understudy.env.BlockingReads;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.TreeMap;
@@ -16,6 +17,9 @@ public interface Storage extends Closeable {
   default Handle openSequential(String name) throws IOException {
     return open(name);
   }
+
+  /** See {@link dev.understudy.env.Disk#blockingReads}. */
+  BlockingReads blockingReads();
 
   void rename(String from, String to) throws IOException;
 

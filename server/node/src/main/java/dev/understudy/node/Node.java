@@ -69,20 +69,20 @@ public final class Node {
     this.level = new StoredLevel(env);
   }
 
-  /** Starts a node. Without disk stores, state is kept in memory and checkpointed to files. */
+  /** Starts a node. Without the disk store, state is kept in memory and checkpointed to files. */
   public static Node start(
       Environment env,
       NodeOptions options,
       Service service,
-      @Nullable List<? extends DiskStore> diskStores,
+      @Nullable DiskStore diskStore,
       Observer observer) {
     Node node = new Node(env, options, service, observer);
     new StartNotice(env, options.node(), options.managers(), () -> node.hasArrived).schedule();
-    node.level.read(() -> node.open(diskStores));
+    node.level.read(() -> node.open(diskStore));
     return node;
   }
 
-  private void open(@Nullable List<? extends DiskStore> diskStores) {
+  private void open(@Nullable DiskStore diskStore) {
     SharedLog.open(
         env,
         options.node(),
@@ -98,7 +98,7 @@ public final class Node {
               log,
               service,
               options.state(),
-              diskStores,
+              diskStore,
               observer,
               state -> running = new Running(switchboard, log, state));
         });

@@ -68,7 +68,7 @@ public final class ManagerCommand implements Callable<Integer> {
     // Managers are few and every failover waits for them, so they take no gap between turns.
     return new Server(new Identity(Rights.MANAGER, server.id()), server, 0)
         .whenReady((loop, role) -> FixedSettings.watch(loop, role, settings))
-        .run(name, List.of(RAFT), MAX_CONNECTIONS, (env, loop, directory) -> Program.of(options));
+        .run(name, List.of(RAFT), MAX_CONNECTIONS, loop -> Program.of(options));
   }
 
   private @Nullable ClusterPlan plan(Settings settings) {

@@ -31,6 +31,7 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
   // As divisors of a loop's heap.
   private static final int ID_SHARE = 8;
   private static final int LOG_CACHE_SHARE = 16;
+  private static final int WRITE_BACK_SHARE = 8;
 
   /** More would make a restart replay for long. */
   private static final long MAX_WRITE_BACK_BYTES = 256 * MIB;
@@ -86,12 +87,14 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
         Math.min(log.cacheBytes(), heapBytes / loops / LOG_CACHE_SHARE));
   }
 
-  /** Changed rows lie in the store's own share, which bounds them too. */
+  /** The JVM allows as much outside the heap as in it, and connections may need half of that. */
   StateSettings fit(StateSettings state) {
     long workerHeapBytes = heapBytes / loops / workers;
     boolean isUsual = state.writeBackBytes() == StateSettings.DEFAULTS.writeBackBytes();
+    long wantedBytes = isUsual ? MAX_WRITE_BACK_BYTES : state.writeBackBytes();
     return state
-        .withWriteBackBytes(isUsual ? MAX_WRITE_BACK_BYTES : state.writeBackBytes())
+        .withWriteBackBytes(Math.min(wantedBytes, workerHeapBytes / WRITE_BACK_SHARE))
+        .withCacheBytes(Math.min(storeBytes(), workerHeapBytes / 2))
         .withCalls(state.calls().within(workerHeapBytes))
         .withIdBytes(heapBytes / loops / ID_SHARE);
   }

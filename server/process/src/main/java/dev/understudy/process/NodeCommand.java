@@ -1,6 +1,5 @@
 package dev.understudy.process;
 
-import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Pacing;
 import dev.understudy.env.Rights;
@@ -11,9 +10,6 @@ import dev.understudy.process.recording.Program;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Rack;
-import dev.understudy.rocks.RocksStore;
-import dev.understudy.rocks.StoreDirectories;
-import dev.understudy.runtime.Natives;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
@@ -22,8 +18,6 @@ import dev.understudy.settings.Tuning;
 import dev.understudy.state.StateSettings;
 import dev.understudy.workload.scenario.Settings;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,7 +25,6 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.NativeLibraryLoader;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -87,8 +80,7 @@ public final class NodeCommand implements Callable<Integer> {
     boolean onDisk =
         Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
             && (bound.usesStore() || !Nameplate.saysMemory(server.directory()));
-    int wanted = onDisk ? (int) settings.number("workers", usualWorkers()) : 1;
-    int workers = StoreDirectories.in(server.directory().resolve("loop-0"), wanted).size();
+    int workers = onDisk ? (int) settings.number("workers", usualWorkers()) : 1;
     // Only the inbox is known to do what it did in the first release.
     String loggedBy =
         settings.text("logged_by", service.isInbox() ? Versions.name(Versions.UNNAMED) : "");
@@ -127,47 +119,15 @@ public final class NodeCommand implements Callable<Integer> {
                 .formatted(name, loops, onDisk ? StoreKind.DISK : StoreKind.MEMORY),
             IntStream.range(0, loops).mapToObj(loop -> "loop-" + loop).toList(),
             RuntimeOptions.DEFAULT_MAX_CONNECTIONS,
-            (env, loop, directory) ->
-                Program.of(
-                    options.get(loop),
-                    hosted,
-                    onDisk ? openStores(env, directory, wanted, memory.storeBytes()) : List.of(),
-                    description));
+            loop -> Program.of(options.get(loop), hosted, onDisk ? workers : 0, description));
   }
 
-  /**
-   * Half of the cores are for the loop, the kernel and compactions, but two cores gain from two.
-   */
+  /** Half of the cores are for the loop, the kernel and merges, but two cores gain from two. */
   private long usualWorkers() {
     Runtime machine = Runtime.getRuntime();
     int cores = machine.availableProcessors();
     long fitting =
         Math.min(Math.max(Math.min(2, cores), cores / 2), machine.maxMemory() / WORKER_HEAP_BYTES);
     return Math.max(1, Math.min(MOST_USUAL_WORKERS, fitting / loops / sharers));
-  }
-
-  /**
-   * Left to itself, RocksDB would leave a copy of its library in /tmp each time a node is killed.
-   * The worker unpacks it while the loop recovers the log, and before it opens the store.
-   */
-  private List<RocksStore> openStores(Environment env, Path directory, int wanted, long bytesEach) {
-    List<Path> stores = StoreDirectories.in(directory, wanted);
-    if (stores.size() != wanted) {
-      env.log(
-          Environment.Level.INFO,
-          "Workers: %d, as when this directory was made. A new one would have %d."
-              .formatted(stores.size(), wanted));
-    }
-    env.offload(() -> loadRocksDb(server.directory().resolve("native")), loaded -> {});
-    return stores.stream().map(store -> new RocksStore(store, bytesEach)).toList();
-  }
-
-  private static Path loadRocksDb(Path directory) {
-    try {
-      NativeLibraryLoader.getInstance().loadLibrary(Files.createDirectories(directory).toString());
-      return directory;
-    } catch (IOException | RuntimeException | UnsatisfiedLinkError failure) {
-      throw Natives.cannotLoad("RocksDB", directory, failure);
-    }
   }
 }

@@ -16,7 +16,6 @@ import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.work.Ailment;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A node on one loop. */
@@ -31,11 +30,11 @@ public final class NodeRole implements Role, Observer {
       Environment env,
       NodeOptions options,
       Service service,
-      @Nullable List<? extends DiskStore> stores,
+      @Nullable DiskStore store,
       String description,
       @Nullable Observer observer) {
     loop = Integer.toString(NodeIds.loop(options.node()));
-    node = Node.start(env, options, service, stores, observer == null ? this : observer);
+    node = Node.start(env, options, service, store, observer == null ? this : observer);
     meters = new MethodMeters(Schema.decode(service.schema()));
     node.meterCalls(meters);
     node.describeAs(description);

@@ -11,6 +11,7 @@ import dev.understudy.process.support.Ranges;
 import dev.understudy.process.support.Termination;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.process.web.WebServer;
+import dev.understudy.rocks.Migration;
 import dev.understudy.runtime.Companion;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.LogPipe;
@@ -33,6 +34,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /** The life of a node's or manager's process: its loops, its endpoints and its orderly stop. */
 public final class Server implements Endpoints.Roles {
@@ -56,12 +58,9 @@ public final class Server implements Endpoints.Roles {
   private volatile boolean leaving;
   private BiConsumer<Environment, Role> onReady = (loop, role) -> {};
 
-  /**
-   * Says what a loop is to run. It is asked on that loop, with {@link
-   * RealEnvironment#holdDirectory}.
-   */
+  /** Says what a loop is to run. It is asked on that loop. */
   public interface Starter {
-    Program prepare(Environment env, int loop, Path directory);
+    Program prepare(int loop);
   }
 
   private record Hosted(RealEnvironment loop, Role role) {}
@@ -119,6 +118,8 @@ public final class Server implements Endpoints.Roles {
     }
     for (int loop = 0; loop < subdirectories.size(); loop++) {
       Path directory = options.directory.resolve(subdirectories.get(loop));
+      Migration.run(
+          directory, options.directory.resolve("native"), LoggerFactory.getLogger(name)::warn);
       String loopName = subdirectories.size() == 1 ? name : name + "." + loop;
       Address listen = options.listening(options.address(loop).port());
       host(
@@ -177,11 +178,11 @@ public final class Server implements Endpoints.Roles {
     if (companion != null) {
       real.setCompanion(companion);
     }
-    Path directory = real.holdDirectory();
+    real.holdDirectory();
     Environment env = faulty == null ? real : faulty;
     Supplier<Role> start =
         () -> {
-          Program program = starter.prepare(env, loop, directory);
+          Program program = starter.prepare(loop);
           return options.record == null
               ? program.start(env, null)
               : Recorder.start(

@@ -1,4 +1,4 @@
-/** The on-disk store, on RocksDB. */
+/** Moves the states that releases up to 31de97cf kept in RocksDB into the disk store. */
 @NullMarked
 package dev.understudy.rocks;
 

@@ -3,12 +3,8 @@ package dev.understudy.state;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Stroll;
 import dev.understudy.log.NodeLog;
-import dev.understudy.log.PartitionLog;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
-import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
-import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Schema;
@@ -16,13 +12,13 @@ import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
-import dev.understudy.state.disk.SpreadEngine;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
 import dev.understudy.state.released.Converter;
+import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.work.Ailment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,7 +62,7 @@ public final class NodeStates implements NodeState {
   /**
    * Finds the durable states and makes them agree with the log, without loading any.
    *
-   * @param stores one for each worker. Null keeps rows in memory.
+   * @param store null to keep rows in memory
    */
   public static void open(
       Environment env,
@@ -74,23 +70,19 @@ public final class NodeStates implements NodeState {
       NodeLog log,
       Service service,
       StateSettings settings,
-      @Nullable List<? extends DiskStore> stores,
+      @Nullable DiskStore store,
       Observer observer,
       Consumer<NodeState> ready) {
 
-    NodeStates states = new NodeStates(env, switchboard, log, service, settings, stores, observer);
+    NodeStates states = new NodeStates(env, switchboard, log, service, settings, store, observer);
     Consumer<TreeMap<Integer, Position>> opened =
         found -> {
           Runnable goOn =
               () -> {
-                if (stores != null) {
-                  boolean lacking = states.lacksStates(found);
-                  stores.forEach(store -> store.settleLeftovers(lacking));
-                }
                 states.reconcile(found);
                 env.atEndOfTurn(() -> ready.accept(states));
               };
-          if (stores == null) {
+          if (store == null) {
             states.joinClusterOfStates(goOn);
           } else {
             StoreChoice.claimDisk(
@@ -99,7 +91,7 @@ public final class NodeStates implements NodeState {
                 () -> states.joinClusterOfStates(goOn));
           }
         };
-    StoreChoice.confirm(env, stores != null, () -> states.engine.open(opened));
+    StoreChoice.confirm(env, store != null, () -> states.engine.open(opened));
   }
 
   private NodeStates(
@@ -108,7 +100,7 @@ public final class NodeStates implements NodeState {
       NodeLog log,
       Service service,
       StateSettings settings,
-      @Nullable List<? extends DiskStore> diskStores,
+      @Nullable DiskStore store,
       Observer observer) {
     this.env = env;
     this.log = log;
@@ -118,7 +110,7 @@ public final class NodeStates implements NodeState {
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
     Host host = new Host(env, service, settings, observer, new EngineEvents());
-    engine = diskStores == null ? new MemoryEngine(host) : new SpreadEngine(host, diskStores);
+    engine = store == null ? new MemoryEngine(host) : new RunEngine(host, store);
 
     Census census = new Census(new Stroll(env), partitions, settings.ballastBytes());
     space = new SpaceGauge(env, log, engine, () -> census.sizes(copies()));
@@ -140,35 +132,6 @@ public final class NodeStates implements NodeState {
     } else {
       then.run();
     }
-  }
-
-  /** Whether these states and the log together may hold less than this node has stored. */
-  private boolean lacksStates(TreeMap<Integer, Position> found) {
-    return log.lostUnknownPartitions()
-        || log.partitions().stream()
-            .anyMatch(each -> lacksState(each, found.getOrDefault(each, Position.EMPTY).index()));
-  }
-
-  private boolean lacksState(int partition, long storedIndex) {
-    PartitionLog own = log.partition(partition);
-    PartitionLog shelved = log.shelved(partition);
-    return own.isDamaged()
-        || (storedIndex < own.baseIndex()
-            && (shelved == null ? !awaitsCopy(own) : storedIndex < shelved.baseIndex()));
-  }
-
-  private boolean awaitsCopy(PartitionLog own) {
-    if (own.note().length == 0) {
-      return false;
-    }
-    Config config = StoredConfig.fromBytes(own.note()).config();
-    int self = log.self().node();
-    Member former = config.former(self);
-    boolean learns = config.learners().stream().anyMatch(learner -> learner.node() == self);
-    boolean hadState =
-        config.member(self) != null
-            || (former != null && former.sameDisk(log.self()) && !(former.isLost() && learns));
-    return config.filling().contains(self) || !hadState;
   }
 
   private void reconcile(TreeMap<Integer, Position> found) {
@@ -365,7 +328,7 @@ public final class NodeStates implements NodeState {
           Environment.Level.ALARM,
           "The state of partition " + partition + " is damaged, and needs a full copy: " + reason);
       boolean countedOn = !partition(partition).isShelved();
-      if (countedOn && engine instanceof SpreadEngine) {
+      if (countedOn && engine instanceof RunEngine) {
         partition(partition).abandon();
       } else {
         // A damaged checkpoint has been set aside, and a shelved state would lack its log.

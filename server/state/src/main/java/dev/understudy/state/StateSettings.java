@@ -12,7 +12,9 @@ import dev.understudy.state.copy.CopySettings;
  * @param idWindowMillis for how long request ids are remembered in the terms that this node leads.
  *     It decides what a write does, so replicas take it from the log.
  * @param idBytes beyond this weight of request ids in all partitions, the window is shortened
- * @param writeBackBytes how much may change before the disk store is given it
+ * @param writeBackBytes how much of the heap a worker's changes may take before they go to files.
+ *     Those on their way there take up to half as much again.
+ * @param cacheBytes what a worker may take outside the heap for blocks that it has read
  * @param loggedBy the version of the service that ran the calls in the first release's logs, or
  *     empty
  */
@@ -21,6 +23,7 @@ public record StateSettings(
     int idWindowMillis,
     long idBytes,
     long writeBackBytes,
+    long cacheBytes,
     CopySettings copy,
     CallLimits calls,
     String loggedBy) {
@@ -30,6 +33,7 @@ public record StateSettings(
           300_000,
           64 << 20,
           48 << 20,
+          16 << 20,
           CopySettings.DEFAULTS,
           CallLimits.DEFAULTS,
           Versions.name(Versions.UNNAMED));
@@ -46,34 +50,49 @@ public record StateSettings(
   }
 
   public StateSettings withBallastBytes(long bytes) {
-    return new StateSettings(bytes, idWindowMillis, idBytes, writeBackBytes, copy, calls, loggedBy);
+    return new StateSettings(
+        bytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, loggedBy);
   }
 
   public StateSettings withIdWindowMillis(int millis) {
-    return new StateSettings(ballastBytes, millis, idBytes, writeBackBytes, copy, calls, loggedBy);
+    return new StateSettings(
+        ballastBytes, millis, idBytes, writeBackBytes, cacheBytes, copy, calls, loggedBy);
   }
 
   public StateSettings withIdBytes(long bytes) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, bytes, writeBackBytes, copy, calls, loggedBy);
+        ballastBytes, idWindowMillis, bytes, writeBackBytes, cacheBytes, copy, calls, loggedBy);
   }
 
   public StateSettings withWriteBackBytes(long bytes) {
-    return new StateSettings(ballastBytes, idWindowMillis, idBytes, bytes, copy, calls, loggedBy);
+    return new StateSettings(
+        ballastBytes, idWindowMillis, idBytes, bytes, cacheBytes, copy, calls, loggedBy);
+  }
+
+  public StateSettings withCacheBytes(long bytes) {
+    return new StateSettings(
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, bytes, copy, calls, loggedBy);
   }
 
   public StateSettings withCopy(CopySettings settings) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, settings, calls, loggedBy);
+        ballastBytes,
+        idWindowMillis,
+        idBytes,
+        writeBackBytes,
+        cacheBytes,
+        settings,
+        calls,
+        loggedBy);
   }
 
   public StateSettings withCalls(CallLimits limits) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, copy, limits, loggedBy);
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, limits, loggedBy);
   }
 
   public StateSettings withLoggedBy(String version) {
     return new StateSettings(
-        ballastBytes, idWindowMillis, idBytes, writeBackBytes, copy, calls, version);
+        ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, version);
   }
 }

@@ -8,18 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.CallMessage.Status;
-import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Member;
-import dev.understudy.protocol.NodeIds;
-import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.StateRig.Kind;
 import dev.understudy.state.StateRig.Outcome;
 import dev.understudy.state.memory.Pack;
-import java.lang.reflect.InvocationHandler;
-import java.lang.reflect.Proxy;
+import dev.understudy.state.runs.StoreFiles;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -28,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeStatesTest {
   private final World world = new World(1);
@@ -188,7 +181,7 @@ class NodeStatesTest {
       world.runFor(Duration.ofMillis(20));
     }
     rig.machine.kill();
-    rig.machine.drive().delete(kind == Kind.DISK ? "store-journal" : "checkpoints-v2-0");
+    rig.machine.drive().delete(kind == Kind.DISK ? StoreFiles.LIST : "checkpoints-v2-0");
     rig.start();
     for (int turn = 0; turn < 300; turn++) {
       rig.add(1, 20);
@@ -260,7 +253,7 @@ class NodeStatesTest {
     rig.add(0, 10);
     rig.checkpoint(0);
     rig.machine.kill();
-    rig.machine.drive().write("store-journal", stranger.machine.drive().read("store-journal"));
+    replaceStates(rig, statesOf(stranger));
     rig.start();
     assertTrue(!rig.machine.isRunning() || rig.states.partition(0).appliedIndex() != 100);
   }
@@ -317,70 +310,5 @@ class NodeStatesTest {
     rig.start();
     assertEquals(7, rig.log.cluster());
     assertEquals(10, rig.states.partition(0).appliedIndex());
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aStoreIsToldWhetherItsStatesReachTheirLogs(boolean cutShort) {
-    StateRig rig = new StateRig(world, Kind.DISK);
-    rig.add(0, 10);
-    rig.checkpoint(0);
-    Map<String, byte[]> earlier = statesOf(rig);
-    while (rig.log.partition(0).baseIndex() <= 10) {
-      rig.add(0, 100);
-      rig.checkpoint(0);
-    }
-    rig.machine.kill();
-    if (cutShort) {
-      replaceStates(rig, earlier);
-    }
-    assertEquals(List.of(cutShort), verdictsAtStart(rig));
-  }
-
-  @Test
-  void aNewDiskThatAwaitsItsCopyLacksNothing() {
-    StateRig rig = new StateRig(world, Kind.DISK);
-    Member self = rig.log.self();
-    Member primary = new Member(self.node() + 1, 1, 1);
-    Config refilling =
-        new Config(
-            0,
-            2,
-            1,
-            primary,
-            List.of(primary),
-            List.of(new Config.Learner(self.node(), self.disk(), primary.node())),
-            List.of(new Member(self.node(), self.disk() + 1, Member.LOST)),
-            List.of(),
-            List.of(),
-            Config.Evidence.NONE,
-            false,
-            NodeIds.NONE,
-            Config.Solo.FORBIDDEN,
-            0);
-    rig.log.partition(0).reset(100, 1);
-    rig.log.partition(0).setNote(new StoredConfig(refilling).toBytes());
-    world.runFor(Duration.ofSeconds(1));
-    rig.machine.kill();
-    assertEquals(List.of(false), verdictsAtStart(rig));
-  }
-
-  private List<Object> verdictsAtStart(StateRig rig) {
-    List<Object> told = new ArrayList<>();
-    DiskStore real = rig.stores.get();
-    InvocationHandler listening =
-        (proxy, method, arguments) -> {
-          if (method.getName().equals("settleLeftovers")) {
-            told.add(arguments[0]);
-          }
-          return method.invoke(real, arguments);
-        };
-    rig.stores =
-        () ->
-            (DiskStore)
-                Proxy.newProxyInstance(
-                    getClass().getClassLoader(), new Class<?>[] {DiskStore.class}, listening);
-    rig.start();
-    return told;
   }
 }

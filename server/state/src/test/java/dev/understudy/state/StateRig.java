@@ -16,12 +16,10 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.service.TypedMethod;
-import dev.understudy.state.disk.EmulatedStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /** A node's real log and state on an emulated machine. The test plays the replica. */
 final class StateRig implements NodeState.Listener, NodeLog.Listener {
@@ -42,7 +40,6 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
   final List<Integer> damaged = new ArrayList<>();
   Kind kind;
   StateSettings settings = StateSettings.DEFAULTS.withWriteBackBytes(4096);
-  Supplier<DiskStore> stores = EmulatedStore::new;
   NodeLog log;
   NodeState states;
   private BoundService service;
@@ -71,7 +68,7 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
         log,
         service,
         settings,
-        kind == Kind.DISK ? List.of(stores.get()) : null,
+        kind == Kind.DISK ? new DiskStore(1) : null,
         Observer.NONE,
         found -> {
           states = found;

@@ -20,6 +20,10 @@ public final class Drive {
   private final SeededRandom random;
   private final List<Runnable> hung = new ArrayList<>();
   private final Map<String, Long> badSectors = new TreeMap<>();
+  private final List<Flip> flips = new ArrayList<>(0);
+  private final List<Flip> unreadFlips = new ArrayList<>(0);
+  private Runnable onDamageRead = () -> {};
+  private boolean spoilsNextBlockingRead;
   private long sizeBytes;
   private long ballastBytes;
   private long foreignBytes;
@@ -31,6 +35,12 @@ public final class Drive {
 
   /** Tells the monitor. */
   Runnable onDamage = () -> {};
+
+  private record Flip(StoredFile file, long position, int bit) {
+    boolean isIn(StoredFile read, long from, int length) {
+      return file.equals(read) && position >= from && position - from < length;
+    }
+  }
 
   /** The disk as a power loss at one moment would have left it. */
   public static final class Snapshot {
@@ -156,7 +166,47 @@ public final class Drive {
 
   public void flipBit(String name, long position) {
     onDamage.run();
-    file(name).flipBit(position, random.nextInt(Byte.SIZE));
+    flipUnannounced(name, position);
+  }
+
+  private void flipUnannounced(String name, long position) {
+    Flip flip = new Flip(file(name), position, random.nextInt(Byte.SIZE));
+    flip.file.flipBit(position, flip.bit);
+    flips.add(flip);
+    unreadFlips.add(flip);
+  }
+
+  /** Flips a bit in whatever a worker reads next, so that the damage cannot lie unused. */
+  public void spoilNextBlockingRead() {
+    spoilsNextBlockingRead = true;
+  }
+
+  /** Sets what runs when a worker first reads a flipped bit. */
+  public void whenWorkerReadsDamage(Runnable action) {
+    onDamageRead = action;
+  }
+
+  /** Flips every bit back, as if the fault had been in a cable. */
+  public void mendBits() {
+    flips.forEach(flip -> flip.file.flipBit(flip.position, flip.bit));
+    flips.clear();
+    unreadFlips.clear();
+  }
+
+  /** As a worker reads it. A missing file is empty. */
+  byte[] readBlocking(String name, long position, int length) {
+    StoredFile file = files.files.get(name);
+    if (file == null || position + length > file.length()) {
+      return file == null ? new byte[0] : file.read(position, length);
+    }
+    if (spoilsNextBlockingRead) {
+      spoilsNextBlockingRead = false;
+      flipUnannounced(name, position + random.nextInt(length));
+    }
+    if (unreadFlips.removeIf(flip -> flip.isIn(file, position, length))) {
+      onDamageRead.run();
+    }
+    return file.read(position, length);
   }
 
   public Snapshot snapshot() {

@@ -1,5 +1,6 @@
 package dev.understudy.emulator;
 
+import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One process's view of its machine's drive. */
 final class EmulatedDisk implements Disk {
+  private final EmulatedProcess process;
   private final Machine machine;
   private final Drive drive;
   private final TreeMap<String, Long> filesAtStart;
@@ -19,6 +21,7 @@ final class EmulatedDisk implements Disk {
   private final DiskLane bulk;
 
   EmulatedDisk(EmulatedProcess process) {
+    this.process = process;
     machine = process.machine;
     drive = machine.drive();
     filesAtStart = drive.list();
@@ -54,6 +57,29 @@ final class EmulatedDisk implements Disk {
           }
         });
     return handle;
+  }
+
+  @Override
+  public BlockingReads blockingReads() {
+    return new BlockingReads() {
+      @Override
+      public int read(String name, long position, byte[] into, int offset, int length)
+          throws IOException {
+        process.workers.delay();
+        process.workers.block(machine.blockingReadNanos);
+        if (drive.failsRead(name, position, length)) {
+          throw new IOException("Input/output error");
+        }
+        byte[] bytes = drive.readBlocking(name, position, length);
+        System.arraycopy(bytes, 0, into, offset, bytes.length);
+        return bytes.length;
+      }
+
+      @Override
+      public boolean areSlow() {
+        return machine.workerDelayNanos + machine.blockingReadNanos > 0 || process.rarely("a read counts as slow");
+      }
+    };
   }
 
   @Override

@@ -171,6 +171,9 @@ final class EmulatedProcess implements Environment {
     machine.work[work.ordinal()] += count;
     if (work == Work.CALL) {
       workers.block(nanos);
+    } else if (work == Work.FREEZE) {
+      workers.block(nanos);
+      workers.delay();
     }
     if (!work.isOnLoop()) {
       machine.busyNanos += nanos;
@@ -223,6 +226,11 @@ final class EmulatedProcess implements Environment {
   @Override
   public <T> void offload(int worker, Supplier<T> work, Consumer<T> then) {
     workers.offload(worker, work, then);
+  }
+
+  @Override
+  public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
+    workers.offloadBulk(work, then);
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.understudy.env.Rights;
 import dev.understudy.env.Work;
 import java.time.Duration;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** A computer with clocks, a disk, a network link and at most one process. */
@@ -15,6 +16,9 @@ public final class Machine {
 
   /** A machine outside the zones is as near to all as they are within one. */
   private static final int NO_ZONE = -1;
+
+  /** Stands for a worker's number where a thread that only reads is meant. */
+  public static final int READER = -1;
 
   private static final int PORT = 7000;
   private static final long LONG_BLOCK_NANOS = 1_000_000_000;
@@ -50,6 +54,9 @@ public final class Machine {
   long busyNanos;
   long longestTurnNanos;
   long turnGapNanos;
+  long workerDelayNanos;
+  long blockingReadNanos;
+  IntPredicate slowedWorkers = number -> true;
   long processorPercent = 100;
 
   private final int index;
@@ -206,6 +213,22 @@ public final class Machine {
   /** Makes the kernel show such waits to be for the disk, as when a read hangs. */
   public void blameDiskForBlocks() {
     diskBlocksWorkers = true;
+  }
+
+  /** Blocks a worker for this long in each piece of work, and again in each read or freeze. */
+  public void slowWorkers(long nanos) {
+    slowWorkers(number -> true, nanos);
+  }
+
+  /** The same for only some. */
+  public void slowWorkers(IntPredicate numbers, long nanos) {
+    slowedWorkers = numbers;
+    workerDelayNanos = nanos;
+  }
+
+  /** Blocks a worker for this long in each read, and nowhere else. */
+  public void slowBlockingReads(long nanos) {
+    blockingReadNanos = nanos;
   }
 
   /** Ends such a wait early. */

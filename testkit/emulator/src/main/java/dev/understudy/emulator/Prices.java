@@ -18,7 +18,7 @@ public final class Prices {
                 case CONNECTION -> 53_500;
                 case DISK_CALL -> 8_900;
                 case WRITE -> 2_850;
-                case CALL -> 0;
+                case CALL, FREEZE -> 0;
                 case ROLE -> 175_000;
                 case DECISION -> 7_600;
                 case CONFIGURATION -> 2_800;

@@ -10,14 +10,18 @@ import java.util.stream.Stream;
 /** A process's workers. Each draws its own delays, so their work interleaves in every order. */
 final class Workers {
   private static final int READERS = 16;
+  private static final int BULK = -2;
 
   private final List<Worker> readers = new ArrayList<>(0);
   private final EmulatedProcess process;
   private final List<Worker> workers = new ArrayList<>(1);
+  private final Worker bulk;
   private Worker running;
+  private int runningNumber;
 
   Workers(EmulatedProcess process) {
     this.process = process;
+    bulk = new Worker(process);
     running = new Worker(process);
     workers.add(running);
   }
@@ -26,7 +30,11 @@ final class Workers {
     while (workers.size() <= number) {
       workers.add(new Worker(process));
     }
-    offload(workers.get(number), work, then);
+    offload(workers.get(number), number, work, then);
+  }
+
+  <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
+    offload(bulk, BULK, work, then);
   }
 
   /** Takes a reader that is not blocked, if there is one. */
@@ -35,13 +43,23 @@ final class Workers {
       readers.add(new Worker(process));
     }
     Worker reader = readers.stream().filter(Worker::isFree).findFirst().orElse(readers.get(0));
-    offload(reader, work, then);
+    offload(reader, Machine.READER, work, then);
   }
 
-  private <T> void offload(Worker worker, Supplier<T> work, Consumer<T> then) {
+  /** Blocks the running worker, if it is slowed. */
+  void delay() {
+    Machine machine = process.machine;
+    if (machine.workerDelayNanos > 0 && machine.slowedWorkers.test(runningNumber)) {
+      machine.blockWorker(machine.workerDelayNanos);
+    }
+  }
+
+  private <T> void offload(Worker worker, int number, Supplier<T> work, Consumer<T> then) {
     worker.offload(
         () -> {
           running = worker;
+          runningNumber = number;
+          delay();
           return work.get();
         },
         then);
@@ -76,5 +94,6 @@ final class Workers {
   void unblock() {
     workers.forEach(Worker::unblock);
     readers.forEach(Worker::unblock);
+    bulk.unblock();
   }
 }

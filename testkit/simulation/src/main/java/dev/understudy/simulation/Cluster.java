@@ -23,6 +23,7 @@ import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.operations.Spans;
 import dev.understudy.service.Service;
 import dev.understudy.settings.Tuning;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.StateSettings;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fleet;
@@ -170,8 +171,7 @@ final class Cluster implements Targets.View {
     for (int loop = 0; loop < loops; loop++) {
       machines.add(world.add(loop == 0 ? name : name + "." + loop, rack));
     }
-    int workers = (int) scenario.settings().number("workers", 1);
-    Host host = new Host(world, name, machines, workers, program, up -> watch.onRunning(name, up));
+    Host host = new Host(world, name, machines, program, up -> watch.onRunning(name, up));
     machines.forEach(machine -> byMachine.put(machine.name(), host));
     return host;
   }
@@ -210,11 +210,7 @@ final class Cluster implements Targets.View {
             env,
             options,
             service,
-            onDisk
-                ? nodes
-                    .get(NodeIds.machine(options.node()))
-                    .openStores(NodeIds.loop(options.node()))
-                : null,
+            onDisk ? new DiskStore((int) scenario.settings().number("workers", 1)) : null,
             watch.observer(options.node(), machine, env));
     node(options.node()).nodes[NodeIds.loop(options.node())] = node;
     return node::leave;

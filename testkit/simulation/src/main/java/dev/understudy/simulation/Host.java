@@ -6,8 +6,6 @@ import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.Manager;
 import dev.understudy.node.Node;
-import dev.understudy.state.disk.EmulatedStore;
-import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import java.time.Duration;
@@ -18,8 +16,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +32,6 @@ final class Host {
 
   final String name;
   final List<Machine> loops;
-  final List<StoreFaults> stores;
   final List<Fault> faults = new ArrayList<>();
   boolean damaged;
   boolean everFaulted;
@@ -84,37 +79,14 @@ final class Host {
 
   /** The process starts at the first {@link #release}. */
   Host(
-      World world,
-      String name,
-      List<Machine> loops,
-      int workers,
-      Program program,
-      Consumer<Boolean> onRunning) {
+      World world, String name, List<Machine> loops, Program program, Consumer<Boolean> onRunning) {
     this.world = world;
     this.name = name;
     this.loops = loops;
     nodes = new Node[loops.size()];
-    stores =
-        loops.stream()
-            .flatMap(
-                loop -> Stream.generate(() -> new StoreFaults(loop::blockWorker)).limit(workers))
-            .toList();
     this.program = program;
     this.onRunning = onRunning;
     loops.forEach(loop -> farewells.add(Runnable::run));
-  }
-
-  /** The disk stores of one loop, for a new life of the process. */
-  List<EmulatedStore> openStores(int loop) {
-    List<StoreFaults> faults = storesOf(loop);
-    return IntStream.range(0, faults.size())
-        .mapToObj(worker -> new EmulatedStore(faults.get(worker), worker))
-        .toList();
-  }
-
-  List<StoreFaults> storesOf(int loop) {
-    int workers = stores.size() / loops.size();
-    return stores.subList(loop * workers, (loop + 1) * workers);
   }
 
   /** Stops the process in the given way, and keeps it down until a matching {@link #release}. */
@@ -260,7 +232,7 @@ final class Host {
             .filter(fault -> fault.kind() == Kind.SLOW_STORE)
             .mapToLong(Fault::delayNanos)
             .reduce(0, (earlier, later) -> later);
-    stores.forEach(store -> store.slow(storeNanos));
+    loops.forEach(machine -> machine.slowWorkers(storeNanos));
   }
 
   private static void apply(Fault fault, Machine machine) {

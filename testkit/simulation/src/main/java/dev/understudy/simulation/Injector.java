@@ -4,7 +4,6 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.operations.OperatorMessage;
-import dev.understudy.state.disk.StoreFaults;
 import dev.understudy.workload.scenario.CutSides;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
@@ -189,14 +188,9 @@ final class Injector {
         yield host::revive;
       }
       case CORRUPT_STORE -> {
-        damage(host);
-        for (int loop = 0; loop < host.loops.size(); loop++) {
-          // Damage that lies unread is no failure yet.
-          Machine machine = host.loops.get(loop);
+        for (Machine machine : damage(host).loops) {
           harms.onHarm(machine, Monitor.Harm.DAMAGED);
-          for (StoreFaults store : host.storesOf(loop)) {
-            store.damageABlock(() -> machine.tell(() -> listener.onDisturbance(List.of(host))));
-          }
+          machine.drive().spoilNextBlockingRead();
         }
         yield () -> {};
       }
@@ -264,6 +258,11 @@ final class Injector {
     host.damagedNanos = world.nanos();
     host.damaged = true;
     host.mayHalt = true;
+    for (Machine machine : host.loops) {
+      // Damage that lies unread is no failure yet.
+      Runnable disturb = () -> listener.onDisturbance(List.of(host));
+      machine.drive().whenWorkerReadsDamage(() -> machine.tell(disturb));
+    }
     return host;
   }
 

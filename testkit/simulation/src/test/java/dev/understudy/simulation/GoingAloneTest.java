@@ -79,9 +79,6 @@ class GoingAloneTest {
 
   /** Its log is open after a few syncs, and a stand-in needs no more. */
   @Test
-  @ExpectedToFail(
-      value = "a node registers only once all of its stores are open",
-      withExceptions = AssertionError.class)
   void aMachineWhoseStoresAreSlowToOpenStandsInMeanwhile() {
     try (Story story =
         new Story(

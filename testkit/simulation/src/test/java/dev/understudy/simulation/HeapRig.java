@@ -34,8 +34,7 @@ import dev.understudy.service.Service;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.settings.Tuning;
 import dev.understudy.state.StateSettings;
-import dev.understudy.state.disk.EmulatedStore;
-import dev.understudy.state.disk.StoreFaults;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Settings;
@@ -67,7 +66,7 @@ final class HeapRig implements AutoCloseable {
   /** For the nodes that start from now on. */
   StateSettings state = Tuning.state(SETTINGS);
 
-  private final Map<Integer, StoreFaults> diskStores = new HashMap<>();
+  private final @Nullable DiskStore store;
   private final Map<Integer, Node> running = new HashMap<>();
   private final int size;
   private final BoundService contract;
@@ -107,6 +106,7 @@ final class HeapRig implements AutoCloseable {
       int size,
       boolean onDisks) {
     this.size = size;
+    store = onDisks ? new DiskStore(1) : null;
     this.contract = contract;
     world.monitor(
         new Monitor() {
@@ -122,9 +122,6 @@ final class HeapRig implements AutoCloseable {
     startManagerWithInit(partitions, replicas);
     for (int node = 0; node < size; node++) {
       nodes.add(world.add("node:" + node, node));
-      if (onDisks) {
-        diskStores.put(node, new StoreFaults(nodes.get(node)::blockWorker));
-      }
       start(node, first);
     }
     operator = new Operator(world.add("operator").start(), managers);
@@ -161,13 +158,11 @@ final class HeapRig implements AutoCloseable {
             Tuning.timing(SETTINGS),
             Tuning.log(SETTINGS),
             state);
-    StoreFaults faults = diskStores.get(node);
-    List<EmulatedStore> stores = faults == null ? null : List.of(new EmulatedStore(faults, 0));
-    running.put(node, Node.start(machine.start(), options, service, stores, Observer.NONE));
+    running.put(node, Node.start(machine.start(), options, service, store, Observer.NONE));
   }
 
   void slowStores(Duration access) {
-    diskStores.values().forEach(store -> store.slow(access.toNanos()));
+    nodes.forEach(node -> node.slowBlockingReads(access.toNanos()));
   }
 
   boolean isRegistered(int node) {

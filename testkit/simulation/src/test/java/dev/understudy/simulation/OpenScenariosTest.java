@@ -57,6 +57,14 @@ class OpenScenariosTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "going on alone takes many syncs, of 800 ms each",
+      withExceptions = AssertionError.class)
+  void aLastMemberWithASlowDiskGoesOnInTime() throws IOException {
+    assertHolds("last-member-with-a-slow-disk", 1345, 12);
+  }
+
+  @Test
   void aConflictingCopyBesideACutHoldsNothingUp() throws IOException {
     assertHolds("conflicting-copy-beside-a-cut", 1, 60);
   }

@@ -15,6 +15,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.simulation.trace.Step;
+import dev.understudy.state.runs.StoreFiles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -128,46 +129,28 @@ class RecoverTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
   void aSourceThatIsFoundDamagedAtTheLastMomentDoesNotStartEmpty(long seed) {
-    try (Story story = Story.withSmallLog(seed, "disk", "2KB", "fleet.partitions", 2)) {
+    try (Story story = Story.withSmallLog(seed, "disk", "2KB")) {
       int partition = story.config().partition();
-      String other =
-          IntStream.range(0, 100)
-              .mapToObj(user -> "u" + user)
-              .filter(user -> story.config(user).partition() != partition)
-              .findFirst()
-              .orElseThrow();
-      IntStream.range(0, 40)
-          .forEach(i -> story.client.send("append", other, "x".repeat(500)).result());
+      Drive drive = story.node(story.backups().get(0)).drive();
+      while (drive.list().keySet().stream().filter(StoreFiles::isOfRuns).count() < 3) {
+        story.client.append("x".repeat(500));
+        story.run(ofSeconds(1));
+      }
       List<Integer> members = List.of(story.primary(), story.backups().get(1));
       int source = leaveBehind(story);
-      story.await(() -> story.config(other).evidence().vouchers().isEmpty());
       members.forEach(story::wipe);
       members.forEach(story::start);
       story.start(source);
-      story.run(ofSeconds(5));
+      // The store's first sweep, 10 s after its start, merges what has waited for days.
+      story.run(Duration.ofMillis(9100 + 40 * seed));
       StoryOperator operator = new StoryOperator(story);
-      Recovery first = operator.ask(new Recover(1 - partition, 0), Recovery.class);
-      assertTrue(operator.ask(new Recover(1 - partition, first.version()), Recovery.class).done());
-      story.client.send("append", other, "x").result();
       Recovery offer = operator.ask(new Recover(partition, 0), Recovery.class);
       assertEquals(source, offer.source());
 
       story.cluster.nodes.get(source).mayHalt = true;
       story.harms.onHarm(story.node(source), Monitor.Harm.DAMAGED);
-      story.world.after(
-          Duration.ofMillis(100),
-          () -> {
-            // So many that the first compaction meets one, and that the partition has one.
-            IntStream.range(0, 400)
-                .forEach(
-                    block -> story.cluster.nodes.get(source).stores.get(0).damageABlock(() -> {}));
-          });
-      // Only a write that follows a flush meets the damage, so writes go on past the next flush.
-      for (int sent = 0; sent < 2000; sent++) {
-        story.world.after(
-            Duration.ofMillis(100 + sent / 6),
-            () -> story.client.send("append", other, "x".repeat(500)));
-      }
+      story.node(source).clock().jump(Duration.ofDays(4));
+      drive.spoilNextBlockingRead();
       operator.ask(new Recover(partition, offer.version()), Reply.class);
       assertTrue(
           story.count(

@@ -30,14 +30,12 @@ import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
 import dev.understudy.service.TypedMethod;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.StateSettings;
-import dev.understudy.state.disk.EmulatedStore;
-import dev.understudy.state.disk.StoreFaults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
@@ -67,7 +65,7 @@ final class ReleasedRig implements AutoCloseable {
   Duration backOff = Duration.ZERO;
 
   private final BoundService contract;
-  private final Map<Machine, StoreFaults> diskStores = new HashMap<>();
+  private final List<Machine> withDiskStore = new ArrayList<>();
   private @Nullable Client client;
   private @Nullable Operator operator;
 
@@ -155,15 +153,14 @@ final class ReleasedRig implements AutoCloseable {
             Timing.DEFAULTS,
             LogSettings.DEFAULTS,
             state);
-    StoreFaults faults = diskStores.get(node);
-    List<EmulatedStore> stores = faults == null ? null : List.of(new EmulatedStore(faults, 0));
-    node.start(env -> Node.start(env, options, service, stores, Observer.NONE));
+    DiskStore store = withDiskStore.contains(node) ? new DiskStore(1) : null;
+    node.start(env -> Node.start(env, options, service, store, Observer.NONE));
   }
 
   /** The node gets an empty disk, and the disk store with it. */
   void replaceDisk(Machine node) {
     node.wipe();
-    diskStores.put(node, new StoreFaults(nanos -> {}));
+    withDiskStore.add(node);
   }
 
   void blackOut() {

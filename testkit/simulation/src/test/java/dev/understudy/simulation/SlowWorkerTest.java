@@ -31,7 +31,7 @@ class SlowWorkerTest {
 
   private static void writeUntilNone(Story story, int accessMillis, Predicate<Config> role) {
     long accessNanos = ofMillis(accessMillis).toNanos();
-    story.cluster.nodes.get(0).stores.forEach(store -> store.slow(accessNanos));
+    story.node(0).slowWorkers(accessNanos);
     for (int write = 0; write < 2000 && any(story, role); write++) {
       story.client.send("append", "u" + write % USERS, "x".repeat(40_000));
       story.run(ofMillis(10));

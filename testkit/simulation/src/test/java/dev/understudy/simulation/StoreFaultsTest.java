@@ -15,7 +15,6 @@ import dev.understudy.env.Environment.Level;
 import dev.understudy.node.link.PeerMessage.Heartbeat;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
-import dev.understudy.state.disk.StoreFaults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -33,7 +32,7 @@ class StoreFaultsTest {
       int stalled = story.primary();
       long version = story.config().version();
       String other = userLedByAnother(story);
-      store(story, stalled).slow(Duration.ofDays(1).toNanos());
+      story.node(stalled).slowWorkers(Duration.ofDays(1).toNanos());
       StoryClient.Pending waiting = story.client.send("list", Story.USER, 40);
       long heartbeats = story.count(sent(Heartbeat.class).on(story.node(stalled)));
       for (long id = 1; id <= 20; id++) {
@@ -75,7 +74,7 @@ class StoreFaultsTest {
               .orElseThrow();
       assertEquals(12, story.client.send("unread", warm).result());
 
-      store(story, node).slow(ofMillis(200).toNanos());
+      story.node(node).slowBlockingReads(ofMillis(200).toNanos());
       StoryClient.Pending waiting = story.client.send("list", cold, 12);
       story.run(ofMillis(10));
       assertEquals(12, story.client.send("unread", warm).result());
@@ -97,7 +96,7 @@ class StoreFaultsTest {
       IntStream.range(0, 3).forEach(story::start);
       assertEquals(0, story.client.send("unread", "nobody").result());
 
-      store(story, story.primary()).slow(ofMillis(10).toNanos());
+      story.node(story.primary()).slowWorkers(ofMillis(10).toNanos());
       long start = story.world.nanos();
       List<StoryClient.Pending> lists =
           users.stream().map(user -> story.client.send("list", user, 5)).toList();
@@ -114,7 +113,7 @@ class StoreFaultsTest {
     try (Story story = new Story(1, "settings.store", "disk", "fleet.network_mbit", 10_000)) {
       long version = story.config().version();
       int stalled = story.backups().get(0);
-      store(story, stalled).slow(Duration.ofDays(1).toNanos());
+      story.node(stalled).slowWorkers(Duration.ofDays(1).toNanos());
       List<StoryClient.Pending> writes =
           IntStream.range(0, 600)
               .mapToObj(user -> story.client.send("append", "u" + user, "x".repeat(50_000)))
@@ -133,7 +132,7 @@ class StoreFaultsTest {
     try (Story story = storyWithStoredMessages(seed)) {
       int hung = story.primary();
       story.node(hung).blameDiskForBlocks();
-      store(story, hung).slow(Duration.ofDays(1).toNanos());
+      story.node(hung).slowWorkers(Duration.ofDays(1).toNanos());
       long start = story.world.nanos();
       assertEquals(messages(40), story.client.bodies());
       long millis = (story.world.nanos() - start) / 1_000_000;
@@ -146,7 +145,7 @@ class StoreFaultsTest {
   void aPrimaryWhoseStoreHangsIsReplacedAndComesBackWithoutACopy(long seed) {
     try (Story story = storyWithStoredMessages(seed)) {
       int stalled = story.primary();
-      store(story, stalled).slow(Duration.ofDays(1).toNanos());
+      story.node(stalled).slowWorkers(Duration.ofDays(1).toNanos());
       assertEquals(messages(40), story.client.bodies());
       assertNotEquals(stalled, story.primary());
       story.client.append(message(40));
@@ -163,7 +162,7 @@ class StoreFaultsTest {
       int damaged = story.primary();
       story.cluster.nodes.get(damaged).mayHalt = true;
       story.harms.onHarm(story.node(damaged), Monitor.Harm.DAMAGED);
-      IntStream.range(0, 8).forEach(block -> store(story, damaged).damageABlock(() -> {}));
+      story.node(damaged).drive().spoilNextBlockingRead();
       assertEquals(messages(40), story.client.bodies());
       assertNotEquals(damaged, story.primary());
       story.awaitWhole(3);
@@ -184,7 +183,7 @@ class StoreFaultsTest {
       story.stop(0, Machine::kill);
       appendLargeMessages(story, 1500);
       story.start(0);
-      store(story, 0).slow(ofMillis(2).toNanos());
+      story.node(0).slowWorkers(ofMillis(2).toNanos());
       for (int write = 0; write < 200; write++) {
         long start = story.world.nanos();
         story.client.send("append", "u" + write, "hi").result();
@@ -219,12 +218,8 @@ class StoreFaultsTest {
   }
 
   private static void endStall(Story story, int node) {
-    store(story, node).slow(0);
+    story.node(node).slowWorkers(0);
     story.node(node).unblockWorker();
-  }
-
-  private static StoreFaults store(Story story, int node) {
-    return story.cluster.nodes.get(node).stores.get(0);
   }
 
   private static List<String> messages(int count) {
@@ -247,10 +242,10 @@ class StoreFaultsTest {
       story.cluster.nodes.get(last).mayHalt = true;
       story.harms.onHarm(story.node(last), Monitor.Harm.DAMAGED);
       others.forEach(node -> story.stop(node, Machine::powerLoss));
-      IntStream.range(0, 8).forEach(block -> store(story, last).damageABlock(() -> {}));
+      story.node(last).drive().spoilNextBlockingRead();
       story.client.send("list", Story.USER, 40);
       story.awaitEvent(Seen.logged(Level.ALARM, "needs a full copy"));
-      store(story, last).mendBlocks();
+      story.node(last).drive().mendBits();
       // Another partition's writes make the store flush.
       messages(40).forEach(body -> story.client.send("append", other, body).result());
 

@@ -7,12 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.emulator.Machine;
-import dev.understudy.state.disk.SpreadEngine;
+import dev.understudy.state.runs.RunEngine;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A node whose partitions are spread over several workers, each with a disk store. */
+/** A node whose partitions are spread over several workers. */
 class WorkersTest {
   private static final int WORKERS = 3;
   private static final List<String> USERS = IntStream.range(0, 100).mapToObj(n -> "u" + n).toList();
@@ -21,14 +21,14 @@ class WorkersTest {
   void aStalledStoreHoldsUpNoOtherWorkerOfItsNode() {
     try (Story story = storyWithStoredMessages()) {
       int node = story.primary();
-      int stalled = storeOf(story, Story.USER);
+      int stalled = workerOf(story, Story.USER);
       String other =
           USERS.stream()
               .filter(user -> story.config(user).primary().node() == node)
-              .filter(user -> storeOf(story, user) != stalled)
+              .filter(user -> workerOf(story, user) != stalled)
               .findFirst()
               .orElseThrow();
-      story.cluster.nodes.get(node).stores.get(stalled).slow(ofDays(1).toNanos());
+      story.node(node).slowWorkers(worker -> worker == stalled, ofDays(1).toNanos());
       StoryClient.Pending waiting = story.client.send("list", Story.USER, 40);
       story.run(ofSeconds(1).dividedBy(10));
       assertEquals(2L, story.client.send("append", other, "hi").result());
@@ -47,14 +47,6 @@ class WorkersTest {
     }
   }
 
-  /** Directories that exist depend on these. */
-  @Test
-  void partitionsKeepTheirStores() {
-    assertEquals(
-        List.of(0, 2, 0, 3, 1, 0, 2, 1),
-        IntStream.range(0, 8).mapToObj(partition -> SpreadEngine.storeOf(partition, 4)).toList());
-  }
-
   /** The log is so small that the messages are only in the stores. */
   private static Story storyWithStoredMessages() {
     Story story =
@@ -65,7 +57,7 @@ class WorkersTest {
     return story;
   }
 
-  private static int storeOf(Story story, String user) {
-    return SpreadEngine.storeOf(story.config(user).partition(), WORKERS);
+  private static int workerOf(Story story, String user) {
+    return RunEngine.workerOf(story.config(user).partition(), WORKERS);
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.runtime.faults;
 
+import dev.understudy.env.BlockingReads;
 import dev.understudy.runtime.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -112,6 +113,12 @@ final class FaultyStorage implements Storage {
           opened.add(new FaultyHandle(opener.open(), writes));
         });
     return opened.get(0);
+  }
+
+  /** A hung disk still answers from the page cache. */
+  @Override
+  public BlockingReads blockingReads() {
+    return inner().blockingReads();
   }
 
   @Override

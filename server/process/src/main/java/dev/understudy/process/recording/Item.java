@@ -24,8 +24,7 @@ enum Item {
   WRITE_FILE("write or sync a file"),
   READ_FILE("read a file"),
   BOOT_MEMORY("use its boot memory"),
-  READ_STORE("read its store"),
-  WRITE_STORE("change its store");
+  READ_STORE("read its store");
 
   static final Item[] ALL = values();
 

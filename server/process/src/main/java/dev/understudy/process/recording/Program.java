@@ -9,20 +9,19 @@ import dev.understudy.process.Role;
 import dev.understudy.protocol.Observer;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** What is to run on a loop: a manager, or a node with its service and any disk stores. */
-public record Program(Setup setup, @Nullable Service service, List<? extends DiskStore> stores) {
+/** What is to run on a loop: a manager, or a node with its service. */
+public record Program(Setup setup, @Nullable Service service) {
   public static Program of(ManagerOptions options) {
-    return new Program(new Setup(null, 0, new byte[0], "", options), null, List.of());
+    return new Program(new Setup(null, 0, new byte[0], "", options), null);
   }
 
   public static Program of(
-      NodeOptions options, Service service, List<? extends DiskStore> stores, String description) {
+      NodeOptions options, Service service, int diskWorkers, String description) {
     return new Program(
-        new Setup(options, stores.size(), service.schema(), description, null), service, stores);
+        new Setup(options, diskWorkers, service.schema(), description, null), service);
   }
 
   /** Without an observer, the role counts for its metrics. */
@@ -34,7 +33,7 @@ public record Program(Setup setup, @Nullable Service service, List<? extends Dis
             env,
             node,
             Objects.requireNonNull(service),
-            stores.isEmpty() ? null : stores,
+            setup.diskWorkers() == 0 ? null : new DiskStore(setup.diskWorkers()),
             setup.description(),
             observer);
   }

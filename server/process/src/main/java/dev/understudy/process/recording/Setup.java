@@ -10,14 +10,14 @@ import org.jspecify.annotations.Nullable;
  * All that a loop's code is started with, but for the service's code. Either the node's or the
  * manager's options are there.
  *
- * @param stores how many disk stores the node has
+ * @param diskWorkers those of the disk store, or 0 for the memory store
  * @param schema the service's, by which a replay knows that it has been given the same
  * @param description what the node tells operators of how it was started
  */
 @SuppressWarnings("ArrayRecordComponent")
 public record Setup(
     @Nullable NodeOptions node,
-    int stores,
+    int diskWorkers,
     byte[] schema,
     String description,
     @Nullable ManagerOptions manager) {

@@ -1,5 +1,6 @@
 package dev.understudy.process.recording;
 
+import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
@@ -54,6 +55,11 @@ final class TapedDisk implements Disk {
   }
 
   @Override
+  public BlockingReads blockingReads() {
+    return new TapedReads();
+  }
+
+  @Override
   public void rename(String from, String to, Lane lane, Completion done) {
     begin(
         Item.DIRECTORY,
@@ -88,6 +94,33 @@ final class TapedDisk implements Disk {
     tape.output(item, digest);
     Completion taped = tape.completion(done);
     tape.act(() -> operation.accept(taped));
+  }
+
+  /** They never count as slow, so a recorded call waits for the disk on its worker. */
+  private final class TapedReads implements BlockingReads {
+    @Override
+    public int read(String name, long position, byte[] into, int offset, int length)
+        throws IOException {
+      tape.output(Item.READ_STORE, name.hashCode() + 31 * position + length);
+      Decoder in = new Decoder(tape.bytes(Item.READ_STORE, () -> ask(name, position, length)));
+      if (!in.getBoolean()) {
+        throw new IOException(in.getString());
+      }
+      int count = in.remaining();
+      System.arraycopy(in.array(), in.position(), into, offset, count);
+      return count;
+    }
+
+    private byte[] ask(String name, long position, int length) {
+      byte[] bytes = new byte[length];
+      Encoder out = new Encoder(1 + length);
+      try {
+        int count = world.get().blockingReads().read(name, position, bytes, 0, length);
+        return out.putBoolean(true).putRaw(bytes, 0, count).toBytes();
+      } catch (IOException failure) {
+        return out.putBoolean(false).putString(String.valueOf(failure.getMessage())).toBytes();
+      }
+    }
   }
 
   private final class OpenFile implements DiskFile {

@@ -7,7 +7,6 @@ import dev.understudy.protocol.Observer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +19,8 @@ public final class TapedRole implements Role {
   private final List<Runnable> leavers = new ArrayList<>();
   private @Nullable Role role;
 
-  /** The program's stores are the world's, and a replay has none. */
   public TapedRole(Tape tape, TapedEnvironment env, Program program, @Nullable Observer observer) {
-    List<TapedStore> stores =
-        IntStream.range(0, program.setup().stores())
-            .mapToObj(number -> new TapedStore(tape, () -> program.stores().get(number)))
-            .toList();
-    Program taped = new Program(program.setup(), program.service(), stores);
-    start = tape.expect(() -> role = taped.start(env, observer));
+    start = tape.expect(() -> role = program.start(env, observer));
     leave = tape.expect(true, in -> role().leave(() -> leavers.forEach(Runnable::run)));
   }
 

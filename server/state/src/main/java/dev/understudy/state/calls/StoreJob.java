@@ -14,6 +14,9 @@ public abstract class StoreJob implements WorkQueue.Task {
   private static final int LINE_BYTES = 64;
   private static final int WARMED_BYTES = 4096;
 
+  /** Whether another call's fetch has brought what this one will probably read. */
+  public boolean isGuessedFor;
+
   final StoreCalls calls;
   private final Track track;
   private @Nullable String damage;

@@ -2,7 +2,6 @@ package dev.understudy.state.rows;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Text;
-import dev.understudy.state.DiskStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -78,18 +77,18 @@ public abstract class LayeredRows implements Rows {
   public void deleteRange(byte[] from, byte[] to) {
     if (Words.compare(from, to) <= 0) {
       slots().deleteRange(from, to);
-      layer.addRange(name, from.clone(), DiskStore.after(to));
+      layer.addRange(name, from.clone(), after(to));
     }
   }
 
   @Override
   public void ascend(byte[] from, byte[] to, Visitor visitor) {
-    scan(from, DiskStore.after(to), false, visitor);
+    scan(from, after(to), false, visitor);
   }
 
   @Override
   public void descend(byte[] from, byte[] to, Visitor visitor) {
-    scan(from, DiskStore.after(to), true, visitor);
+    scan(from, after(to), true, visitor);
   }
 
   /** Visits the rows with {@code from <= key < end}. */
@@ -104,6 +103,11 @@ public abstract class LayeredRows implements Rows {
       scanBelow(bounds.get(at), bounds.get(at + 1), descending, merge);
     }
     merge.changesBefore(descending ? from : end);
+  }
+
+  /** The lowest key above another. */
+  private static byte[] after(byte[] key) {
+    return Arrays.copyOf(key, key.length + 1);
   }
 
   /** The start and the end of each part of a range that has not been deleted. */

@@ -83,10 +83,6 @@ final class SpaceDraw {
       toml += OverloadDraw.fault(dice, 1000 * (JOIN_SECONDS + 6));
     }
     Scenario drawn = Scenario.parse(toml);
-    if (onDisk) {
-      // Unlike RocksDB, its twin frees space only by rewriting all that it holds at once.
-      return drawn;
-    }
     // A node that was away can replay more than such a reserve before the managers hear of it.
     return drawn
         .withLimit("fullest_disk_percent", faults == 0 ? 99 : 100)

@@ -1,0 +1,21 @@
+package dev.understudy.env;
+
+import java.io.IOException;
+
+/**
+ * Reads a {@link Disk}'s files from offloaded work, on any number of workers at once. Such a file
+ * must no longer change, and may be deleted only when nobody will read it again.
+ */
+public interface BlockingReads {
+  /**
+   * Returns how many bytes it read: fewer only at the end of the file, and none if that is gone.
+   */
+  int read(String name, long position, byte[] into, int offset, int length) throws IOException;
+
+  /**
+   * Whether reads have lately waited for the device, so that they had better not block a worker.
+   */
+  default boolean areSlow() {
+    return false;
+  }
+}

@@ -1,0 +1,153 @@
+package dev.understudy.runtime;
+
+import static java.nio.file.StandardOpenOption.READ;
+
+import dev.understudy.env.BlockingReads;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+
+/** Reads real files through a bounded number of descriptors, which all threads share. */
+final class SharedReads implements BlockingReads {
+  private static final int MOST_OPEN = 2048;
+
+  /** The JDK copies through a native buffer as large as the transfer, and keeps it per thread. */
+  private static final int TRANSFER_BYTES = 1 << 20;
+
+  /** A disk that fails for so long is treated as one that hangs. */
+  private static final int TRIES = 60;
+
+  private static final long RETRY_NANOS = 1_000_000_000;
+
+  /** A read from the page cache takes a few microseconds, and one from a fast disk this long. */
+  private static final long SLOW_NANOS = 40_000;
+
+  /** Longer reads are slow from memory too. */
+  private static final int JUDGED_BYTES = 16 << 10;
+
+  /** With this weight, reads are slow once about one in nine is. */
+  private static final int SLOW_WEIGHT = 8;
+
+  private static final int SLOW_SCORE = 64;
+  private static final int HIGHEST_SCORE = 1024;
+  private static final long MEMORY_NANOS = 100_000_000;
+
+  private final Function<String, Path> paths;
+  private final Map<String, FileChannel> open = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  // Threads race for these two, which only blurs a judgement.
+  private volatile int score;
+  private volatile long lastSlowNanos;
+
+  SharedReads(Function<String, Path> paths) {
+    this.paths = paths;
+  }
+
+  @Override
+  public int read(String name, long position, byte[] into, int offset, int length)
+      throws IOException {
+    int done = 0;
+    for (int failures = 0; done < length; ) {
+      try {
+        int wanted = Math.min(TRANSFER_BYTES, length - done);
+        int count = readOnce(name, ByteBuffer.wrap(into, offset + done, wanted), position + done);
+        if (count < 0) {
+          break;
+        }
+        done += count;
+      } catch (NoSuchFileException gone) {
+        break;
+      } catch (IOException failure) {
+        if (++failures == TRIES || closed) {
+          throw failure;
+        }
+        LockSupport.parkNanos(RETRY_NANOS);
+      }
+    }
+    return done;
+  }
+
+  /** An interrupt closes the channel for every thread, and a service's call may get one. */
+  private int readOnce(String name, ByteBuffer into, long position) throws IOException {
+    boolean interrupted = false;
+    try {
+      while (true) {
+        interrupted |= Thread.interrupted();
+        FileChannel channel = channelOf(name);
+        try {
+          long start = System.nanoTime();
+          int count = channel.read(into.mark(), position);
+          judge(start, count);
+          return count;
+        } catch (ClosedChannelException underfoot) {
+          into.reset();
+          open.remove(name, channel);
+        }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  private void judge(long startNanos, int bytes) {
+    long now = System.nanoTime();
+    if (bytes <= JUDGED_BYTES && now - startNanos > SLOW_NANOS) {
+      score = Math.min(HIGHEST_SCORE, score + SLOW_WEIGHT);
+      lastSlowNanos = now;
+    } else if (score > 0) {
+      score = score - 1;
+    }
+  }
+
+  private FileChannel channelOf(String name) throws IOException {
+    FileChannel channel = open.get(name);
+    return channel != null ? channel : openAnew(name);
+  }
+
+  private synchronized FileChannel openAnew(String name) throws IOException {
+    FileChannel channel = open.get(name);
+    if (channel == null) {
+      if (closed) {
+        throw new IOException("the directory is closed");
+      }
+      if (open.size() >= MOST_OPEN) {
+        int skipped = ThreadLocalRandom.current().nextInt(MOST_OPEN / 2);
+        forget(open.keySet().stream().skip(skipped).findFirst().orElse(name));
+      }
+      channel = FileChannel.open(paths.apply(name), READ);
+      open.put(name, channel);
+    }
+    return channel;
+  }
+
+  /** A deleted file keeps its space for as long as it is open. */
+  synchronized void forget(String name) throws IOException {
+    FileChannel channel = open.remove(name);
+    if (channel != null) {
+      channel.close();
+    }
+  }
+
+  @Override
+  public boolean areSlow() {
+    return score >= SLOW_SCORE && System.nanoTime() - lastSlowNanos < MEMORY_NANOS;
+  }
+
+  synchronized void close() throws IOException {
+    closed = true;
+    for (String name : open.keySet()) {
+      forget(name);
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.env.Environment;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.rows.Miss;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a read that has missed the cache once more, beside the worker, which brings its blocks in.
+ * The partition's tasks wait meanwhile, so its layers stay as they are.
+ */
+@SuppressWarnings("serial") // It never leaves the process.
+final class Fetch extends Miss {
+  /** Waking a thread costs as much as several reads that turn out to be cached. */
+  private static final int READS_IN_A_ROW = 6;
+
+  final GroupRows group;
+
+  /** What the call wanted, if that was its first read and of one row. */
+  final byte @Nullable [] firstKey;
+
+  final boolean descends;
+
+  private final RunWorker worker;
+
+  /** The call's own, and then the guesses. */
+  private final List<Consumer<BlockSource>> reads = new ArrayList<>();
+
+  /** The hashes of the groups whose row, and the complements of those whose end, it reads. */
+  private final Set<Integer> covered = new HashSet<>();
+
+  private int partsLeft;
+
+  Fetch(
+      GroupRows group, byte @Nullable [] firstKey, boolean descends, Consumer<BlockSource> read) {
+    this.group = group;
+    this.firstKey = firstKey;
+    this.descends = descends;
+    worker = group.layers.worker;
+    reads.add(read);
+    covered.add(descends ? ~group.hash : group.hash);
+  }
+
+  /** Also reads that row of one of the partition's groups, and perhaps its highest rows. */
+  void expect(byte[] name, byte @Nullable [] key, boolean highest) {
+    GroupRows other = new GroupRows(group.layers, name);
+    if (key != null && covered.add(other.hash)) {
+      reads.add(source -> other.fetchRow(key, source));
+    }
+    if (highest && covered.add(~other.hash)) {
+      int rows = worker.likelyRows(true);
+      reads.add(source -> other.fetchHighest(rows, source));
+    }
+  }
+
+  @Override
+  public void fetch(Runnable done) {
+    Environment env = worker.host.env();
+    env.reached("a call waits aside for the disk");
+    Long startNanos = env.nanos();
+    worker.fetchingSince.add(startNanos);
+    for (int first = 0; first < reads.size(); first += READS_IN_A_ROW) {
+      List<Consumer<BlockSource>> part =
+          reads.subList(first, Math.min(reads.size(), first + READS_IN_A_ROW));
+      partsLeft++;
+      env.offloadRead(
+          () -> part.stream().allMatch(this::readIntoCache),
+          unused -> {
+            if (--partsLeft == 0) {
+              worker.fetchingSince.remove(startNanos);
+              done.run();
+            }
+          });
+    }
+  }
+
+  private boolean readIntoCache(Consumer<BlockSource> read) {
+    CachedReader reader = worker.readers.take(true);
+    try {
+      read.accept(reader);
+    } catch (DiskStore.Failure forTheCallToFind) {
+      return false;
+    } finally {
+      reader.close();
+    }
+    return true;
+  }
+
+  /** The cache has it. */
+  @Override
+  public void deliver() {}
+}

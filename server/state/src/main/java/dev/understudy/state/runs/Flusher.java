@@ -1,0 +1,83 @@
+package dev.understudy.state.runs;
+
+import java.util.Map;
+import java.util.LinkedHashMap;
+import dev.understudy.env.Environment;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Turns frozen memtables into runs, in the order in which they were frozen. It is for the loop. */
+final class Flusher {
+  /** Checkpoints are asked for in bursts, and should share a file. */
+  private static final long GATHERING_NANOS = 10_000_000;
+
+  private static final long RETRY_NANOS = 1_000_000_000;
+
+  private final RunEngine engine;
+  private final Environment env;
+  private final Scribe scribe;
+
+  /** Newest first. All of a partition's become one run, so a slow disk does not multiply runs. */
+  private final Map<RunState, List<Freeze>> waiting = new LinkedHashMap<>();
+
+  private boolean due;
+
+  Flusher(RunEngine engine) {
+    this.engine = engine;
+    env = engine.host.env();
+    scribe = new Scribe(env, engine.catalog, () -> false);
+  }
+
+  void add(List<Freeze> frozen) {
+    for (Freeze each : frozen) {
+      waiting.computeIfAbsent(each.state(), none -> new ArrayList<>(1)).add(0, each);
+    }
+    startAfter(GATHERING_NANOS);
+  }
+
+  private void startAfter(long nanos) {
+    if (!due && !waiting.isEmpty()) {
+      due = true;
+      env.schedule(nanos, this::start);
+    }
+  }
+
+  private void start() {
+    waiting.keySet().removeIf(RunState::isClosed);
+    long hour = engine.hour();
+    List<Rewrite> rewrites = new ArrayList<>();
+    waiting.forEach(
+        (state, frozen) -> {
+          boolean isLowest = frozen.get(frozen.size() - 1).isFirst();
+          rewrites.add(new Rewrite(state, List.copyOf(frozen), List.of(), isLowest, hour));
+        });
+    if (rewrites.isEmpty()) {
+      onEnded(rewrites, null);
+    } else {
+      scribe.write(rewrites, failure -> onEnded(rewrites, failure));
+    }
+  }
+
+  private void onEnded(List<Rewrite> rewrites, @Nullable IOException failure) {
+    due = false;
+    engine.trouble.onWritten(this, failure);
+    if (failure != null) {
+      startAfter(RETRY_NANOS);
+      return;
+    }
+    for (Rewrite rewrite : rewrites) {
+      List<Freeze> left = Objects.requireNonNull(waiting.get(rewrite.state));
+      left.subList(left.size() - rewrite.frozen.size(), left.size()).clear();
+      if (left.isEmpty()) {
+        waiting.remove(rewrite.state);
+      }
+      if (!rewrite.state.isClosed()) {
+        rewrite.state.onFlushed(rewrite.frozen, Objects.requireNonNull(rewrite.made));
+      }
+    }
+    startAfter(GATHERING_NANOS);
+  }
+}

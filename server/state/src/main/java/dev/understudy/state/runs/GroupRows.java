@@ -1,0 +1,270 @@
+package dev.understudy.state.runs;
+
+import java.util.Arrays;
+import dev.understudy.api.Rows;
+import dev.understudy.api.Text;
+import dev.understudy.state.DiskStore;
+import org.jspecify.annotations.Nullable;
+
+/** One group's rows through all layers of its partition. */
+final class GroupRows implements Rows {
+  /** A scan that steps over so many deletions in a row leaves a gap in their place. */
+  private static final int DELETIONS_WORTH_A_GAP = 8;
+
+  final Layers layers;
+  final int hash;
+
+  private final byte[] groupKey;
+
+  /** For one get or change at a time. */
+  private final Item item = new Item();
+
+  /** Its address in the memtable that took its last change. */
+  private int group;
+
+  private @Nullable Memtable groupIn;
+
+  GroupRows(Layers layers, byte[] name) {
+    this.layers = layers;
+    groupKey = GroupKeys.of(name);
+    hash = Memtable.hashOf(groupKey, layers.worker.tableSeed);
+  }
+
+  boolean isNamed(byte[] name) {
+    return Arrays.equals(GroupKeys.nameOf(groupKey), name);
+  }
+
+  @Override
+  public byte @Nullable [] get(byte[] key) {
+    boolean isFirst = !layers.hasRead;
+    layers.hasRead = true;
+    Cut row = Cut.before(key);
+    if (isInMemory(row, item)) {
+      return valueOf(item);
+    }
+    return layers.runs.length == 0 ? null : stored(row, isFirst);
+  }
+
+  /** Reads the blocks that a get would. Several threads may, while the partition waits. */
+  void fetchRow(byte[] key, BlockSource source) {
+    Cut row = Cut.before(key);
+    Item found = new Item();
+    if (!isInMemory(row, found)) {
+      isStored(row, source, found);
+    }
+  }
+
+  /** The same for a descent. */
+  void fetchHighest(int rows, BlockSource source) {
+    skim(merge(Cut.after(Rows.key(-1)), Cut.before(new byte[0]), true, source), Math.max(1, rows));
+  }
+
+  private boolean isInMemory(Cut row, Item into) {
+    if (isIn(layers.active, row, into)) {
+      return true;
+    }
+    for (Freeze frozen : layers.frozen) {
+      if (isIn(frozen.table(), row, into)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isIn(@Nullable Memtable table, Cut row, Item into) {
+    int found = table == null ? Memtable.ABSENT : table.find(groupKey, hash);
+    return table != null && found != Memtable.ABSENT && table.get(found, row, into);
+  }
+
+  private byte @Nullable [] stored(Cut row, boolean isFirst) {
+    CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
+    try {
+      return isStored(row, reader, item) ? valueOf(item) : null;
+    } catch (CachedReader.Uncached uncached) {
+      Cut kept = row.copy();
+      throw new Fetch(this, isFirst ? kept.bytes : null, false, source -> isStored(kept, source, new Item()));
+    } catch (DiskStore.Failure failure) {
+      layers.failure = failure;
+      throw failure;
+    } finally {
+      reader.close();
+    }
+  }
+
+  private boolean isStored(Cut row, BlockSource source, Item into) {
+    Cut name = Cut.before(groupKey);
+    for (Run run : layers.runs) {
+      if (run.find(run.root(source), name, source, into)
+          && run.find(Block.inside(into), row, source, into)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static byte @Nullable [] valueOf(Item item) {
+    return item.kind == Item.ROW ? item.value() : null;
+  }
+
+  @Override
+  public void put(byte[] key, byte[] value) {
+    change(key, Text.view(value, 0, value.length));
+  }
+
+  @Override
+  public void put(byte[] key, Text value) {
+    change(key, value);
+  }
+
+  @Override
+  public void delete(byte[] key) {
+    change(key, null);
+  }
+
+  private void change(byte[] key, @Nullable Text value) {
+    Memtable table = changing();
+    table.put(group, Cut.before(key), value, item);
+  }
+
+  private Memtable changing() {
+    Memtable table = layers.changing();
+    if (table != groupIn) {
+      group = table.find(groupKey, hash);
+      group = group == Memtable.ABSENT ? table.create(groupKey, hash) : group;
+      groupIn = table;
+    }
+    return table;
+  }
+
+  @Override
+  public void deleteRange(byte[] from, byte[] to) {
+    Cut low = Cut.before(from);
+    Cut high = Cut.after(to);
+    if (low.compareTo(high) < 0) {
+      long coveredBytes = storedBytesBetween(low, high);
+      putGap(low, high).coveredBytes += coveredBytes;
+    }
+  }
+
+  private Memtable putGap(Cut low, Cut high) {
+    Memtable table = changing();
+    table.putGap(group, low, high, item);
+    return table;
+  }
+
+  /** It reads only the blocks at the two ends. */
+  private long storedBytesBetween(Cut low, Cut high) {
+    CachedReader reader = layers.worker.readers.take(true);
+    try {
+      long bytes = 0;
+      for (Run run : layers.runs) {
+        Cursor at = cursorIn(run, Cut.before(groupKey), false, low, reader);
+        while (at != null && at.valid && at.low.compareTo(high) < 0) {
+          if (at.kind == Item.CHILD && (at.low.compareTo(low) < 0 || at.high.compareTo(high) > 0)) {
+            at.open(low);
+          } else {
+            bytes += at.kind == Item.CHILD ? at.childTotal : at.end - at.start;
+            at.advance();
+          }
+        }
+      }
+      return bytes;
+    } catch (DiskStore.Failure failure) {
+      layers.failure = failure;
+      throw failure;
+    } finally {
+      reader.close();
+    }
+  }
+
+  @Override
+  public void ascend(byte[] from, byte[] to, Visitor visitor) {
+    scan(Cut.before(from.clone()), Cut.after(to.clone()), false, visitor);
+  }
+
+  @Override
+  public void descend(byte[] from, byte[] to, Visitor visitor) {
+    scan(Cut.after(to.clone()), Cut.before(from.clone()), true, visitor);
+  }
+
+  private void scan(Cut start, Cut limit, boolean descending, Visitor visitor) {
+    RunWorker worker = layers.worker;
+    layers.hasRead = true;
+    CachedReader reader = worker.readers.take(!layers.mayMiss);
+    Cut lastRow = new Cut().set(start);
+    int rows = 0;
+    try {
+      Merge items = merge(start, limit, descending, reader);
+      for (boolean wanted = true; wanted && nextRow(items, lastRow, descending); rows++) {
+        wanted = visitor.visit(items.item().low.key(), items.item().value());
+      }
+      worker.onScanned(descending, rows);
+    } catch (CachedReader.Uncached uncached) {
+      int more = Math.max(1, worker.likelyRows(descending) - rows);
+      Cut from = lastRow.copy();
+      throw new Fetch(this, null, descending, source -> skim(merge(from, limit, descending, source), more));
+    } catch (DiskStore.Failure failure) {
+      layers.failure = failure;
+      throw failure;
+    } finally {
+      reader.close();
+    }
+  }
+
+  private static void skim(Merge items, int rows) {
+    for (int left = rows; left > 0 && items.next(); ) {
+      left -= items.item().kind == Item.ROW ? 1 : 0;
+    }
+  }
+
+  /** Takes where the last row ended, and moves that on. */
+  private boolean nextRow(Merge items, Cut lastRow, boolean descending) {
+    int deletions = 0;
+    for (; items.next(); deletions++) {
+      if (items.item().kind == Item.ROW) {
+        noteDeletions(deletions, lastRow, items.near, descending);
+        lastRow.set(items.far);
+        return true;
+      }
+    }
+    noteDeletions(deletions, lastRow, items.far, descending);
+    return false;
+  }
+
+  /** A queue would otherwise step over all that it has ever popped, at each pop. */
+  private void noteDeletions(int deletions, Cut from, Cut to, boolean descending) {
+    if (deletions >= DELETIONS_WORTH_A_GAP) {
+      Cut low = (descending ? to : from).copy();
+      Cut high = (descending ? from : to).copy();
+      layers.afterThisCall(() -> putGap(low, high));
+    }
+  }
+
+  private Merge merge(Cut start, Cut limit, boolean descending, BlockSource source) {
+    Cursor[] cursors = new Cursor[1 + layers.frozen.length + layers.runs.length];
+    int count = 0;
+    for (int i = -1; i < layers.frozen.length; i++) {
+      Memtable table = i < 0 ? layers.active : layers.frozen[i].table();
+      int found = table == null ? Memtable.ABSENT : table.find(groupKey, hash);
+      if (table != null && found != Memtable.ABSENT) {
+        cursors[count++] = table.cursor(found, descending, start);
+      }
+    }
+    Cut name = Cut.before(groupKey);
+    for (Run run : layers.runs) {
+      Cursor cursor = cursorIn(run, name, descending, start, source);
+      if (cursor != null) {
+        cursors[count++] = cursor;
+      }
+    }
+    return new Merge(cursors, count, descending, start, limit);
+  }
+
+  private static @Nullable Cursor cursorIn(
+      Run run, Cut name, boolean descending, Cut start, BlockSource source) {
+    Item found = new Item();
+    return run.find(run.root(source), name, source, found)
+        ? new TreeCursor(run, source, Block.inside(found), descending, start)
+        : null;
+  }
+}

@@ -1,0 +1,210 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.api.Rows;
+import dev.understudy.protocol.Entry;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.calls.StoreCalls;
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.rows.Groups;
+import dev.understudy.state.work.Track;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The worker's side of one partition's state. Its constructor runs on the loop. */
+final class Layers implements StoreCalls.Backing, Groups {
+  private static final byte[] NO_IDS = {};
+  private static final Freeze[] NONE_FROZEN = {};
+
+  /** The loop's side, which the worker only passes back. */
+  final RunState state;
+
+  final RunWorker worker;
+  final Track track = new Track();
+
+  /** Null unless an entry has been applied since the last freeze. */
+  @Nullable Memtable active;
+
+  /** Newest first, as are the runs under them. */
+  Freeze[] frozen = NONE_FROZEN;
+
+  Run[] runs;
+
+  /** When the active memtable was begun. */
+  long changedNanos;
+
+  /** The part of the active memtable that the worker has counted. */
+  long chargedBytes;
+
+  /** A read that failed, which the service may have caught. */
+  DiskStore.@Nullable Failure failure;
+
+  /** Whether a read may end the running call with a {@link Fetch}. */
+  boolean mayMiss;
+
+  /** Whether the running call has read anything. */
+  boolean hasRead;
+
+  private final Position found;
+  private @Nullable PartitionMachine machine;
+  private @Nullable String damage;
+
+  /** Stretches of deleted rows that the running call has stepped over. */
+  private @Nullable List<Runnable> shortcuts;
+
+  Layers(RunState state, RunWorker worker, Stored stored, @Nullable String damage) {
+    this.state = state;
+    this.worker = worker;
+    this.damage = damage;
+    found = stored.position();
+    runs = stored.runs().toArray(Run[]::new);
+  }
+
+  @Override
+  public PartitionMachine machine() {
+    if (machine == null) {
+      CachedReader reader = worker.readers.take(true);
+      byte[] ids = runs.length == 0 ? NO_IDS : runs[0].ids(reader);
+      reader.close();
+      machine = worker.host.machine(() -> this, found, ids);
+    }
+    return machine;
+  }
+
+  @Override
+  public @Nullable PartitionMachine machineAtHand() {
+    return machine;
+  }
+
+  @Override
+  public void listParts(List<Object> parts) {
+    parts.add(this);
+    parts.add(runs);
+    if (active != null) {
+      parts.addAll(List.of(active, active.pages, active.slots));
+    }
+  }
+
+  @Override
+  public Rows rows(byte[] name) {
+    return new GroupRows(this, name);
+  }
+
+  /** The memtable that takes changes. */
+  Memtable changing() {
+    if (shortcuts != null) {
+      shortcuts = null;
+    }
+    if (active == null) {
+      active = worker.begin(this);
+    }
+    return active;
+  }
+
+  /** Has a change that no call could tell from none made once the running call has ended. */
+  void afterThisCall(Runnable shortcut) {
+    shortcuts = shortcuts == null ? new ArrayList<>() : shortcuts;
+    shortcuts.add(shortcut);
+  }
+
+  @Override
+  public void beforeCall(boolean mayMissNow) {
+    mayMiss = mayMissNow;
+    hasRead = false;
+  }
+
+  @Override
+  public void afterCall() {
+    mayMiss = false;
+    // A service that catches everything would go on without a row.
+    if (failure != null) {
+      throw failure;
+    }
+    List<Runnable> due = shortcuts;
+    if (due != null) {
+      shortcuts = null;
+      due.forEach(Runnable::run);
+      worker.charge(this);
+    }
+  }
+
+  @Override
+  public void afterApplying(Entry entry) {
+    changing();
+    worker.charge(this);
+  }
+
+  /** Whether the active memtable hides more than it holds, by the sizes of the lowest run. */
+  boolean hasDeleted() {
+    return active != null
+        && runs.length > 0
+        && runs[runs.length - 1].hiddenBytes(active.deletions, active.coveredBytes)
+            > active.bytes();
+  }
+
+  /** Null if nothing has changed. */
+  @Nullable Freeze freeze() {
+    Memtable table = active;
+    if (table == null) {
+      return null;
+    }
+    active = null;
+    boolean isFirst = frozen.length + runs.length == 0;
+    Freeze made = new Freeze(state, table, machine().position(), machine().encodeIds(), isFirst);
+    Freeze[] more = new Freeze[frozen.length + 1];
+    System.arraycopy(frozen, 0, more, 1, frozen.length);
+    more[0] = made;
+    frozen = more;
+    return made;
+  }
+
+  /** Goes over to other runs, which have taken in so many of the oldest memtables. */
+  void use(List<Run> next, int flushed) {
+    runs = next.toArray(Run[]::new);
+    int left = frozen.length - flushed;
+    for (int i = left; i < frozen.length; i++) {
+      worker.onLeft(frozen[i]);
+      frozen[i].table().release();
+    }
+    frozen = left == 0 ? NONE_FROZEN : Arrays.copyOf(frozen, left);
+  }
+
+  @Override
+  public void onFailure(DiskStore.Failure failed) {
+    if (!failed.isDamage()) {
+      // An entry may be half applied, but what is stored is sound. A restart replays the log.
+      throw failed;
+    }
+    damage = "a read of the disk store failed: " + failed.getMessage();
+    worker.forget(this);
+  }
+
+  void requireSound() {
+    if (damage != null) {
+      throw new DiskStore.Failure(true, new IOException(damage));
+    }
+  }
+
+  @Override
+  public @Nullable String damage() {
+    return damage;
+  }
+
+  @Override
+  public void onDamaged(String reason) {
+    state.onDamaged(reason);
+  }
+
+  /** A flush may still be reading the frozen memtables, so they are left to the collector. */
+  void close() {
+    worker.forget(this);
+    Arrays.stream(frozen).forEach(worker::onLeft);
+    frozen = NONE_FROZEN;
+    if (machine != null) {
+      machine.close();
+    }
+  }
+}

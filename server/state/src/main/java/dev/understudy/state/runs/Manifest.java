@@ -1,0 +1,79 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.protocol.wire.Checksums;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.engine.Owner;
+import dev.understudy.state.machine.Position;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Lists every stored state. Its file has it twice, since all of them are lost with it. */
+record Manifest(Owner owner, long nextFile, List<Stored> states) {
+  static final String NAME = "store-list";
+  private static final int VERSION = 1;
+
+  byte[] encode() {
+    Encoder out = new Encoder(64 + 96 * states.size()).putInt(0).putVar(VERSION);
+    owner.encode(out).putVar(nextFile).putVar(states.size());
+    for (Stored state : states) {
+      out.putVar(state.partition()).putVar(state.position().index());
+      out.putVar(state.position().term()).putVar(state.runs().size());
+      for (Run run : state.runs()) {
+        out.putVar(run.file.number).putVar(run.start).putVar(run.treeBytes);
+        out.putVar(run.rootLength).putVar(run.idsLength);
+        out.putVar(run.tally.rows()).putVar(run.tally.deletions());
+        out.putVar(run.tally.coveredBytes()).putSigned(run.tally.sinceHour());
+      }
+    }
+    int length = out.length();
+    out.setInt(0, Checksums.of(out.array(), Integer.BYTES, length - Integer.BYTES));
+    byte[] twice = Arrays.copyOf(out.array(), 2 * length);
+    System.arraycopy(twice, 0, twice, length, length);
+    return twice;
+  }
+
+  /** Null if both halves are damaged. */
+  static @Nullable Manifest decode(byte[] twice, LongFunction<RunFile> files) {
+    int length = twice.length / 2;
+    for (int at = 0; length > Integer.BYTES && at <= length; at += length) {
+      Decoder in = new Decoder(twice, at, length);
+      if (in.getInt() == Checksums.of(twice, in.position(), in.remaining())) {
+        return decode(in, files);
+      }
+    }
+    return null;
+  }
+
+  private static Manifest decode(Decoder in, LongFunction<RunFile> files) {
+    long version = in.getVar();
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          "the disk store has format " + version + ", and this build reads only " + VERSION);
+    }
+    Owner owner = Owner.decode(in);
+    long nextFile = in.getVar();
+    List<Stored> states = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      int partition = in.getVarInt();
+      Position position = new Position(in.getVar(), in.getVar());
+      Run[] runs = new Run[in.getCount()];
+      Arrays.setAll(runs, unused -> decodeRun(in, files));
+      states.add(new Stored(partition, position, List.of(runs)));
+    }
+    return new Manifest(owner, nextFile, states);
+  }
+
+  private static Run decodeRun(Decoder in, LongFunction<RunFile> files) {
+    return new Run(
+        files.apply(in.getVar()),
+        in.getVar(),
+        in.getVar(),
+        in.getVarInt(),
+        in.getVarInt(),
+        new Run.Tally(in.getVar(), in.getVar(), in.getVar(), in.getSigned()));
+  }
+}

@@ -1,0 +1,261 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.api.Text;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition's latest changes, in pages that hold no references. A change reads no other layer.
+ * One thread changes it, and once it is frozen any may read it.
+ *
+ * <p>A group is the address of its record: four bytes for {@link Slots}, the length of its key, and
+ * that key.
+ */
+final class Memtable {
+  static final int ABSENT = -1;
+
+  private static final int KEY_LENGTH = 4;
+  private static final int KEY = 8;
+
+  /** About how many rows of older layers it deletes one by one. */
+  long deletions;
+
+  /** About how many bytes of older runs its gaps cover. */
+  long coveredBytes;
+
+  boolean isExported;
+
+  final Pages pages;
+  final Slots slots;
+
+  /** Open addressing: a group's hash, which is never 0, in the high half, and its address. */
+  private long[] groups = new long[16];
+
+  private int groupCount;
+
+  Memtable(PagePool pool) {
+    pages = new Pages(pool);
+    slots = new Slots(pages);
+  }
+
+  long bytes() {
+    return pages.bytes() + (long) Long.BYTES * groups.length;
+  }
+
+  /** Has its pages reused, unless an export may still read them. */
+  void release() {
+    if (!isExported) {
+      pages.release();
+      groups = new long[0];
+    }
+  }
+
+  static int hashOf(byte[] key, long seed) {
+    long hash = seed;
+    int at = 0;
+    for (; at + Long.BYTES <= key.length; at += Long.BYTES) {
+      hash = (hash ^ Pages.getLong(key, at)) * 0x9E3779B97F4A7C15L;
+      hash ^= hash >>> 32;
+    }
+    for (; at < key.length; at++) {
+      hash = (hash ^ key[at]) * 0xC2B2AE3D27D4EB4FL;
+    }
+    return (int) (((hash ^ (hash >>> 29)) * 0xBF58476D1CE4E5B9L) >>> 32) | Integer.MIN_VALUE;
+  }
+
+  int find(byte[] key, int hash) {
+    int mask = groups.length - 1;
+    for (int at = hash & mask; groups[at] != 0; at = (at + 1) & mask) {
+      int group = (int) groups[at];
+      if ((int) (groups[at] >>> 32) == hash) {
+        byte[] array = pages.array(group);
+        int from = Pages.offset(group) + KEY;
+        if (Arrays.equals(array, from, from + keyLengthOf(group), key, 0, key.length)) {
+          return group;
+        }
+      }
+    }
+    return ABSENT;
+  }
+
+  /** The group that {@link #find} would most likely give, without reading any. */
+  int guess(int hash) {
+    int mask = groups.length - 1;
+    for (int at = hash & mask; groups[at] != 0; at = (at + 1) & mask) {
+      if ((int) (groups[at] >>> 32) == hash) {
+        return (int) groups[at];
+      }
+    }
+    return ABSENT;
+  }
+
+  int create(byte[] key, int hash) {
+    if (++groupCount * 4 > groups.length * 3) {
+      long[] old = groups;
+      groups = new long[2 * old.length];
+      for (long known : old) {
+        if (known != 0) {
+          enter(known);
+        }
+      }
+    }
+    int group = pages.allocate(KEY + key.length);
+    Pages.setInt(pages.array(group), Pages.offset(group) + KEY_LENGTH, key.length);
+    System.arraycopy(key, 0, pages.array(group), Pages.offset(group) + KEY, key.length);
+    slots.create(group);
+    enter((long) hash << 32 | group);
+    return group;
+  }
+
+  private void enter(long hashAndGroup) {
+    int mask = groups.length - 1;
+    int at = (int) (hashAndGroup >>> 32) & mask;
+    while (groups[at] != 0) {
+      at = (at + 1) & mask;
+    }
+    groups[at] = hashAndGroup;
+  }
+
+  private int keyLengthOf(int group) {
+    return Pages.getInt(pages.array(group), Pages.offset(group) + KEY_LENGTH);
+  }
+
+  /** A group and its key. */
+  record Named(Cut key, int group) {}
+
+  Named[] sortedGroups() {
+    Named[] sorted = new Named[groupCount];
+    int count = 0;
+    for (long known : groups) {
+      if (known != 0) {
+        int group = (int) known;
+        Cut key =
+            new Cut().set(pages.array(group), Pages.offset(group) + KEY, keyLengthOf(group), false);
+        sorted[count++] = new Named(key, group);
+      }
+    }
+    Arrays.sort(sorted, (one, other) -> one.key.compareTo(other.key));
+    return sorted;
+  }
+
+  /** Whether it has an item for the key that follows the cut. That is then read. */
+  boolean get(int group, Cut key, Item into) {
+    return holds(group, slots.floor(group, key, true, into), key, into);
+  }
+
+  private boolean holds(int group, int place, Cut key, Item into) {
+    if (place == Slots.NONE || !slots.mayHold(group, place, key)) {
+      return false;
+    }
+    slots.read(group, place, into);
+    return into.high.compareTo(key) > 0;
+  }
+
+  /** Sets the row that follows the cut, or deletes it if there is no value. */
+  void put(int group, Cut key, @Nullable Text value, Item probe) {
+    int place = slots.floor(group, key, true, probe);
+    boolean held = holds(group, place, key, probe);
+    if (held && value == null && probe.kind != Item.ROW) {
+      return;
+    } else if (held && probe.kind == Item.GAP) {
+      carve(group, key, new Cut().set(key, true), probe);
+      put(group, key, value, probe);
+      return;
+    }
+    int length = value == null ? 0 : value.lengthInBytes();
+    int size = Item.size(key.length, length);
+    byte[] array = probe.bytes;
+    int at = probe.start;
+    if (!held || size > probe.end - probe.start) {
+      int item = pages.allocate(size);
+      array = pages.array(item);
+      at = Pages.offset(item);
+      if (held) {
+        slots.replace(group, place, item);
+      } else {
+        slots.insertAfter(group, place, key.prefix, item, false);
+        deletions += value == null ? 1 : 0;
+      }
+    }
+    int bodyAt = Item.begin(array, at, value == null ? Item.DELETED : Item.ROW, key, length);
+    if (value != null) {
+      value.copyTo(array, bodyAt);
+    }
+  }
+
+  /** The cuts must not point into this table. */
+  void putGap(int group, Cut low, Cut high, Item probe) {
+    carve(group, low, high, probe);
+    insertGap(group, Item.gap(low, high), probe);
+  }
+
+  /** Leaves no item between two cuts. */
+  private void carve(int group, Cut low, Cut high, Item probe) {
+    byte[] below = null;
+    byte[] above = null;
+    for (int place = slots.floor(group, high, false, probe);
+        place != Slots.NONE;
+        place = slots.floor(group, high, false, probe)) {
+      slots.read(group, place, probe);
+      if (probe.high.compareTo(low) <= 0) {
+        break;
+      }
+      above = probe.high.compareTo(high) > 0 ? Item.gap(high, probe.high) : above;
+      below = probe.low.compareTo(low) < 0 ? Item.gap(probe.low, low) : below;
+      slots.remove(group, place);
+    }
+    insertGap(group, below, probe);
+    insertGap(group, above, probe);
+  }
+
+  private void insertGap(int group, byte @Nullable [] gap, Item probe) {
+    if (gap != null) {
+      int item = pages.allocate(gap.length);
+      System.arraycopy(gap, 0, pages.array(item), Pages.offset(item), gap.length);
+      probe.read(gap, 0);
+      Cut low = new Cut().set(probe.low);
+      slots.insertAfter(group, slots.floor(group, low, true, probe), low.prefix, item, true);
+    }
+  }
+
+  /** Without a place it ascends from the first item. */
+  Cursor cursor(int group, boolean descending, @Nullable Cut from) {
+    return new SlotCursor(group, descending, from);
+  }
+
+  private final class SlotCursor extends Cursor {
+    private final int group;
+    private int place = Slots.NONE;
+
+    SlotCursor(int group, boolean descending, @Nullable Cut from) {
+      super(descending);
+      this.group = group;
+      if (from == null) {
+        advance();
+      } else {
+        search(from);
+      }
+    }
+
+    @Override
+    void advance() {
+      goTo(step > 0 ? slots.after(group, place) : slots.before(group, place));
+    }
+
+    @Override
+    void search(Cut cut) {
+      goTo(slots.floor(group, cut, step > 0, this));
+      if (step > 0 && (!valid || isBehind(cut))) {
+        advance();
+      }
+    }
+
+    private void goTo(int next) {
+      place = next;
+      valid = next != Slots.NONE;
+      if (valid) {
+        slots.read(group, place, this);
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package dev.understudy.state.runs;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Walks one group through several layers. For each place it shows the item of the newest layer that
+ * has one, and it opens a child only once nothing else comes before that.
+ */
+final class Merge {
+  /** The part of the item that counts. A gap may have been cut short at either end. */
+  final Cut near = new Cut();
+
+  final Cut far = new Cut();
+
+  private final Cursor[] cursors;
+  private final int count;
+  private final int step;
+  private final @Nullable Cut limit;
+  private @Nullable Cursor item;
+
+  /** Nothing in another layer, nor the limit, comes before this. */
+  private @Nullable Cut rival;
+
+  /** The cursors are newest first, and have been brought to the start. */
+  Merge(Cursor[] cursors, int count, boolean descending, Cut start, @Nullable Cut limit) {
+    this.cursors = cursors;
+    this.count = count;
+    this.limit = limit;
+    step = descending ? -1 : 1;
+    far.set(start);
+  }
+
+  Cursor item() {
+    return Objects.requireNonNull(item);
+  }
+
+  /** Goes to the next item, which is never a child. */
+  boolean next() {
+    Cursor last = item;
+    if (last != null && last.kind <= Item.DELETED) {
+      last.advance();
+      if (last.valid
+          && last.kind <= Item.DELETED
+          && (rival == null || last.far.compareTo(rival) * step <= 0)) {
+        near.set(last.near);
+        far.set(last.far);
+        return true;
+      }
+    }
+    for (Cursor first = choose(); first != null; first = choose()) {
+      item = first;
+      if (first.kind != Item.CHILD) {
+        take(first);
+        return true;
+      }
+      first.open(far);
+    }
+    item = null;
+    return false;
+  }
+
+  private @Nullable Cursor choose() {
+    Cursor first = null;
+    Cut firstAt = limit;
+    rival = limit;
+    for (int i = 0; i < count; i++) {
+      Cursor cursor = cursors[i];
+      cursor.skipTo(far);
+      if (cursor.valid) {
+        Cut at = cursor.kind > Item.DELETED && isBefore(cursor.near, far) ? far : cursor.near;
+        if (firstAt == null || isBefore(at, firstAt)) {
+          rival = firstAt;
+          first = cursor;
+          firstAt = at;
+        } else if (rival == null || isBefore(at, rival)) {
+          rival = at;
+        }
+      }
+    }
+    if (rival == far) {
+      // That is about to move.
+      rival = new Cut().set(far);
+    }
+    return first;
+  }
+
+  private void take(Cursor first) {
+    near.set(isBefore(first.near, far) ? far : first.near);
+    Cut end = first.far;
+    for (int i = 0; first.kind == Item.GAP && cursors[i] != first; i++) {
+      end = cursors[i].valid && isBefore(cursors[i].near, end) ? cursors[i].near : end;
+    }
+    far.set(limit != null && isBefore(limit, end) ? limit : end);
+  }
+
+  private boolean isBefore(Cut one, Cut other) {
+    return one.compareTo(other) * step < 0;
+  }
+}

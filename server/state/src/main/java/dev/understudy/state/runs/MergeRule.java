@@ -1,0 +1,101 @@
+package dev.understudy.state.runs;
+
+import java.util.List;
+
+/**
+ * Says how many of a partition's newest runs are to become one. A run is rewritten once those on it
+ * outweigh it, so a row is written about four times, and a partition has about four runs.
+ */
+final class MergeRule {
+  private static final long LEAST_STALE_HOURS = 12;
+
+  /** Rewriting a whole store to meet its deadline takes 18 MB/s at most. */
+  private static final long BYTES_FOR_A_STALE_HOUR = 64_000_000_000L;
+
+  /** How many times its size must lie on a run that is not the lowest. */
+  private static final double UPPER_FACTOR = 2.5;
+
+  private static final int FEWEST_UPPER = 4;
+
+  /** The same for the lowest. Partitions differ, or under an even load all would be due at once. */
+  private static final double LEAST_LOWEST_FACTOR = 0.5;
+
+  private static final double LOWEST_FACTOR_SPREAD = 0.4;
+
+  /** The lowest is also rewritten if that shrinks the partition by this share of it. */
+  private static final double SHRINKING_SHARE = 0.25;
+
+  /** Or, on a disk that is short of space, if this share of it is deleted. */
+  private static final double PRESSING_SHARE = 0.1;
+
+  /** Sizes that fall steadily would otherwise let runs pile up. */
+  static final int MANY_RUNS = 10;
+
+  private MergeRule() {}
+
+  /**
+   * What the rule knows of the whole store.
+   *
+   * @param staleHours how long a change may leave an older value in its partition's runs, and again
+   *     in a shared file
+   * @param roomBytes what one merge may write, since its inputs are freed only at its end
+   */
+  record Conditions(long nowHour, long staleHours, long roomBytes, boolean isShortOfSpace) {}
+
+  static long staleHours(long storeBytes) {
+    return Math.max(LEAST_STALE_HOURS, storeBytes / BYTES_FOR_A_STALE_HOUR);
+  }
+
+  /** It is 0 if none is due. Runs that are being merged, and those under them, are left alone. */
+  static int due(int partition, List<Run> runs, Conditions now) {
+    int free = 0;
+    while (free < runs.size() && !runs.get(free).isMerging) {
+      free++;
+    }
+    while (free > 0 && mergedBytes(runs.subList(0, free)) > now.roomBytes) {
+      free--;
+    }
+    if (free == runs.size() && free > 1 && isLowestDue(partition, runs, now)) {
+      return free;
+    }
+    int due = 0;
+    long above = 0;
+    for (int i = 0; i < free; i++) {
+      Run run = runs.get(i);
+      boolean outweighed = i + 1 >= FEWEST_UPPER && above >= UPPER_FACTOR * run.treeBytes;
+      due = outweighed || run.file.isDoomed ? i + 1 : due;
+      above += run.treeBytes;
+    }
+    return free > MANY_RUNS ? Math.max(due, free / 2) : due;
+  }
+
+  private static boolean isLowestDue(int partition, List<Run> runs, Conditions now) {
+    long lowestBytes = runs.get(runs.size() - 1).treeBytes;
+    long above = 0;
+    for (Run run : runs.subList(0, runs.size() - 1)) {
+      if (Math.abs(now.nowHour - run.tally.sinceHour()) >= now.staleHours) {
+        return true;
+      }
+      above += run.treeBytes;
+    }
+    long deleted = deletedFromLast(runs);
+    double place = ((partition * 0x9E3779B9) >>> 16) / 65_536.0;
+    return above >= (LEAST_LOWEST_FACTOR + LOWEST_FACTOR_SPREAD * place) * lowestBytes
+        || deleted - above >= SHRINKING_SHARE * lowestBytes
+        || (now.isShortOfSpace && deleted >= PRESSING_SHARE * lowestBytes);
+  }
+
+  /** An estimate, which does not know of rows that were overwritten. */
+  private static long mergedBytes(List<Run> runs) {
+    return Run.bytesOf(runs) - deletedFromLast(runs);
+  }
+
+  private static long deletedFromLast(List<Run> runs) {
+    Run last = runs.get(runs.size() - 1);
+    long deleted = 0;
+    for (Run run : runs.subList(0, runs.size() - 1)) {
+      deleted += last.hiddenBytes(run.tally.deletions(), run.tally.coveredBytes());
+    }
+    return Math.min(deleted, last.treeBytes);
+  }
+}

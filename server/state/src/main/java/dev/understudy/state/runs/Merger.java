@@ -1,0 +1,120 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.env.Environment;
+import dev.understudy.state.DiskStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the merges that {@link MergeRule} asks for. Small ones share a file. Large ones each get
+ * their own, and a turn of their own, so that no small one waits for them. It is for the loop.
+ */
+final class Merger {
+  private static final long LARGE_BYTES = 16 << 20;
+  private static final long SHARED_FILE_BYTES = 32 << 20;
+  private static final long GATHERING_NANOS = 100_000_000;
+  private static final long RETRY_NANOS = 5_000_000_000L;
+
+  private final RunEngine engine;
+  private final Environment env;
+  private final Lane small;
+  private final Lane large;
+
+  Merger(RunEngine engine) {
+    this.engine = engine;
+    env = engine.host.env();
+    small = new Lane();
+    large = new Lane();
+  }
+
+  /** Comes whenever a merge may have become due for a state. */
+  void consider(RunState state) {
+    List<Run> due = dueOf(state);
+    if (!due.isEmpty()) {
+      laneOf(due).add(state);
+    }
+  }
+
+  private List<Run> dueOf(RunState state) {
+    List<Run> runs = state.stored().runs();
+    return state.isClosed() || state.isUnreadable
+        ? List.of()
+        : runs.subList(0, MergeRule.due(state.partition, runs, engine.sweeper.conditions()));
+  }
+
+  private Lane laneOf(List<Run> runs) {
+    return Run.bytesOf(runs) >= LARGE_BYTES ? large : small;
+  }
+
+  private final class Lane {
+    private final Set<RunState> waiting = new LinkedHashSet<>();
+    private final Scribe scribe = new Scribe(env, engine.catalog, () -> !engine.hasManyRuns());
+    private boolean due;
+
+    void add(RunState state) {
+      waiting.add(state);
+      startAfter(gatheringNanos());
+    }
+
+    private long gatheringNanos() {
+      return this == large || engine.hasManyRuns() ? 0 : GATHERING_NANOS;
+    }
+
+    private void startAfter(long nanos) {
+      if (!due && !waiting.isEmpty()) {
+        due = true;
+        env.schedule(nanos, this::start);
+      }
+    }
+
+    private void start() {
+      List<Rewrite> rewrites = new ArrayList<>();
+      long room = this == large ? 1 : SHARED_FILE_BYTES;
+      for (Iterator<RunState> next = waiting.iterator(); room > 0 && next.hasNext(); ) {
+        RunState state = next.next();
+        next.remove();
+        List<Run> runs = List.copyOf(dueOf(state));
+        if (!runs.isEmpty() && laneOf(runs) != this) {
+          laneOf(runs).add(state);
+        } else if (!runs.isEmpty()) {
+          boolean isLowest = runs.size() == state.stored().runs().size();
+          rewrites.add(new Rewrite(state, List.of(), runs, isLowest, engine.hour()));
+          runs.forEach(run -> run.isMerging = true);
+          engine.catalog.hold(runs);
+          room -= Run.bytesOf(runs);
+        }
+      }
+      due = !rewrites.isEmpty();
+      if (due) {
+        scribe.write(rewrites, failure -> onEnded(rewrites, failure));
+      }
+    }
+
+    private void onEnded(List<Rewrite> rewrites, @Nullable IOException failure) {
+      boolean failed = failure != null;
+      for (Rewrite rewrite : rewrites) {
+        rewrite.runs.forEach(run -> run.isMerging = false);
+        DiskStore.Failure unread = rewrite.failure;
+        if (unread != null && unread.isDamage()) {
+          rewrite.state.onDamaged("a read for a merge failed: " + unread.getMessage());
+        } else if (failure == null && rewrite.made != null && !rewrite.state.isClosed()) {
+          env.reached("runs are merged");
+          rewrite.state.onMerged(rewrite.runs, rewrite.made);
+        }
+        failed |= unread != null;
+        engine.catalog.release(rewrite.runs);
+        consider(rewrite.state);
+      }
+      if (failure != null) {
+        engine.host.events().onNotStored();
+      }
+      due = false;
+      startAfter(failed ? RETRY_NANOS : gatheringNanos());
+    }
+  }
+}

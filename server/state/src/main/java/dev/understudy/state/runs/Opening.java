@@ -1,0 +1,85 @@
+package dev.understudy.state.runs;
+
+import static dev.understudy.env.Completion.orFail;
+
+import dev.understudy.env.Completion;
+import dev.understudy.env.Disk;
+import dev.understudy.env.Disk.Lane;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the store's files and reads its manifest, which is all that a start needs of it. */
+final class Opening {
+  private static final String SET_ASIDE = "damaged-";
+
+  private final Environment env;
+  private final Disk disk;
+  private final Catalog catalog;
+  private final Consumer<@Nullable Manifest> then;
+
+  /** Without a manifest, the store is empty. */
+  Opening(Environment env, Catalog catalog, Consumer<@Nullable Manifest> then) {
+    this.env = env;
+    this.catalog = catalog;
+    this.then = then;
+    disk = env.disk();
+  }
+
+  void start() {
+    disk.filesAtStart()
+        .forEach(
+            (name, length) -> {
+              if (RunFile.numberOf(name) > 0) {
+                catalog.found(RunFile.numberOf(name)).length = length;
+              }
+            });
+    Long length = disk.filesAtStart().get(Manifest.NAME);
+    if (length != null) {
+      // A killed process may have left its name unsynced, and it must not count until that is.
+      disk.syncDirectory(Lane.BULK, orFail(() -> read(Math.toIntExact(length)), this::stop));
+    } else if (catalog.files().isEmpty()) {
+      env.atEndOfTurn(() -> then.accept(null));
+    } else {
+      setAside(catalog.files().stream().map(file -> file.name).toList(), "missing");
+    }
+  }
+
+  private void read(int length) {
+    List<String> names = catalog.files().stream().map(file -> file.name).toList();
+    DiskFile file = disk.open(Manifest.NAME, Lane.BULK);
+    file.read(
+        0,
+        length,
+        bytes -> {
+          Manifest manifest = Manifest.decode(bytes, catalog::found);
+          if (manifest != null) {
+            then.accept(manifest);
+          } else {
+            Runnable others = () -> setAside(names, "damaged");
+            disk.rename(
+                Manifest.NAME, SET_ASIDE + Manifest.NAME, Lane.BULK, orFail(others, this::stop));
+          }
+        },
+        this::stop);
+    file.close();
+  }
+
+  private void setAside(List<String> names, String how) {
+    env.log(
+        Environment.Level.ALARM,
+        "The disk store is damaged, and starts empty: its list of files is %s. They are kept as %s*."
+            .formatted(how, SET_ASIDE));
+    catalog.disownFiles();
+    Completion checked = orFail(() -> {}, this::stop);
+    names.forEach(name -> disk.rename(name, SET_ASIDE + name, Lane.BULK, checked));
+    disk.syncDirectory(Lane.BULK, orFail(() -> then.accept(null), this::stop));
+  }
+
+  private void stop(@Nullable IOException failure) {
+    env.halt("The disk store cannot be opened: " + failure);
+  }
+}

@@ -1,0 +1,45 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Builds a partition's only run from rows that come from outside, and checks their order. */
+final class OrderedRows {
+  private static final String DISORDER = "its rows are out of order";
+
+  private final RunBuilder builder;
+  private byte[] groupKey = {};
+  private byte @Nullable [] lastKey;
+
+  OrderedRows(RunBuilder builder) {
+    this.builder = builder;
+  }
+
+  /** Names the group of the rows that follow, perhaps once more. */
+  void group(byte[] name) {
+    byte[] key = GroupKeys.of(name);
+    int order = Arrays.compareUnsigned(key, groupKey);
+    if (order < 0) {
+      throw new MalformedException(DISORDER);
+    } else if (order > 0) {
+      builder.endGroup(Cut.before(groupKey));
+      groupKey = key;
+      lastKey = null;
+    }
+  }
+
+  /** It keeps the key. */
+  void row(byte[] key, byte[] value) {
+    if (lastKey != null && Arrays.compareUnsigned(key, lastKey) <= 0) {
+      throw new MalformedException(DISORDER);
+    }
+    lastKey = key;
+    builder.addRow(Cut.before(key), value);
+  }
+
+  Run end(byte[] ids, long nowHour) {
+    builder.endGroup(Cut.before(groupKey));
+    return builder.endRun(ids, 0, 0, nowHour);
+  }
+}

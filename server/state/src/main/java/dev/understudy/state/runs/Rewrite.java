@@ -1,0 +1,94 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.env.BlockingReads;
+import dev.understudy.state.DiskStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Makes one run out of neighbouring layers of a partition, a step at a time, beside the loop. */
+final class Rewrite {
+  /** Bounds a step that writes little because most is deleted. */
+  private static final int ITEMS_A_STEP = 20_000;
+
+  final RunState state;
+  final List<Freeze> frozen;
+  final List<Run> runs;
+
+  /** One of these two is set once it has ended. */
+  @Nullable Run made;
+
+  DiskStore.@Nullable Failure failure;
+
+  private final boolean isLowest;
+  private final long nowHour;
+  private @Nullable Walk walk;
+
+  /**
+   * The layers are either memtables or runs, newest first. Under the lowest, nothing is left to delete.
+   */
+  Rewrite(RunState state, List<Freeze> frozen, List<Run> runs, boolean isLowest, long nowHour) {
+    this.state = state;
+    this.frozen = frozen;
+    this.runs = runs;
+    this.isLowest = isLowest;
+    this.nowHour = nowHour;
+  }
+
+  /** Returns whether it has ended. Otherwise it has filled the output, or worked for a while. */
+  boolean step(RunBuilder builder, int fullBytes, BlockingReads reads) {
+    try {
+      if (walk == null) {
+        walk = new Walk(frozen.stream().map(Freeze::table).toList(), runs, reads);
+      }
+      if (!copy(walk, builder, fullBytes)) {
+        return false;
+      }
+      made = end(builder, frozen.isEmpty() ? walk.storedIds() : frozen.get(0).ids());
+    } catch (DiskStore.Failure unreadable) {
+      failure = unreadable;
+      builder.abandonRun();
+    }
+    walk = null;
+    return true;
+  }
+
+  private boolean copy(Walk from, RunBuilder builder, int fullBytes) {
+    for (int left = ITEMS_A_STEP; left > 0 && builder.output().length() < fullBytes; left--) {
+      Merge items = from.items();
+      if (!items.next()) {
+        builder.endGroup(from.group);
+        if (!from.nextGroup()) {
+          return true;
+        }
+        continue;
+      }
+      Item item = items.item();
+      if (item.kind == Item.ROW || (item.kind == Item.DELETED && !isLowest)) {
+        builder.add(item.kind, item.bytes, item.start, item.end);
+      } else if (!isLowest) {
+        byte[] gap = Item.gap(items.near, items.far);
+        builder.add(Item.GAP, gap, 0, gap.length);
+      }
+    }
+    return false;
+  }
+
+  private Run end(RunBuilder builder, byte[] ids) {
+    if (isLowest) {
+      return builder.endRun(ids, 0, 0, nowHour);
+    }
+    long deletions = 0;
+    long coveredBytes = 0;
+    for (Freeze each : frozen) {
+      deletions += each.table().deletions;
+      coveredBytes += each.table().coveredBytes;
+    }
+    long sinceHour = nowHour;
+    for (Run run : runs) {
+      deletions += run.tally.deletions();
+      coveredBytes += run.tally.coveredBytes();
+      sinceHour = Math.min(sinceHour, run.tally.sinceHour());
+    }
+    return builder.endRun(ids, deletions, coveredBytes, sinceHour);
+  }
+}

@@ -1,0 +1,163 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.env.BlockingReads;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.rows.RowSource;
+import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Hands a partition's layers to a copy. It writes nothing, so it works on a full disk too. */
+final class RunExport implements Snapshots.Export {
+  private final RunEngine engine;
+  private final RunState state;
+  private final BlockingReads reads;
+  private final List<Memtable> tables = new ArrayList<>();
+  private final List<Run> runs;
+  private final SnapshotWriter snapshot;
+  private final Encoder block = new Encoder(256);
+  private long estimatedBytes;
+  private @Nullable Walk walk;
+  private boolean reading;
+  private boolean closed;
+
+  /** What was made, or why it could not be. With neither, there is nothing to give. */
+  private record Outcome<T>(@Nullable T value, DiskStore.@Nullable Failure failure) {
+    static <T> Outcome<T> of(Supplier<@Nullable T> work) {
+      try {
+        return new Outcome<>(work.get(), null);
+      } catch (DiskStore.Failure e) {
+        return new Outcome<>(null, e);
+      }
+    }
+
+    void reportDamage(RunState state) {
+      if (failure != null && failure.isDamage()) {
+        state.onDamaged("a read for a copy failed: " + failure.getMessage());
+      }
+    }
+  }
+
+  static void open(
+      RunEngine engine,
+      RunWorker worker,
+      Layers layers,
+      Consumer<Snapshots.@Nullable Export> then) {
+    worker.queue.add(
+        layers.track,
+        () ->
+            Outcome.<RunExport>of(
+                () -> layers.state.isClosed() ? null : new RunExport(engine, worker, layers)),
+        outcome -> {
+          if (outcome.value != null) {
+            engine.catalog.hold(outcome.value.runs);
+          }
+          outcome.reportDamage(layers.state);
+          then.accept(outcome.value);
+        });
+  }
+
+  /** Runs on the worker. */
+  private RunExport(RunEngine engine, RunWorker worker, Layers layers) {
+    this.engine = engine;
+    state = layers.state;
+    reads = worker.readers.reads;
+    layers.requireSound();
+    PartitionMachine machine = layers.machine();
+    worker.freeze(layers);
+    for (Freeze frozen : layers.frozen) {
+      frozen.table().isExported = true;
+      tables.add(frozen.table());
+      estimatedBytes += frozen.table().bytes();
+    }
+    runs = List.of(layers.runs);
+    byte[] ids = machine.encodeIds();
+    estimatedBytes += ids.length + runs.stream().mapToLong(run -> run.treeBytes).sum();
+    Identity identity = engine.host.identity(state.partition, machine.position());
+    snapshot = new SnapshotWriter(identity, ids, this::giveRows);
+  }
+
+  private boolean giveRows(RowSource.Taker taker) {
+    Walk from = walk == null ? new Walk(tables, runs, reads) : walk;
+    walk = from;
+    do {
+      boolean named = false;
+      for (Merge items = from.items(); items.next(); ) {
+        Item item = items.item();
+        if (item.kind == Item.ROW) {
+          if (!named) {
+            taker.group(GroupKeys.nameOf(from.group.key()));
+            named = true;
+          }
+          int valueLength = item.end - item.bodyAt;
+          taker.row(item.bytes, item.low.at, item.low.length, item.bytes, item.bodyAt, valueLength);
+          if (taker.isFull()) {
+            return true;
+          }
+        }
+      }
+    } while (from.nextGroup());
+    return false;
+  }
+
+  @Override
+  public long index() {
+    return snapshot.position().index();
+  }
+
+  @Override
+  public long term() {
+    return snapshot.position().term();
+  }
+
+  @Override
+  public long estimatedBytes() {
+    return estimatedBytes;
+  }
+
+  @Override
+  public void next(Consumer<byte @Nullable []> then, Runnable failed) {
+    reading = true;
+    engine
+        .host
+        .env()
+        .offloadBulk(
+            () -> Outcome.<byte[]>of(this::nextBlock),
+            outcome -> {
+              reading = false;
+              boolean wasClosed = closed;
+              outcome.reportDamage(state);
+              if (wasClosed) {
+                engine.catalog.release(runs);
+              } else if (!closed && outcome.failure == null) {
+                then.accept(outcome.value);
+              } else if (!closed) {
+                failed.run();
+              }
+            });
+  }
+
+  private byte @Nullable [] nextBlock() {
+    if (!snapshot.hasNext()) {
+      return null;
+    }
+    block.clear();
+    snapshot.appendNext(block);
+    return block.toBytes();
+  }
+
+  @Override
+  public void close() {
+    if (!closed && !reading) {
+      engine.catalog.release(runs);
+    }
+    closed = true;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.understudy.state.runs;
+
+import static dev.understudy.env.Completion.orFail;
+
+import dev.understudy.env.Completion;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.ids.RequestIds;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.snapshot.SnapshotReader;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes a copy as one run in a file of its own, which no manifest lists until it is whole. */
+final class RunImport implements Snapshots.Import {
+  private final RunEngine engine;
+  private final Environment env;
+  private final int partition;
+  private final Position position;
+  private final Consumer<LiveState> built;
+  private final SnapshotReader reader;
+  private final RunOutput output;
+  private boolean ended;
+
+  // These belong to the bulk worker.
+  private final OrderedRows rows;
+  private @Nullable Run made;
+
+  RunImport(RunEngine engine, int partition, Position position, Consumer<LiveState> built) {
+    this.engine = engine;
+    this.partition = partition;
+    this.position = position;
+    this.built = built;
+    env = engine.host.env();
+    reader = new SnapshotReader(engine.host.identity(partition, position));
+    output = new RunOutput(env, engine.catalog, new Encoder(0));
+    rows = new OrderedRows(output.builder);
+  }
+
+  @Override
+  public void add(byte[] block, Completion done) {
+    besideLoop(
+        () -> reader.add(block, 0, block.length, (name, count, bytes) -> rowsOf(name)),
+        () -> {
+          if (output.builder.output().length() < Snapshots.BLOCK_BYTES / 4) {
+            done.onComplete(null);
+          } else {
+            output.write(false, unlessEnded(done));
+          }
+        },
+        done);
+  }
+
+  private BiConsumer<byte[], byte[]> rowsOf(byte[] name) {
+    rows.group(name);
+    return rows::row;
+  }
+
+  @Override
+  public void finish(Completion done) {
+    long hour = engine.hour();
+    besideLoop(
+        () -> endRun(hour),
+        () -> output.write(true, unlessEnded(orFail(() -> commit(done), done))),
+        done);
+  }
+
+  private void endRun(long hour) {
+    byte[] ids = reader.ids();
+    if (ids.length > 0) {
+      // Malformed ids are refused now, and not at the partition's first write.
+      RequestIds.decode(ids, engine.host.settings().idWindowMillis());
+    }
+    made = rows.end(ids, hour);
+  }
+
+  private void commit(Completion done) {
+    Stored stored = new Stored(partition, position, List.of(Objects.requireNonNull(made)));
+    engine.catalog.list(this, stored, () -> {});
+    Runnable install =
+        () -> {
+          ended = true;
+          output.close();
+          engine.install(this, stored, built);
+          done.onComplete(null);
+        };
+    engine.catalog.sync(unlessEnded(orFail(install, done)));
+  }
+
+  @Override
+  public void abandon() {
+    if (!ended) {
+      ended = true;
+      engine.catalog.unlist(this);
+      output.close();
+    }
+  }
+
+  private void besideLoop(Runnable work, Runnable next, Completion done) {
+    env.offloadBulk(
+        () -> failureOf(work),
+        failure -> unlessEnded(orFail(next, done)).onComplete(failure.orElse(null)));
+  }
+
+  private static Optional<IOException> failureOf(Runnable work) {
+    try {
+      work.run();
+      return Optional.empty();
+    } catch (MalformedException | SnapshotReader.Unsupported e) {
+      return Optional.of(new IOException(e.getMessage(), e));
+    }
+  }
+
+  private Completion unlessEnded(Completion done) {
+    return failure -> {
+      if (!ended) {
+        done.onComplete(failure);
+      }
+    };
+  }
+}

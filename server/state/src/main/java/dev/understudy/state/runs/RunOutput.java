@@ -1,0 +1,66 @@
+package dev.understudy.state.runs;
+
+import static dev.understudy.env.Completion.orFail;
+
+import dev.understudy.env.Completion;
+import dev.understudy.env.Disk.Lane;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.wire.Encoder;
+import org.jspecify.annotations.Nullable;
+
+/** A new file of runs. Its builder is used beside the loop, and never during a write. */
+final class RunOutput {
+  /** A longer sync would hold up those of the log. */
+  private static final long UNSYNCED_BYTES = 4 << 20;
+
+  final RunBuilder builder;
+  private final Environment env;
+  private final Catalog catalog;
+  private final RunFile file;
+  private @Nullable DiskFile opened;
+  private long syncedLength;
+  private boolean closed;
+
+  RunOutput(Environment env, Catalog catalog, Encoder buffer) {
+    this.env = env;
+    this.catalog = catalog;
+    file = catalog.newFile();
+    builder = new RunBuilder(file, buffer);
+  }
+
+  /** Writes what the builder has made. After the last write all of it is synced. */
+  void write(boolean isLast, Completion done) {
+    catalog.whenItExists(orFail(() -> writeNow(isLast, done), done));
+  }
+
+  private void writeNow(boolean isLast, Completion done) {
+    if (closed) {
+      return;
+    }
+    DiskFile target = opened == null ? env.disk().open(file.name, Lane.BULK) : opened;
+    opened = target;
+    Encoder out = builder.output();
+    Completion written =
+        failure -> {
+          builder.onWritten();
+          done.onComplete(failure);
+        };
+    file.length = builder.outputOffset() + out.length();
+    if (isLast || file.length - syncedLength >= UNSYNCED_BYTES) {
+      syncedLength = file.length;
+      target.writeAndSync(builder.outputOffset(), out.array(), out.length(), written);
+    } else {
+      target.write(builder.outputOffset(), out.array(), out.length(), written);
+    }
+  }
+
+  /** The file goes unless one of its runs has been listed. */
+  void close() {
+    closed = true;
+    if (opened != null) {
+      opened.close();
+    }
+    catalog.release(file);
+  }
+}

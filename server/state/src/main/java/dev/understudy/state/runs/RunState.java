@@ -1,0 +1,202 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.calls.StoreCalls;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.machine.Position;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The loop's side of one partition's state in the disk store. All calls go to its worker. */
+final class RunState implements LiveState {
+  final int partition;
+
+  /** Whether damage has been found, which would stop every merge. */
+  boolean isUnreadable;
+
+  private final RunEngine engine;
+  private final RunWorker worker;
+  private final Layers layers;
+  private final StoreCalls calls;
+  private final Runnable onReady = this::onReady;
+  private long appliedIndex;
+  private Position durable;
+  private Stored stored;
+
+  /** It must be durable. A state that is known to be damaged says so at its first use. */
+  RunState(RunEngine engine, Stored stored, @Nullable String damage) {
+    this.engine = engine;
+    this.stored = stored;
+    partition = stored.partition();
+    worker = engine.workerOf(partition);
+    layers = new Layers(this, worker, stored, damage);
+    calls = new StoreCalls(worker.callHost, partition, layers.track, layers);
+    appliedIndex = stored.position().index();
+    durable = stored.position();
+    isUnreadable = damage != null;
+    // These are for the worker, which lets go of them when it has others.
+    engine.catalog.hold(stored.runs());
+    engine.onRunCount(0, stored.runs().size());
+  }
+
+  Stored stored() {
+    return stored;
+  }
+
+  void onFlushed(List<Freeze> frozen, Run made) {
+    List<Run> runs = new ArrayList<>(stored.runs());
+    runs.add(0, made);
+    become(frozen.get(0).position(), runs, frozen.size());
+    engine.merger.consider(this);
+  }
+
+  void onMerged(List<Run> merged, Run made) {
+    List<Run> runs = new ArrayList<>(stored.runs());
+    runs.set(runs.indexOf(merged.get(0)), made);
+    runs.removeAll(merged);
+    become(stored.position(), runs, 0);
+  }
+
+  private void become(Position position, List<Run> runs, int flushed) {
+    List<Run> old = stored.runs();
+    Stored next = new Stored(partition, position, List.copyOf(runs));
+    stored = next;
+    engine.onRunCount(old.size(), runs.size());
+    engine.catalog.list(this, next, flushed == 0 ? () -> {} : () -> onDurable(position));
+    engine.catalog.hold(next.runs());
+    afterWorker(() -> layers.use(next.runs(), flushed), () -> engine.catalog.release(old));
+  }
+
+  private void afterWorker(Runnable work, Runnable then) {
+    worker.queue.add(
+        layers.track,
+        () -> {
+          work.run();
+          return work;
+        },
+        unused -> then.run());
+  }
+
+  @Override
+  public long appliedIndex() {
+    return appliedIndex;
+  }
+
+  @Override
+  public void listParts(List<Object> found) {
+    found.add(this);
+    calls.listLoopParts(found);
+  }
+
+  @Override
+  public boolean isBusy() {
+    return worker.busy.holdsBack(onReady);
+  }
+
+  @Override
+  public boolean isBehind() {
+    return worker.behind.holdsBack(onReady);
+  }
+
+  @Override
+  public long queueNanos() {
+    return worker.queue.lastingNanos();
+  }
+
+  @Override
+  public long ownQueueNanos() {
+    return worker.queue.backlogNanos(calls.track);
+  }
+
+  @Override
+  public void apply(Entry entry, @Nullable Answer answer) {
+    appliedIndex = entry.index();
+    calls.apply(entry, answer);
+  }
+
+  @Override
+  public void apply(Entries run) {
+    appliedIndex = run.lastIndex();
+    calls.apply(run);
+  }
+
+  @Override
+  public boolean canRunAfter(long index) {
+    return appliedIndex >= index;
+  }
+
+  @Override
+  public void run(Entry draft, Completed then) {
+    calls.run(draft, then);
+  }
+
+  @Override
+  public void endTerm() {
+    calls.endTerm();
+  }
+
+  @Override
+  public void read(byte[] command, Answer answer) {
+    calls.read(command, answer);
+  }
+
+  @Override
+  public void checkpoint() {
+    if (appliedIndex == durable.index()) {
+      onDurable(durable);
+    } else {
+      worker.queue.add(layers.track, () -> worker.freeze(layers));
+    }
+  }
+
+  @Override
+  public void export(Consumer<Snapshots.@Nullable Export> then) {
+    RunExport.open(engine, worker, layers, then);
+  }
+
+  @Override
+  public void close() {
+    if (!isClosed()) {
+      calls.close();
+      List<Run> last = stored.runs();
+      engine.onRunCount(last.size(), 0);
+      afterWorker(layers::close, () -> engine.catalog.release(last));
+    }
+  }
+
+  /** Any thread may ask. */
+  boolean isClosed() {
+    return calls.isClosed();
+  }
+
+  private void onDurable(Position position) {
+    if (!isClosed()) {
+      durable = position;
+      engine.host.events().onDurable(partition, position, idsLength());
+    }
+  }
+
+  /** Every run has all request ids, however few its rows. */
+  private int idsLength() {
+    return stored.runs().isEmpty() ? 0 : stored.runs().get(0).idsLength;
+  }
+
+  private void onReady() {
+    if (!isClosed()) {
+      engine.host.events().onReady(partition);
+    }
+  }
+
+  void onDamaged(String reason) {
+    isUnreadable = true;
+    if (!isClosed()) {
+      engine.host.events().onDamaged(partition, reason);
+    }
+  }
+}

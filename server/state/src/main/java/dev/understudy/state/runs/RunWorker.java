@@ -1,0 +1,209 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Work;
+import dev.understudy.state.calls.CallHost;
+import dev.understudy.state.calls.Prefetch;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.work.Backpressure;
+import dev.understudy.state.work.WorkQueue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+
+/**
+ * One thread that runs calls and applies entries for its share of the partitions, with a cache and
+ * memtables that no other shares. It freezes the oldest memtables when they take too much room.
+ */
+final class RunWorker implements WorkQueue.Batches {
+  /** Memtables are frozen this share of their room at a time, so that they fill a file. */
+  private static final int FROZEN_TOGETHER = 16;
+
+  /** No one memtable takes more than this share, so others have room while it is written. */
+  private static final int LARGEST_SHARE = 4;
+
+  private static final int MOST_FETCHED_ROWS = 128;
+  private static final long LEAST_SPARE_BYTES = 1 << 20;
+
+  /** A memtable is frozen at up to twice this age, so deletions reach the files of an idle node. */
+  private static final long AGE_NANOS = 30_000_000_000L;
+
+  final Host host;
+  final WorkQueue queue;
+  final CallHost callHost;
+  final Backpressure busy;
+  final Backpressure behind;
+  final long tableSeed;
+  final CachedReader.Pool readers;
+
+  /** When each {@link Fetch} that has not ended began, oldest first. It is for the loop. */
+  final ArrayDeque<Long> fetchingSince = new ArrayDeque<>();
+
+  private final RunEngine engine;
+  private final Environment env;
+  private final long roomBytes;
+
+  // These belong to the worker.
+  private final PagePool pages;
+  private final LinkedHashSet<Layers> changed = new LinkedHashSet<>();
+  private List<Freeze> newlyFrozen = new ArrayList<>();
+  private final Prefetch prefetch = new Prefetch(new Warming(this));
+  private int ascendedRows;
+  private int descendedRows;
+  private long activeBytes;
+  private long frozenBytes;
+  private long nowNanos;
+
+  // These belong to the loop.
+  private long fullSinceNanos;
+  private boolean agingIsDue;
+
+  RunWorker(RunEngine engine, Host host) {
+    this.engine = engine;
+    this.host = host;
+    env = host.env();
+    tableSeed = env.random().nextLong();
+    roomBytes = host.settings().writeBackBytes();
+    pages = new PagePool(roomBytes / 2);
+    readers = new CachedReader.Pool(env.disk().blockingReads(), host.settings().cacheBytes());
+    queue = new WorkQueue(env, host.settings().calls().timeNanos(), this);
+    callHost = new CallHost(host, queue, tableSeed);
+    busy = new Backpressure(this::isSaturated);
+    behind = new Backpressure(queue::isLong);
+  }
+
+  Memtable begin(Layers layers) {
+    layers.changedNanos = nowNanos;
+    changed.add(layers);
+    return new Memtable(pages);
+  }
+
+  /** Counts what a partition's active memtable has grown by. */
+  void charge(Layers layers) {
+    long bytes = layers.active == null ? 0 : layers.active.bytes();
+    if (bytes != layers.chargedBytes) {
+      activeBytes += bytes - layers.chargedBytes;
+      layers.chargedBytes = bytes;
+      if (bytes > roomBytes / LARGEST_SHARE + PagePool.PAGE_BYTES) {
+        freeze(layers);
+      }
+    }
+  }
+
+  void freeze(Layers layers) {
+    Freeze frozen = layers.freeze();
+    if (frozen != null) {
+      env.did(Work.FREEZE);
+      forget(layers);
+      frozenBytes += frozen.bytes();
+      newlyFrozen.add(frozen);
+    }
+  }
+
+  /** Drops a partition's active memtable. */
+  void forget(Layers layers) {
+    layers.active = null;
+    changed.remove(layers);
+    charge(layers);
+  }
+
+  /** A call that runs aside may race with the worker, which only spoils a guess. */
+  void onScanned(boolean descending, int rows) {
+    if (descending) {
+      descendedRows = rows;
+    } else {
+      ascendedRows = rows;
+    }
+  }
+
+  /** How far to fetch for a scan, whose visitor does not say when it will stop. */
+  int likelyRows(boolean descending) {
+    return Math.min(MOST_FETCHED_ROWS, descending ? descendedRows : ascendedRows);
+  }
+
+  /** A frozen memtable no longer takes room. */
+  void onLeft(Freeze frozen) {
+    frozenBytes -= frozen.bytes();
+  }
+
+  @Override
+  public void begin(long nanos) {
+    nowNanos = nanos;
+  }
+
+  @Override
+  public void lookAhead(List<WorkQueue.Task> tasks, int next) {
+    prefetch.before(tasks, next);
+  }
+
+  @Override
+  public Runnable end() {
+    if (activeBytes > roomBytes) {
+      freezeOldest(activeBytes - roomBytes + roomBytes / FROZEN_TOGETHER, Long.MAX_VALUE);
+    }
+    List<Freeze> frozen = newlyFrozen.isEmpty() ? List.of() : newlyFrozen;
+    if (!frozen.isEmpty()) {
+      newlyFrozen = new ArrayList<>();
+    }
+    boolean full = frozenBytes > Math.max(LEAST_SPARE_BYTES, roomBytes / 2);
+    boolean hasChanges = !changed.isEmpty();
+    return () -> onBatch(frozen, full, hasChanges);
+  }
+
+  private void freezeOldest(long wantedBytes, long changedByNanos) {
+    List<Layers> chosen = new ArrayList<>();
+    long bytes = 0;
+    for (Layers layers : changed) {
+      if (bytes >= wantedBytes || layers.changedNanos > changedByNanos) {
+        break;
+      } else if (!layers.track.isAside()) {
+        chosen.add(layers);
+        bytes += layers.chargedBytes;
+      }
+    }
+    chosen.forEach(this::freeze);
+  }
+
+  private void onBatch(List<Freeze> frozen, boolean full, boolean hasChanges) {
+    engine.flusher.add(frozen);
+    fullSinceNanos = !full ? 0 : fullSinceNanos == 0 ? env.nanos() : fullSinceNanos;
+    if (hasChanges && !agingIsDue) {
+      agingIsDue = true;
+      env.schedule(AGE_NANOS, this::age);
+    }
+    wake();
+  }
+
+  private void age() {
+    agingIsDue = false;
+    queue.add(() -> freezeOldest(roomBytes / 4, nowNanos - AGE_NANOS));
+  }
+
+  void freezeDeletions() {
+    queue.add(
+        () ->
+            changed.stream()
+                .filter(layers -> !layers.track.isAside() && layers.hasDeleted())
+                .toList()
+                .forEach(this::freeze));
+  }
+
+  void wake() {
+    busy.wake();
+    behind.wake();
+  }
+
+  boolean isFull() {
+    return fullSinceNanos != 0;
+  }
+
+  boolean isSaturated() {
+    return isFull() || queue.isFull() || engine.hasTooManyRuns();
+  }
+
+  long stalledNanos() {
+    long fetchingNanos = fetchingSince.isEmpty() ? 0 : env.nanos() - fetchingSince.element();
+    return isFull() ? env.nanos() - fullSinceNanos : Math.max(fetchingNanos, queue.stalledNanos());
+  }
+}

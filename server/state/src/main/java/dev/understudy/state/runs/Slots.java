@@ -1,0 +1,241 @@
+package dev.understudy.state.runs;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Keeps the items of a {@link Memtable}'s groups in order. A slot is an item's address and the
+ * prefix of its key. A group has one leaf of slots, or once that is full a list of leaves, none of
+ * which is empty.
+ *
+ * <p>A group is the address of four bytes: its leaf's address, or the inverse of its list's number.
+ * A place in it is the number of a leaf and of a slot, as one integer.
+ */
+final class Slots {
+  /** The place before the first. */
+  static final int NONE = -1;
+
+  private static final int SLOT_BITS = 8;
+  private static final int MOST_SLOTS = 108;
+  private static final int FIRST_SLOTS = 4;
+  private static final int SLOT_BYTES = 12;
+  private static final int ADDRESS = 8;
+  private static final int CAPACITY = 4;
+  private static final int HEAD_BYTES = 8;
+
+  /** Marks a gap's slot, so that a search need not look at its other neighbours. */
+  private static final int IS_GAP = 1 << 31;
+
+  private final Pages pages;
+  private final List<Leaves> lists = new ArrayList<>(0);
+
+  Slots(Pages pages) {
+    this.pages = pages;
+  }
+
+  void create(int group) {
+    setHead(group, newLeaf(FIRST_SLOTS));
+  }
+
+  /** The address of a group's first leaf. */
+  int firstLeaf(int group) {
+    return leafOf(group, 0);
+  }
+
+  /** The address of a leaf's first item, or its own if it is empty. */
+  int firstItem(int leaf) {
+    int at = slotAt(leaf, 0) + ADDRESS;
+    return countOf(leaf) == 0 ? leaf : Pages.getInt(pages.array(leaf), at) & ~IS_GAP;
+  }
+
+  /** The last item that starts before the cut, or at it if that is allowed. */
+  int floor(int group, Cut cut, boolean orAt, Item probe) {
+    int head = headOf(group);
+    int number = 0;
+    if (head < 0) {
+      Leaves leaves = lists.get(~head);
+      for (int high = leaves.count - 1; number < high; ) {
+        int middle = (number + high + 1) >>> 1;
+        int order = Long.compareUnsigned(leaves.prefixes[middle], cut.prefix);
+        if (order < 0 || (order == 0 && startsBy(leaves.addresses[middle], 0, cut, orAt, probe))) {
+          number = middle;
+        } else {
+          high = middle - 1;
+        }
+      }
+      head = leaves.addresses[number];
+    }
+    int low = 0;
+    int high = countOf(head) - 1;
+    // Most new keys are the highest.
+    for (int middle = high; low <= high; middle = (low + high) >>> 1) {
+      if (startsBy(head, middle, cut, orAt, probe)) {
+        low = middle + 1;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return high < 0 ? NONE : number << SLOT_BITS | high;
+  }
+
+  private boolean startsBy(int leaf, int slot, Cut cut, boolean orAt, Item probe) {
+    byte[] array = pages.array(leaf);
+    int at = slotAt(leaf, slot);
+    long prefix = Pages.getLong(array, at);
+    if (prefix != cut.prefix) {
+      return Long.compareUnsigned(prefix, cut.prefix) < 0;
+    }
+    int item = Pages.getInt(array, at + ADDRESS) & ~IS_GAP;
+    probe.readLow(pages.array(item), Pages.offset(item));
+    return probe.low.compareTo(cut) < (orAt ? 1 : 0);
+  }
+
+  /** False only if the item there, which starts no later than the key, cannot hold that key. */
+  boolean mayHold(int group, int place, Cut key) {
+    int leaf = leafOf(group, place);
+    byte[] array = pages.array(leaf);
+    int at = slotAt(leaf, slotOf(place));
+    return Pages.getLong(array, at) == key.prefix || Pages.getInt(array, at + ADDRESS) < 0;
+  }
+
+  void read(int group, int place, Item into) {
+    int leaf = leafOf(group, place);
+    int item = Pages.getInt(pages.array(leaf), slotAt(leaf, slotOf(place)) + ADDRESS) & ~IS_GAP;
+    into.read(pages.array(item), Pages.offset(item));
+  }
+
+  /** The place after another, or {@link #NONE} at the end. */
+  int after(int group, int place) {
+    if (place == NONE) {
+      return countOf(leafOf(group, 0)) > 0 ? 0 : NONE;
+    } else if (slotOf(place) + 1 < countOf(leafOf(group, place))) {
+      return place + 1;
+    }
+    int head = headOf(group);
+    int number = (place >>> SLOT_BITS) + 1;
+    return head < 0 && number < lists.get(~head).count ? number << SLOT_BITS : NONE;
+  }
+
+  int before(int group, int place) {
+    if (slotOf(place) > 0 || place == 0) {
+      return place - 1;
+    }
+    int earlier = place - (1 << SLOT_BITS);
+    return earlier + countOf(leafOf(group, earlier)) - 1;
+  }
+
+  /** Puts a row or deletion in the place of another of the same key. */
+  void replace(int group, int place, int item) {
+    int leaf = leafOf(group, place);
+    Pages.setInt(pages.array(leaf), slotAt(leaf, slotOf(place)) + ADDRESS, item);
+  }
+
+  void insertAfter(int group, int place, long prefix, int item, boolean isGap) {
+    int number = place == NONE ? 0 : place >>> SLOT_BITS;
+    int slot = place == NONE ? 0 : slotOf(place) + 1;
+    int leaf = leafOf(group, number << SLOT_BITS);
+    int count = countOf(leaf);
+    if (count == MOST_SLOTS) {
+      // Keys that ascend leave full leaves behind.
+      int kept = slot == count ? count : count / 2;
+      int next = split(group, number, leaf, kept);
+      leaf = slot >= kept ? next : leaf;
+      number += slot >= kept ? 1 : 0;
+      slot = slot >= kept ? slot - kept : slot;
+      count = countOf(leaf);
+    } else if (count == Pages.getInt(pages.array(leaf), Pages.offset(leaf) + CAPACITY)) {
+      leaf = copy(leaf, 0, count, 3 * count);
+      setHead(group, leaf);
+    }
+    byte[] array = pages.array(leaf);
+    int at = slotAt(leaf, slot);
+    if (slot < count) {
+      System.arraycopy(array, at, array, at + SLOT_BYTES, (count - slot) * SLOT_BYTES);
+    }
+    Pages.setLong(array, at, prefix);
+    Pages.setInt(array, at + ADDRESS, isGap ? item | IS_GAP : item);
+    setCount(leaf, count + 1);
+    if (slot == 0 && headOf(group) < 0) {
+      lists.get(~headOf(group)).prefixes[number] = prefix;
+    }
+  }
+
+  private int split(int group, int number, int leaf, int kept) {
+    int next = copy(leaf, kept, MOST_SLOTS - kept, MOST_SLOTS);
+    setCount(leaf, kept);
+    if (headOf(group) >= 0) {
+      setHead(group, ~lists.size());
+      lists.add(new Leaves());
+      lists.get(~headOf(group)).insert(0, leaf, firstPrefixOf(leaf));
+    }
+    lists.get(~headOf(group)).insert(number + 1, next, firstPrefixOf(next));
+    return next;
+  }
+
+  void remove(int group, int place) {
+    int leaf = leafOf(group, place);
+    int left = countOf(leaf) - 1;
+    byte[] array = pages.array(leaf);
+    int at = slotAt(leaf, slotOf(place));
+    System.arraycopy(array, at + SLOT_BYTES, array, at, (left - slotOf(place)) * SLOT_BYTES);
+    setCount(leaf, left);
+    int head = headOf(group);
+    if (left == 0 && head < 0 && lists.get(~head).count > 1) {
+      lists.get(~head).remove(place >>> SLOT_BITS);
+    } else if (head < 0) {
+      lists.get(~head).prefixes[place >>> SLOT_BITS] = firstPrefixOf(leaf);
+    }
+  }
+
+  private long firstPrefixOf(int leaf) {
+    return Pages.getLong(pages.array(leaf), slotAt(leaf, 0));
+  }
+
+  private int copy(int leaf, int first, int count, int capacity) {
+    int made = newLeaf(capacity);
+    System.arraycopy(
+        pages.array(leaf),
+        slotAt(leaf, first),
+        pages.array(made),
+        slotAt(made, 0),
+        count * SLOT_BYTES);
+    setCount(made, count);
+    return made;
+  }
+
+  private int newLeaf(int capacity) {
+    int leaf = pages.allocate(HEAD_BYTES + capacity * SLOT_BYTES);
+    setCount(leaf, 0);
+    Pages.setInt(pages.array(leaf), Pages.offset(leaf) + CAPACITY, capacity);
+    return leaf;
+  }
+
+  private int leafOf(int group, int place) {
+    int head = headOf(group);
+    return head >= 0 ? head : lists.get(~head).addresses[place >>> SLOT_BITS];
+  }
+
+  private int headOf(int group) {
+    return Pages.getInt(pages.array(group), Pages.offset(group));
+  }
+
+  private void setHead(int group, int head) {
+    Pages.setInt(pages.array(group), Pages.offset(group), head);
+  }
+
+  private int countOf(int leaf) {
+    return Pages.getInt(pages.array(leaf), Pages.offset(leaf));
+  }
+
+  private void setCount(int leaf, int count) {
+    Pages.setInt(pages.array(leaf), Pages.offset(leaf), count);
+  }
+
+  private static int slotOf(int place) {
+    return place & ((1 << SLOT_BITS) - 1);
+  }
+
+  private static int slotAt(int leaf, int slot) {
+    return Pages.offset(leaf) + HEAD_BYTES + slot * SLOT_BYTES;
+  }
+}

@@ -1,0 +1,89 @@
+package dev.understudy.state.runs;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Walks a block and those of its children that are opened. */
+final class TreeCursor extends Cursor {
+  private final Run run;
+  private final BlockSource source;
+  private Block block;
+  private int count;
+  private int index;
+  private @Nullable Above above;
+
+  private record Above(Block block, int index, @Nullable Above next) {}
+
+  /** Without a place it begins at the first item. */
+  TreeCursor(Run run, BlockSource source, Block root, boolean descending, @Nullable Cut from) {
+    super(descending);
+    this.run = run;
+    this.source = source;
+    block = root;
+    enter(from);
+  }
+
+  Run run() {
+    return run;
+  }
+
+  @Override
+  void advance() {
+    index += step;
+    settle();
+  }
+
+  @Override
+  void search(Cut place) {
+    index = block.floor(place, step > 0, this);
+    if (step > 0 && index < 0) {
+      index = 0;
+    }
+    settle();
+    if (isBehind(place)) {
+      advance();
+    }
+  }
+
+  @Override
+  void open(Cut place) {
+    enterChild(place);
+  }
+
+  /** Opens children until an item of another kind is reached. */
+  void openAll() {
+    while (valid && kind == CHILD) {
+      enterChild(null);
+    }
+  }
+
+  private void enterChild(@Nullable Cut from) {
+    Block child = source.read(run, childOffset, childLength);
+    above = new Above(block, index, above);
+    block = child;
+    enter(from);
+  }
+
+  private void enter(@Nullable Cut from) {
+    count = block.count();
+    index = step > 0 ? 0 : count - 1;
+    settle();
+    while (from != null && isBehind(from)) {
+      search(from);
+    }
+  }
+
+  private void settle() {
+    while ((index < 0 || index >= count) && above != null) {
+      Above parent = Objects.requireNonNull(above);
+      block = parent.block;
+      count = block.count();
+      index = parent.index + step;
+      above = parent.next;
+    }
+    valid = index >= 0 && index < count;
+    if (valid) {
+      read(block.bytes(), block.startOf(index, count));
+    }
+  }
+}

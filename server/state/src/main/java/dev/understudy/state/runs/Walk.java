@@ -1,0 +1,79 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.env.BlockingReads;
+import java.util.List;
+
+/** Goes through all groups of some layers in order, as a flush, a merge and an export do. */
+final class Walk {
+  private static final Cut START = Cut.before(new byte[0]);
+
+  /** The key of the present group. */
+  final Cut group = new Cut();
+
+  private final List<Memtable> tables;
+  private final Memtable.Named[][] sorted;
+  private final int[] passed;
+  private final TreeCursor[] trees;
+  private final StreamReader[] readers;
+  private final Cursor[] cursors;
+  private Merge items;
+
+  /** The layers are newest first. It reads, so it is not for the loop. */
+  Walk(List<Memtable> tables, List<Run> runs, BlockingReads reads) {
+    this.tables = tables;
+    sorted = tables.stream().map(Memtable::sortedGroups).toArray(Memtable.Named[][]::new);
+    passed = new int[tables.size()];
+    trees = new TreeCursor[runs.size()];
+    readers = new StreamReader[runs.size()];
+    cursors = new Cursor[tables.size() + runs.size()];
+    for (int i = 0; i < trees.length; i++) {
+      Run run = runs.get(i);
+      readers[i] = new StreamReader(reads);
+      trees[i] = new TreeCursor(run, readers[i], run.root(readers[i]), false, null);
+    }
+    items = new Merge(cursors, 0, false, START, null);
+  }
+
+  /** Those of the present group. There are none before the first. */
+  Merge items() {
+    return items;
+  }
+
+  /** The request ids of the newest run. */
+  byte[] storedIds() {
+    return trees[0].run().ids(readers[0]);
+  }
+
+  boolean nextGroup() {
+    Cut least = null;
+    for (int i = 0; i < sorted.length; i++) {
+      if (passed[i] < sorted[i].length) {
+        Cut key = sorted[i][passed[i]].key();
+        least = least == null || key.compareTo(least) < 0 ? key : least;
+      }
+    }
+    for (TreeCursor tree : trees) {
+      tree.openAll();
+      least = tree.valid && (least == null || tree.low.compareTo(least) < 0) ? tree.low : least;
+    }
+    if (least == null) {
+      return false;
+    }
+    group.set(least);
+    int count = 0;
+    for (int i = 0; i < sorted.length; i++) {
+      if (passed[i] < sorted[i].length && sorted[i][passed[i]].key().compareTo(group) == 0) {
+        cursors[count++] = tables.get(i).cursor(sorted[i][passed[i]++].group(), false, null);
+      }
+    }
+    for (int i = 0; i < trees.length; i++) {
+      TreeCursor tree = trees[i];
+      if (tree.valid && tree.low.compareTo(group) == 0) {
+        cursors[count++] = new TreeCursor(tree.run(), readers[i], Block.inside(tree), false, null);
+        tree.advance();
+      }
+    }
+    items = new Merge(cursors, count, false, START, null);
+    return true;
+  }
+}

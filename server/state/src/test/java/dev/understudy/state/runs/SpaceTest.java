@@ -1,0 +1,152 @@
+package dev.understudy.state.runs;
+
+import static java.time.Duration.ofDays;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.Rows;
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Work;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Observer;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.StateSettings;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.rows.Changes;
+import java.nio.charset.StandardCharsets;
+import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the disk store writes, and when it gives space back, with no log that asks for anything. */
+class SpaceTest implements Host.Events {
+  private static final int PARTITIONS = 8;
+  private static final int ROWS = 1000;
+  private static final byte[] GROUP = {1};
+
+  private final World world = new World(1);
+  private final Machine machine = world.add("node");
+  private final RunEngine engine;
+
+  SpaceTest() {
+    StateSettings settings = StateSettings.DEFAULTS.withWriteBackBytes(1 << 20);
+    Host host = new Host(machine.start(), new ScriptedService(), settings, Observer.NONE, this);
+    engine = new RunEngine(host, new DiskStore(1));
+    engine.open(found -> {});
+    world.runFor(ofSeconds(1));
+  }
+
+  private void change(int partition, Consumer<Changes> change) {
+    Changes changes = new Changes();
+    change.accept(changes);
+    LiveState state = engine.attach(partition, Position.EMPTY);
+    Effect effect = changes.toEffect(new byte[0]);
+    state.apply(new Entry(1, state.appliedIndex() + 1, 0, 0, null).withEffect(effect), null);
+    world.runFor(ofMillis(1));
+  }
+
+  /** Returns what is stored once all has settled. */
+  private long fill() {
+    for (int row = 0; row < ROWS * PARTITIONS; row++) {
+      byte[] key = Rows.key(row / PARTITIONS);
+      change(row % PARTITIONS, changes -> changes.put(GROUP, key, new byte[500]));
+    }
+    world.runFor(ofSeconds(200));
+    return storedBytes();
+  }
+
+  private long storedBytes() {
+    return machine.drive().list().values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  @Test
+  void erasedPartitionsSpaceReturnsWithinAMinute() {
+    fill();
+    long kept = IntStream.range(0, 4).mapToLong(engine::storedBytes).sum();
+    IntStream.range(4, PARTITIONS).forEach(engine::erase);
+    world.runFor(ofSeconds(60));
+    assertTrue(kept >= 4 * ROWS * 500 && storedBytes() < kept * 1.2, storedBytes() + " " + kept);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theSpaceOfManyDeletedRowsReturnsWithinTwoMinutes(boolean asRange) {
+    long full = fill();
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      change(
+          partition,
+          changes -> {
+            if (asRange) {
+              changes.deleteRange(GROUP, Rows.key(0), Rows.key(899));
+            } else {
+              IntStream.range(0, 900).forEach(row -> changes.delete(GROUP, Rows.key(row)));
+            }
+          });
+    }
+    world.runFor(ofSeconds(120));
+    assertTrue(storedBytes() < full / 5, storedBytes() + " of " + full);
+  }
+
+  @Test
+  void oneDeletedRowLeavesTheDiskWithinAWeekAndThenNothingIsWritten() {
+    change(3, changes -> changes.put(GROUP, GROUP, "secret".getBytes(StandardCharsets.UTF_8)));
+    fill();
+    change(3, changes -> changes.delete(GROUP, GROUP));
+    assertTrue(isSecretOnDisk());
+    world.runFor(ofDays(7));
+    assertFalse(isSecretOnDisk());
+    long written = machine.count(Work.DISK_BYTE);
+    world.runFor(ofDays(7));
+    assertEquals(written, machine.count(Work.DISK_BYTE));
+  }
+
+  private boolean isSecretOnDisk() {
+    return machine.drive().list().keySet().stream()
+        .map(name -> new String(machine.drive().read(name), StandardCharsets.ISO_8859_1))
+        .anyMatch(contents -> contents.contains("secret"));
+  }
+
+  @Test
+  void checkpointsThatOutrunASlowDiskHoldNoWritesBack() {
+    machine.drive().slow(ofMillis(100));
+    for (int row = 0; row < 3 * ROWS; row++) {
+      byte[] key = Rows.key(row);
+      change(0, changes -> changes.put(GROUP, key, key));
+      engine.attach(0, Position.EMPTY).checkpoint();
+      assertFalse(engine.isSaturated(), "at row " + row);
+    }
+  }
+
+  @Test
+  void aRowIsWrittenAboutFourTimes() {
+    Random random = new Random(1);
+    int rows = 60_000;
+    for (int row = 0; row < rows; row++) {
+      byte[] key = Rows.key(random.nextInt(3 * ROWS));
+      change(row % PARTITIONS, changes -> changes.put(GROUP, key, new byte[500]));
+    }
+    double times = machine.count(Work.DISK_BYTE) / (rows * 500.0);
+    assertTrue(times > 1 && times < 4.5, times + " times");
+  }
+
+  @Override
+  public void onReady(int partition) {}
+
+  @Override
+  public void onDurable(int partition, Position position, long costBytes) {}
+
+  @Override
+  public void onDamaged(int partition, String reason) {
+    throw new AssertionError(reason);
+  }
+}
