@@ -18,7 +18,7 @@ public final class Machine {
   private static final int NO_ZONE = -1;
 
   /** Stands for a worker's number where a thread that only reads is meant. */
-  public static final int READER = -1;
+  static final int READER = -1;
 
   private static final int PORT = 7000;
   private static final long LONG_BLOCK_NANOS = 1_000_000_000;

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.protocol.wire.Encoder;
 import java.util.Arrays;
 
 /** Gathers the items of a {@link Block}. */
@@ -26,11 +27,11 @@ final class BlockBuilder {
   }
 
   int startOf(int index) {
-    return starts[index];
+    return index == count ? length : starts[index];
   }
 
   /** Makes room for an item, and returns where in {@link #bytes} it goes. */
-  int reserve(int size) {
+  private int reserve(int size) {
     makeRoom(size);
     if (count == starts.length) {
       starts = Arrays.copyOf(starts, 2 * count);
@@ -45,27 +46,49 @@ final class BlockBuilder {
     System.arraycopy(item, from, bytes, at, to - from);
   }
 
+  void add(int kind, Cut low, byte[] body, int bodyAt, int bodyLength) {
+    int at = reserve(Item.size(low.length, bodyLength));
+    System.arraycopy(body, bodyAt, bytes, Item.begin(bytes, at, kind, low, bodyLength), bodyLength);
+  }
+
+  /** How many items start before a place. */
+  int countBefore(int place) {
+    int found = Arrays.binarySearch(starts, 0, count, place);
+    return found < 0 ? ~found : found;
+  }
+
   void addAll(BlockBuilder other) {
     for (int i = 0; i < other.count; i++) {
-      add(other.bytes, other.starts[i], i + 1 < other.count ? other.starts[i + 1] : other.length);
+      add(other.bytes, other.starts[i], other.startOf(i + 1));
     }
     bytesBelow += other.bytesBelow;
   }
 
-  /** Completes the block, which is valid until the next change. */
-  Block seal() {
-    boolean narrow = length + Character.BYTES * (count + 1) <= Block.LONGEST_NARROW;
-    int width = narrow ? Character.BYTES : Integer.BYTES;
-    makeRoom(width * (count + 1));
-    for (int i = 0; i <= count; i++) {
-      int number = i < count ? starts[i] : count;
+  /** Appends a block of its first so many items. */
+  void sealInto(Encoder out, int items) {
+    int end = startOf(items);
+    boolean narrow = end + Character.BYTES * (items + 1) <= Block.LONGEST_NARROW;
+    out.putRaw(bytes, 0, end);
+    for (int i = 0; i <= items; i++) {
+      int number = i < items ? starts[i] : items;
       if (narrow) {
-        Block.CHAR.set(bytes, length + width * i, (char) number);
+        out.putByte(number).putByte(number >>> Byte.SIZE);
       } else {
-        Block.INT.set(bytes, length + width * i, number);
+        out.putInt(number);
       }
     }
-    return new Block(bytes, 0, length + width * (count + 1));
+  }
+
+  /** Pointers go only all together. */
+  void dropFirst(int items) {
+    int dropped = startOf(items);
+    length -= dropped;
+    count -= items;
+    System.arraycopy(bytes, dropped, bytes, 0, length);
+    for (int i = 0; i < count; i++) {
+      starts[i] = starts[i + items] - dropped;
+    }
+    bytesBelow = 0;
   }
 
   void clear() {

@@ -15,7 +15,7 @@ final class BlockCache {
   private static final int CHUNK_BITS = 18;
   private static final int CHUNK_BYTES = 1 << CHUNK_BITS;
   private static final int LONGEST_BLOCK = CHUNK_BYTES / 4;
-  private static final int BYTES_FOR_A_SLOT = 1024;
+  private static final int BYTES_FOR_A_SLOT = 512;
   private static final int WAYS = 4;
 
   /** An entry starts with its file's number and its offset there. */
@@ -25,7 +25,7 @@ final class BlockCache {
   private static final long TAG_MASK = (1 << TAG_BITS) - 1;
 
   private final @Nullable ByteBuffer[] chunks;
-  private final long capacity;
+  final long capacity;
 
   /** An entry's address, over some bits of its hash. Addresses only grow. */
   private long[] slots = new long[WAYS];

@@ -93,8 +93,9 @@ final class GroupRows implements Rows {
 
   private boolean isStored(Cut row, BlockSource source, Item into) {
     Cut name = Cut.before(groupKey);
+    long filterHash = GroupFilter.hashOf(name);
     for (Run run : layers.runs) {
-      if (run.find(run.root(source), name, source, into)
+      if (run.findGroup(name, filterHash, source, into)
           && run.find(Block.inside(into), row, source, into)) {
         return true;
       }
@@ -263,7 +264,7 @@ final class GroupRows implements Rows {
   private static @Nullable Cursor cursorIn(
       Run run, Cut name, boolean descending, Cut start, BlockSource source) {
     Item found = new Item();
-    return run.find(run.root(source), name, source, found)
+    return run.findGroup(name, GroupFilter.hashOf(name), source, found)
         ? new TreeCursor(run, source, Block.inside(found), descending, start)
         : null;
   }

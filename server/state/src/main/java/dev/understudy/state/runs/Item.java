@@ -8,7 +8,7 @@ import java.util.Arrays;
  *
  * <pre>
  * item    head:var key length:var body     head = key's length * 8 + starts after it * 4 + kind
- * a range's body    end:var key [offset:var length:var total:var]    end = length * 2 + after
+ * a range's body    end:var key [offset:var length:var total:var filter]    end = length * 2 + after
  * </pre>
  */
 class Item {
@@ -31,10 +31,11 @@ class Item {
   int bodyAt;
   int end;
 
-  // These three are of a child. The total includes all blocks under it.
+  // These four are of a child. The total includes all blocks under it.
   long childOffset;
   int childLength;
   long childTotal;
+  int filterAt;
 
   private int next;
 
@@ -55,6 +56,7 @@ class Item {
       childOffset = number();
       childLength = (int) number();
       childTotal = number();
+      filterAt = next;
     }
   }
 
@@ -99,16 +101,12 @@ class Item {
   }
 
   static byte[] gap(Cut low, Cut high) {
-    return range(GAP, low, bodyUpTo(high));
+    return range(GAP, low, bodyUpTo(high, new Encoder(high.length + Integer.BYTES)));
   }
 
-  static byte[] child(Cut low, Cut high, long offset, int length, long total) {
-    return range(CHILD, low, bodyUpTo(high).putVar(offset).putVar(length).putVar(total));
-  }
-
-  private static Encoder bodyUpTo(Cut high) {
-    return new Encoder(high.length + 40)
-        .putVar((long) high.length << 1 | (high.after ? 1 : 0))
+  /** Begins the body of a range. */
+  static Encoder bodyUpTo(Cut high, Encoder body) {
+    return body.putVar((long) high.length << 1 | (high.after ? 1 : 0))
         .putRaw(high.bytes, high.at, high.length);
   }
 

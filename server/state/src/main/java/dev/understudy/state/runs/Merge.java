@@ -14,9 +14,9 @@ final class Merge {
   final Cut far = new Cut();
 
   private final Cursor[] cursors;
-  private final int count;
   private final int step;
   private final @Nullable Cut limit;
+  private int count;
   private @Nullable Cursor item;
 
   /** Nothing in another layer, nor the limit, comes before this. */
@@ -28,6 +28,13 @@ final class Merge {
     this.count = count;
     this.limit = limit;
     step = descending ? -1 : 1;
+    far.set(start);
+  }
+
+  /** Begins anew, with so many of the cursors that its array has now. */
+  void restart(int cursorCount, Cut start) {
+    count = cursorCount;
+    item = null;
     far.set(start);
   }
 

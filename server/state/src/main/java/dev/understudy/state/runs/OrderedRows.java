@@ -35,7 +35,7 @@ final class OrderedRows {
       throw new MalformedException(DISORDER);
     }
     lastKey = key;
-    builder.addRow(Cut.before(key), value);
+    builder.addRow(Cut.before(key), value, 0, value.length);
   }
 
   Run end(byte[] ids, long nowHour) {

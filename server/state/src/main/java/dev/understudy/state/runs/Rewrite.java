@@ -21,6 +21,7 @@ final class Rewrite {
 
   private final boolean isLowest;
   private final long nowHour;
+  private final @Nullable BlockCache cache;
   private @Nullable Walk walk;
 
   /**
@@ -32,10 +33,13 @@ final class Rewrite {
     this.runs = runs;
     this.isLowest = isLowest;
     this.nowHour = nowHour;
+    long bytes = Run.bytesOf(runs) + frozen.stream().mapToLong(Freeze::bytes).sum();
+    cache = isLowest ? null : state.cacheFor(bytes);
   }
 
   /** Returns whether it has ended. Otherwise it has filled the output, or worked for a while. */
   boolean step(RunBuilder builder, int fullBytes, BlockingReads reads) {
+    builder.cache = cache;
     try {
       if (walk == null) {
         walk = new Walk(frozen.stream().map(Freeze::table).toList(), runs, reads);

@@ -99,8 +99,21 @@ final class Run {
     }
   }
 
-  /** The same within one block. */
-  static boolean findIn(Block block, Cut key, Item into) {
+  /** The same for a group's item. The hash is {@link GroupFilter}'s. */
+  boolean findGroup(Cut key, long hash, BlockSource source, Item into) {
+    for (Block block = root(source);
+        findIn(block, key, into);
+        block = source.read(this, into.childOffset, into.childLength)) {
+      if (into.kind != Item.CHILD) {
+        return true;
+      } else if (!GroupFilter.mayHold(into, hash)) {
+        break;
+      }
+    }
+    return false;
+  }
+
+  private static boolean findIn(Block block, Cut key, Item into) {
     int index = block.floor(key, true, into);
     if (index >= 0) {
       into.read(block.bytes(), block.startOf(index, block.count()));

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import org.jspecify.annotations.Nullable;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
@@ -15,21 +16,31 @@ final class RunBuilder {
   /** A page of rows, and about what a disk reads anyway. */
   private static final int ROW_BLOCK_BYTES = 4000;
 
+  /** A group's last block is this full, so that one read brings a page of its newest rows. */
+  private static final int LAST_BLOCK_BYTES = 5000;
+
   /** Each lookup copies one of these from the cache. */
   private static final int GROUP_BLOCK_BYTES = 2000;
 
   /** Up to this size, items cost less than a pointer to them and a read. */
   private static final int INLINE_BYTES = 96;
 
+  /** The same in a run's root, which stays on the heap. */
+  private static final int ROOT_BYTES = 400;
+
   private static final int LEADING_BYTES = 256;
+
+  /** Gets the blocks as they are made. */
+  @Nullable BlockCache cache;
 
   private final RunFile file;
   private final Encoder out;
-  private final Tree groups = new Tree(GROUP_BLOCK_BYTES);
-  private final Tree rows = new Tree(ROW_BLOCK_BYTES);
+  private final Tree groups = new Tree(GROUP_BLOCK_BYTES, 0, ROOT_BYTES);
+  private final Tree rows = new Tree(ROW_BLOCK_BYTES, LAST_BLOCK_BYTES, INLINE_BYTES);
   private final BlockBuilder root = new BlockBuilder();
-  private final Item first = new Item();
-  private final Item last = new Item();
+  private final Encoder groupBody = new Encoder(256);
+  private final Encoder pointerBody = new Encoder(256);
+  private final Item probe = new Item();
 
   /** Where in the file the first byte of {@link #out} goes. */
   private long outAt;
@@ -74,12 +85,9 @@ final class RunBuilder {
     block.add(item, from, to);
   }
 
-  void addRow(Cut key, byte[] value) {
-    int size = Item.size(key.length, value.length);
-    BlockBuilder block = blockFor(Item.ROW, size);
-    int at = block.reserve(size);
-    int bodyAt = Item.begin(block.bytes(), at, Item.ROW, key, value.length);
-    System.arraycopy(value, 0, block.bytes(), bodyAt, value.length);
+  void addRow(Cut key, byte[] value, int valueAt, int valueLength) {
+    BlockBuilder block = blockFor(Item.ROW, Item.size(key.length, valueLength));
+    block.add(Item.ROW, key, value, valueAt, valueLength);
   }
 
   private BlockBuilder blockFor(int kind, int size) {
@@ -90,7 +98,7 @@ final class RunBuilder {
       }
       stage = kind == Item.ROW ? Stage.REST : Stage.DELETIONS;
     } else if (stage == Stage.DELETIONS && kind == Item.ROW) {
-      rows.close(0);
+      rows.closeLeaves();
       stage = Stage.REST;
     }
     return rows.roomFor(0, size);
@@ -103,12 +111,11 @@ final class RunBuilder {
       stage = Stage.LEADING;
     }
     if (root.count() > 0) {
-      Block body = root.seal();
-      int size = Item.size(key.length, body.end());
-      BlockBuilder block = groups.roomFor(0, size);
-      int at = block.reserve(size);
-      int bodyAt = Item.begin(block.bytes(), at, Item.ROW, key, body.end());
-      System.arraycopy(body.bytes(), 0, block.bytes(), bodyAt, body.end());
+      groupBody.clear();
+      root.sealInto(groupBody, root.count());
+      groups
+          .roomFor(0, Item.size(key.length, groupBody.length()))
+          .add(Item.ROW, key, groupBody.array(), 0, groupBody.length());
       root.clear();
     }
   }
@@ -116,10 +123,10 @@ final class RunBuilder {
   /** Another run may follow. */
   Run endRun(byte[] ids, long deletions, long coveredBytes, long sinceHour) {
     groups.finishInto(root);
-    int rootLength = write(root.seal());
+    int rootLength = write(root, root.count());
     root.clear();
     long treeBytes = position() - runStart;
-    int idsLength = write(new Block(ids, 0, ids.length));
+    int idsLength = endBlock(out.putRaw(ids, 0, ids.length).length() - ids.length);
     Run.Tally tally = new Run.Tally(rowCount, deletions, coveredBytes, sinceHour);
     Run run = new Run(file, runStart, treeBytes, rootLength, idsLength, tally);
     runStart = position();
@@ -141,19 +148,34 @@ final class RunBuilder {
     return outAt + out.length();
   }
 
-  private int write(Block block) {
-    int checksum = Checksums.placed(block.bytes(), 0, block.end(), file.placeOf(position()));
-    out.putRaw(block.bytes(), 0, block.end()).putInt(checksum);
-    return block.end() + Run.CHECKSUM_BYTES;
+  private int write(BlockBuilder block, int items) {
+    int start = out.length();
+    block.sealInto(out, items);
+    if (cache != null) {
+      cache.put(file, outAt + start, out.array(), start, out.length() - start);
+    }
+    return endBlock(start);
+  }
+
+  /** Returns the length of the block that began there in the output, with its checksum. */
+  private int endBlock(int start) {
+    long place = file.placeOf(outAt + start);
+    out.putInt(Checksums.placed(out.array(), start, out.length() - start, place));
+    return out.length() - start;
   }
 
   /** The blocks of a tree that are still open. A higher one has earlier keys. */
   private final class Tree {
     private final List<BlockBuilder> levels = new ArrayList<>();
     private final int blockBytes;
+    private final int lastBytes;
+    private final int inlineBytes;
 
-    Tree(int blockBytes) {
+    Tree(int blockBytes, int lastBytes, int inlineBytes) {
       this.blockBytes = blockBytes;
+      this.lastBytes = lastBytes;
+      this.inlineBytes = inlineBytes;
+      levels.add(new BlockBuilder());
     }
 
     /** However long the keys, a block of pointers takes two, or the tree would never narrow. */
@@ -162,43 +184,64 @@ final class RunBuilder {
         levels.add(new BlockBuilder());
       }
       BlockBuilder block = levels.get(level);
-      if (block.length() + size > blockBytes && block.count() > Math.min(level, 1)) {
-        close(level);
+      while (level == 0 && block.length() + size > blockBytes + lastBytes && block.count() > 0) {
+        closeFirstLeaf(block);
+      }
+      if (level > 0 && block.length() + size > blockBytes && block.count() > 1) {
+        close(level, block.count());
       }
       return block;
     }
 
-    void close(int level) {
-      BlockBuilder block = levels.get(level);
-      long below = block.bytesBelow + block.length();
-      byte[] pointer = store(block);
-      BlockBuilder parent = roomFor(level + 1, pointer.length);
-      parent.add(pointer, 0, pointer.length);
-      parent.bytesBelow += below;
+    void closeLeaves() {
+      while (levels.get(0).count() > 0) {
+        closeFirstLeaf(levels.get(0));
+      }
+    }
+
+    private void closeFirstLeaf(BlockBuilder leaves) {
+      boolean fits = leaves.length() <= blockBytes;
+      close(0, fits ? leaves.count() : Math.max(1, leaves.countBefore(blockBytes) - 1));
+    }
+
+    private void close(int level, int items) {
+      BlockBuilder parent = roomFor(level + 1, 0);
+      store(level, items, parent);
     }
 
     void finishInto(BlockBuilder top) {
+      BlockBuilder leaves = levels.get(0);
+      if (lastBytes > 0 && leaves.length() > lastBytes && leaves.count() > 1) {
+        close(0, Math.min(leaves.count() - 1, leaves.countBefore(leaves.length() - lastBytes)));
+      }
       for (int level = levels.size() - 1; level >= 0; level--) {
         BlockBuilder block = levels.get(level);
-        if (block.length() <= INLINE_BYTES) {
+        if (block.length() <= inlineBytes) {
           top.addAll(block);
           block.clear();
         } else {
-          byte[] pointer = store(block);
-          top.add(pointer, 0, pointer.length);
+          store(level, block.count(), top);
         }
       }
     }
 
-    /** Writes a block, empties it and returns its pointer. */
-    private byte[] store(BlockBuilder block) {
+    /** Writes a level's first items as a block, and gives the pointer to another. */
+    private void store(int level, int items, BlockBuilder parent) {
+      BlockBuilder block = levels.get(level);
       long offset = position();
-      int length = write(block.seal());
-      first.readLow(block.bytes(), 0);
-      last.read(block.bytes(), block.startOf(block.count() - 1));
-      byte[] pointer = Item.child(first.low, last.high, offset, length, length + block.bytesBelow);
-      block.clear();
-      return pointer;
+      int length = write(block, items);
+      long total = length + block.bytesBelow;
+      probe.read(block.bytes(), block.startOf(items - 1));
+      pointerBody.clear();
+      Item.bodyUpTo(probe.high, pointerBody).putVar(offset).putVar(length).putVar(total);
+      if (level == 0 && this == groups) {
+        byte[] filter = GroupFilter.of(block, items, probe);
+        pointerBody.putRaw(filter, 0, filter.length);
+      }
+      probe.readLow(block.bytes(), 0);
+      parent.add(Item.CHILD, probe.low, pointerBody.array(), 0, pointerBody.length());
+      parent.bytesBelow += total;
+      block.dropFirst(items);
     }
   }
 }

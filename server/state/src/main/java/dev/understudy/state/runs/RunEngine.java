@@ -1,5 +1,7 @@
 package dev.understudy.state.runs;
 
+import java.util.Map;
+import java.util.LinkedHashMap;
 import dev.understudy.env.Completion;
 import dev.understudy.env.OnWorker;
 import dev.understudy.state.DiskStore;
@@ -34,7 +36,7 @@ public final class RunEngine implements Engine {
   private final List<RunWorker> workers = new ArrayList<>();
 
   /** Every partition that has a state here, though it may be closed. */
-  private final TreeMap<Integer, RunState> states = new TreeMap<>();
+  private final Map<Integer, RunState> states = new LinkedHashMap<>();
 
   private int withManyRuns;
   private int withTooManyRuns;

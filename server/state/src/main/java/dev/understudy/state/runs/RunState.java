@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The loop's side of one partition's state in the disk store. All calls go to its worker. */
 final class RunState implements LiveState {
+  /** A larger run is too old for most of its rows to be read soon. */
+  private static final int CACHED_RUN_SHARE = 64;
+
   final int partition;
 
   /** Whether damage has been found, which would stop every merge. */
@@ -25,6 +28,7 @@ final class RunState implements LiveState {
   private final Layers layers;
   private final StoreCalls calls;
   private final Runnable onReady = this::onReady;
+  private boolean takesCalls;
   private long appliedIndex;
   private Position durable;
   private Stored stored;
@@ -47,6 +51,12 @@ final class RunState implements LiveState {
 
   Stored stored() {
     return stored;
+  }
+
+  /** The cache that a new run of this size should be in from the start, if any. */
+  @Nullable BlockCache cacheFor(long bytes) {
+    BlockCache cache = worker.readers.cache;
+    return takesCalls && bytes < cache.capacity / CACHED_RUN_SHARE ? cache : null;
   }
 
   void onFlushed(List<Freeze> frozen, Run made) {
@@ -133,11 +143,13 @@ final class RunState implements LiveState {
 
   @Override
   public void run(Entry draft, Completed then) {
+    takesCalls = true;
     calls.run(draft, then);
   }
 
   @Override
   public void endTerm() {
+    takesCalls = false;
     calls.endTerm();
   }
 

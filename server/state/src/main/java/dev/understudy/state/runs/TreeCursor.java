@@ -23,6 +23,14 @@ final class TreeCursor extends Cursor {
     enter(from);
   }
 
+  /** Begins at the first item of another of its run's trees. */
+  TreeCursor restartIn(Block root) {
+    above = null;
+    block = root;
+    enter(null);
+    return this;
+  }
+
   Run run() {
     return run;
   }

@@ -16,7 +16,8 @@ final class Walk {
   private final TreeCursor[] trees;
   private final StreamReader[] readers;
   private final Cursor[] cursors;
-  private Merge items;
+  private final TreeCursor[] inGroup;
+  private final Merge items;
 
   /** The layers are newest first. It reads, so it is not for the loop. */
   Walk(List<Memtable> tables, List<Run> runs, BlockingReads reads) {
@@ -24,12 +25,14 @@ final class Walk {
     sorted = tables.stream().map(Memtable::sortedGroups).toArray(Memtable.Named[][]::new);
     passed = new int[tables.size()];
     trees = new TreeCursor[runs.size()];
+    inGroup = new TreeCursor[runs.size()];
     readers = new StreamReader[runs.size()];
     cursors = new Cursor[tables.size() + runs.size()];
     for (int i = 0; i < trees.length; i++) {
       Run run = runs.get(i);
       readers[i] = new StreamReader(reads);
       trees[i] = new TreeCursor(run, readers[i], run.root(readers[i]), false, null);
+      inGroup[i] = new TreeCursor(run, readers[i], run.root(readers[i]), false, null);
     }
     items = new Merge(cursors, 0, false, START, null);
   }
@@ -69,11 +72,11 @@ final class Walk {
     for (int i = 0; i < trees.length; i++) {
       TreeCursor tree = trees[i];
       if (tree.valid && tree.low.compareTo(group) == 0) {
-        cursors[count++] = new TreeCursor(tree.run(), readers[i], Block.inside(tree), false, null);
+        cursors[count++] = inGroup[i].restartIn(Block.inside(tree));
         tree.advance();
       }
     }
-    items = new Merge(cursors, count, false, START, null);
+    items.restart(count, START);
     return true;
   }
 }
