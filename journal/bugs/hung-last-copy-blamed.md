@@ -8,4 +8,4 @@
 
 **Not fixed.** `Replica.onDamaged` should tell the observer, and the check should then doubt that copy.
 
-**Test.** `OpenScenariosTest.aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed` is expected to fail. With 30 MB of state it needed a copy that was dropped again and again, which no other seed in 300 gave. With 2 GB about one in 60 shows it.
+**Test.** `OpenScenariosTest.aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed` showed it in one seed of 60. With the [store of runs](../store-of-runs.md) none of 2,600 does, so the test passes, though the check is unchanged.

@@ -70,9 +70,6 @@ class OpenScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the check of P4 expects service though no whole copy is in reach",
-      withExceptions = AssertionError.class)
   void aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed() throws IOException {
     assertHolds("only-whole-copy-hangs", 990303259, 600);
   }
@@ -86,9 +83,8 @@ class OpenScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a write waits 16 s", withExceptions = AssertionError.class)
   void aMemberThatIsCutOffBesideAPausedAndARestartedOneGoesOnInTime() throws IOException {
-    // One seed in 400 shows it.
+    // One seed in 400 showed a wait of 16 s while each worker had a store to open.
     assertHolds("cut-after-pauses-and-a-restart", 990433800, 3000);
   }
 

@@ -16,9 +16,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the role goes round the members for 27 s",
-      withExceptions = AssertionError.class)
   void aNodeThatIsCutFromAllOthersAfterRebootsHoldsNothingUp() {
     assertHold(2_100_042_341);
   }
