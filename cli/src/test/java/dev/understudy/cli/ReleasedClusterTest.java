@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +33,8 @@ class ReleasedClusterTest {
 
   /**
    * They ran on RocksDB, with a log of 64 KiB. Each of six users got 300 messages, and then the
-   * nodes were killed. In the first, one was stopped before the last ten. The second had two workers.
+   * nodes were killed. In the first, one was stopped before the last ten. The second had two
+   * workers.
    */
   @ParameterizedTest
   @ValueSource(strings = {"6bfe78a", "6434e623"})

@@ -137,9 +137,9 @@ public final class Playback {
               own.settings(),
               recorded.versions(),
               recorded.codecs() == null ? null : own.codecs(),
- recorded.statesSameOrder(),
- recorded.lineage(),
- recorded.groupsAreKeys());
+              recorded.statesSameOrder(),
+              recorded.lineage(),
+              recorded.groupsAreKeys());
       if (!Arrays.equals(expected.encode(), setup.schema())) {
         throw new IllegalArgumentException(
             "%s was made with the service %s and the settings %s: give its jars with --classpath, and no other --service or --setting"

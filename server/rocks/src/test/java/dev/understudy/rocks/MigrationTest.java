@@ -1,7 +1,5 @@
 package dev.understudy.rocks;
 
-import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -34,7 +32,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -136,7 +136,9 @@ class MigrationTest implements Host.Events {
     Map<Integer, Long> many = new TreeMap<>();
     IntStream.range(10, 80).forEach(partition -> many.put(partition, 100L + partition));
     writeStore("store-1-of-2", many);
-    Path oldTable = loop.resolve("store-1-of-2").resolve(Directories.tables(loop.resolve("store-1-of-2")).get(0));
+    Path oldTable =
+        loop.resolve("store-1-of-2")
+            .resolve(Directories.tables(loop.resolve("store-1-of-2")).get(0));
 
     killOnce(() -> Files.exists(loop.resolve("store-runs-1")));
     killOnce(() -> Files.exists(loop.resolve("store-runs-2")));
@@ -153,7 +155,8 @@ class MigrationTest implements Host.Events {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     String classPath = System.getProperty("java.class.path");
     Process process =
-        new ProcessBuilder(java, "-Xmx256m", "-cp", classPath, Child.class.getName(), node.toString())
+        new ProcessBuilder(
+                java, "-Xmx256m", "-cp", classPath, Child.class.getName(), node.toString())
             .redirectErrorStream(true)
             .redirectOutput(node.resolve("output").toFile())
             .start();

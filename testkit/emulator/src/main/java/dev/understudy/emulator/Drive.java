@@ -42,6 +42,8 @@ public final class Drive {
     }
   }
 
+  String frozenName = "";
+
   /** The disk as a power loss at one moment would have left it. */
   public static final class Snapshot {
     final FileSystem files;
@@ -133,6 +135,11 @@ public final class Drive {
     unreadable = names;
   }
 
+  /** Fails the renames that would replace this file, until it is healed. */
+  public void freezeName(String name) {
+    frozenName = name;
+  }
+
   /** Fails the reads that touch one byte of a file, until it is healed. */
   public void failSector(String name, long position) {
     badSectors.put(name, position);
@@ -140,6 +147,7 @@ public final class Drive {
 
   /** Ends every fault. Damage stays. */
   public void heal() {
+    frozenName = "";
     syncNanos = hardware.syncNanos();
     syncsToFail = 0;
     unreadable = name -> false;

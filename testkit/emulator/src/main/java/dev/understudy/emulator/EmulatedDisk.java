@@ -77,7 +77,8 @@ final class EmulatedDisk implements Disk {
 
       @Override
       public boolean areSlow() {
-        return machine.workerDelayNanos + machine.blockingReadNanos > 0 || process.rarely("a read counts as slow");
+        return machine.workerDelayNanos + machine.blockingReadNanos > 0
+            || process.rarely("a read counts as slow");
       }
     };
   }
@@ -89,7 +90,9 @@ final class EmulatedDisk implements Disk {
             new DiskLane.Operation(0, false, done) {
               @Override
               void begin() throws IOException {
-                if (!drive.files.move(from, to)) {
+                if (to.equals(drive.frozenName)) {
+                  throw new IOException("Input/output error");
+                } else if (!drive.files.move(from, to)) {
                   throw new IOException(from + ": no such file");
                 }
               }

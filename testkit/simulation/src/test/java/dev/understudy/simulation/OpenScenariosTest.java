@@ -65,6 +65,12 @@ class OpenScenariosTest {
   }
 
   @Test
+  @ExpectedToFail(value = "the role goes round the members", withExceptions = AssertionError.class)
+  void aNodeThatIsCutFromAllOthersAfterRebootsHoldsNothingUp() throws IOException {
+    assertHolds("cut-from-all-after-reboots", 1, 100);
+  }
+
+  @Test
   void aConflictingCopyBesideACutHoldsNothingUp() throws IOException {
     assertHolds("conflicting-copy-beside-a-cut", 1, 60);
   }

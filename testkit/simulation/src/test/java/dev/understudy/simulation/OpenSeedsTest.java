@@ -16,11 +16,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  void aNodeThatIsCutFromAllOthersAfterRebootsHoldsNothingUp() {
-    assertHold(2_100_042_341);
-  }
-
-  @Test
   @ExpectedToFail(
       value = "the archive stands still for 33 s",
       withExceptions = AssertionError.class)

@@ -83,7 +83,9 @@ class RecoverTest {
       story.client.append("alone");
 
       int standIn = members.get(0);
+      story.node(standIn).drive().freezeName(StoreFiles.LIST);
       story.start(standIn);
+      story.world.after(ofSeconds(5), story.node(standIn).drive()::heal);
       story.await(() -> !story.config().filling().isEmpty());
       story.client.append("on the stand-in");
       story.stop(source, Machine::powerLoss);
@@ -109,6 +111,7 @@ class RecoverTest {
       story.stop(source, Machine::powerLoss);
       story.await(() -> !story.config().nodes().contains(source));
       int last = story.primary();
+      story.node(source).drive().freezeName(StoreFiles.LIST);
       story.start(source);
       story.run(ofSeconds(1));
       story.world.cut(List.of(story.node(source)), List.of(story.node(last)));
@@ -117,6 +120,7 @@ class RecoverTest {
       story.stop(last, Machine::powerLoss);
       StoryOperator operator = new StoryOperator(story);
       assertTrue(operator.ask(dryRun(story, operator, NodeIds.NONE), Recovery.class).done());
+      story.world.after(ofSeconds(9), story.node(source).drive()::heal);
       story.client.append("anew");
 
       story.stop(source, Machine::powerLoss);

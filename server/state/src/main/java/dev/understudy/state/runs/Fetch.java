@@ -36,8 +36,7 @@ final class Fetch extends Miss {
 
   private int partsLeft;
 
-  Fetch(
-      GroupRows group, byte @Nullable [] firstKey, boolean descends, Consumer<BlockSource> read) {
+  Fetch(GroupRows group, byte @Nullable [] firstKey, boolean descends, Consumer<BlockSource> read) {
     this.group = group;
     this.firstKey = firstKey;
     this.descends = descends;

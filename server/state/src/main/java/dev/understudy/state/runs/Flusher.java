@@ -1,11 +1,11 @@
 package dev.understudy.state.runs;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import dev.understudy.env.Environment;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

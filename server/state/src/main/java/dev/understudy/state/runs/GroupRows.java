@@ -1,9 +1,9 @@
 package dev.understudy.state.runs;
 
-import java.util.Arrays;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Text;
 import dev.understudy.state.DiskStore;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One group's rows through all layers of its partition. */
@@ -82,7 +82,8 @@ final class GroupRows implements Rows {
       return isStored(row, reader, item) ? valueOf(item) : null;
     } catch (CachedReader.Uncached uncached) {
       Cut kept = row.copy();
-      throw new Fetch(this, isFirst ? kept.bytes : null, false, source -> isStored(kept, source, new Item()));
+      throw new Fetch(
+          this, isFirst ? kept.bytes : null, false, source -> isStored(kept, source, new Item()));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
@@ -203,7 +204,8 @@ final class GroupRows implements Rows {
     } catch (CachedReader.Uncached uncached) {
       int more = Math.max(1, worker.likelyRows(descending) - rows);
       Cut from = lastRow.copy();
-      throw new Fetch(this, null, descending, source -> skim(merge(from, limit, descending, source), more));
+      throw new Fetch(
+          this, null, descending, source -> skim(merge(from, limit, descending, source), more));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;

@@ -25,7 +25,8 @@ final class Rewrite {
   private @Nullable Walk walk;
 
   /**
-   * The layers are either memtables or runs, newest first. Under the lowest, nothing is left to delete.
+   * The layers are either memtables or runs, newest first. Under the lowest, nothing is left to
+   * delete.
    */
   Rewrite(RunState state, List<Freeze> frozen, List<Run> runs, boolean isLowest, long nowHour) {
     this.state = state;

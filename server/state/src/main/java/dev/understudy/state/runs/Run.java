@@ -1,11 +1,11 @@
 package dev.understudy.state.runs;
 
-import java.util.List;
 import dev.understudy.env.BlockingReads;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.state.DiskStore;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package dev.understudy.state.runs;
 
-import org.jspecify.annotations.Nullable;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns items in order into the bytes of a file of {@link Run}s.

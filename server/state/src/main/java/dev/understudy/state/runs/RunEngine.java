@@ -1,7 +1,5 @@
 package dev.understudy.state.runs;
 
-import java.util.Map;
-import java.util.LinkedHashMap;
 import dev.understudy.env.Completion;
 import dev.understudy.env.OnWorker;
 import dev.understudy.state.DiskStore;
@@ -12,7 +10,9 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.work.Ailment;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.env.Space;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Space;
 import java.util.Collection;
 import java.util.List;
 

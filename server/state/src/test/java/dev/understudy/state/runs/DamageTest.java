@@ -1,6 +1,5 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.protocol.Entry;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -8,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
+import dev.understudy.protocol.Entry;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.EngineRig.Kind;
 import java.time.Duration;
