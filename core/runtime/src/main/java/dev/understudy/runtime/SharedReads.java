@@ -100,6 +100,7 @@ final class SharedReads implements BlockingReads {
     }
   }
 
+  @SuppressWarnings("NonAtomicVolatileUpdate")
   private void judge(long startNanos, int bytes) {
     long now = System.nanoTime();
     if (bytes <= JUDGED_BYTES && now - startNanos > SLOW_NANOS) {

@@ -45,6 +45,7 @@ final class GroupFilter {
   }
 
   private static int bitOf(long hash, int probe, int filterBytes) {
-    return (char) (hash >>> (Character.SIZE * probe)) * filterBytes * Byte.SIZE >>> Character.SIZE;
+    int part = (char) (hash >>> (Character.SIZE * probe));
+    return (part * filterBytes * Byte.SIZE) >>> Character.SIZE;
   }
 }

@@ -2,6 +2,7 @@ package dev.understudy.state.runs;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Space;
+import dev.understudy.env.Stroll;
 import java.util.Collection;
 import java.util.List;
 
@@ -95,8 +96,11 @@ final class Sweeper {
     if (doomed || mayFit || reviewedHour != engine.hour()) {
       reviewedHour = engine.hour();
       List<RunState> states = engine.states();
-      states.forEach(state -> state.stored().runs().forEach(this::doomIfOld));
-      states.forEach(engine.merger::consider);
+      Stroll stroll = new Stroll(env);
+      stroll.through(
+          states,
+          state -> state.stored().runs().forEach(this::doomIfOld),
+          () -> stroll.through(states, engine.merger::consider, () -> {}));
     }
   }
 

@@ -2,6 +2,7 @@ package dev.understudy.state.runs;
 
 import static java.time.Duration.ofDays;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -93,7 +94,7 @@ class SpaceTest implements Host.Events {
             }
           });
     }
-    world.runFor(ofSeconds(120));
+    world.runFor(ofMinutes(2));
     assertTrue(storedBytes() < full / 5, storedBytes() + " of " + full);
   }
 
