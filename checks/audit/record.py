@@ -35,8 +35,8 @@ def _jars(launcher):
     return ":".join(map(str, sorted(lib.resolve().glob("*.jar"))))
 
 
-def compile_classes(classes, launcher):
-    sources = (HOME / "checks/audit").glob("*.java")
+def compile_classes(classes, launcher, with_post=False):
+    sources = (HOME / "checks/audit").glob("**/*.java" if with_post else "*.java")
     javac = [_jdk("javac"), "-proc:none", "-parameters", "-cp", _jars(launcher)]
     subprocess.run([*javac, "-d", classes, *sources], check=True)
     (classes / "edition").write_text("0")
@@ -46,9 +46,19 @@ def compile_classes(classes, launcher):
 
 def start_recorder(classes, address, keys, file, options, seconds, gateway_ports=()):
     """Returns once the load runs. With 0 seconds, it runs until its standard input is closed."""
+    arguments = [address, keys, file, options.seed, options.rate, seconds, options.full, *gateway_ports]
+    return _start(classes, options.launcher, "Recorder", arguments)
+
+
+def start_post_recorder(classes, address, keys, file, options):
+    """Each of its requests makes about three writes."""
+    arguments = [address, keys, file, options.seed, max(1, options.rate // 4)]
+    return _start(classes, options.launcher, "PostRecorder", arguments)
+
+
+def _start(classes, launcher, name, arguments):
     command = [_jdk("java"), f"@{HOME}/bin/common.options", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"]
-    command += ["-cp", f"{classes}:{_jars(options.launcher)}", "Recorder", address, keys, file]
-    command += [options.seed, options.rate, seconds, options.full, *gateway_ports]
+    command += ["-cp", f"{classes}:{_jars(launcher)}", name, *arguments]
     recorder = subprocess.Popen(list(map(str, command)), stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     if not recorder.stdout.readline():
         raise RuntimeError("the recorder did not start")
