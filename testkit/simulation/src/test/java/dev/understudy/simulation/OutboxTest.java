@@ -261,6 +261,7 @@ class OutboxTest {
     try (HeapRig rig = rigOf(Post.InAStore.class, 3)) {
       String from = keyLedBy(rig, 0);
       String to = keyLedBy(rig, 1);
+      rig.run(5);
       rig.call("send", from, List.of(to), "first");
       rig.world.runFor(Duration.ofMillis(20));
       rig.call("send", from, List.of(to), "second");

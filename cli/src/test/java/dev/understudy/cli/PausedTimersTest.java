@@ -1,0 +1,103 @@
+package dev.understudy.cli;
+
+import dev.understudy.process.support.Waiting;
+import dev.understudy.cli.backup.Interruptions;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import java.util.concurrent.Callable;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a restore to an earlier time does to timers, on real processes. */
+class PausedTimersTest {
+  /** A fuse sets itself again every 200 ms, so one is always about to fall due. */
+  private static final String SOURCE =
+      """
+      import dev.understudy.api.*;
+      import java.time.Clock;
+      interface Fuses {
+        @Write void burn(@Key String key);
+        @Write void snuff(@Key String key);
+        @Read long burnt(@Key String key);
+      }
+      public class Impl implements Fuses {
+        private final Store store;
+        private final Timers<Fuses> timers;
+        private final Clock clock;
+        public Impl(Store store, Timers<Fuses> timers, Outbox<Fuses> forACommonCut, Clock clock) {
+          this.store = store; this.timers = timers; this.clock = clock;
+        }
+        public void burn(String key) {
+          store.own("burnt").put(Rows.key(0), Rows.key(burnt(key) + 1));
+          timers.set("fuse", clock.instant().plusMillis(200), it -> it.burn(key));
+        }
+        public void snuff(String key) { timers.cancel("fuse"); }
+        public long burnt(String key) {
+          byte[] row = store.own("burnt").get(Rows.key(0));
+          return row == null ? 0 : Rows.number(row);
+        }
+      }
+      """;
+
+  @TempDir private Path scratch;
+
+  private static String burnt(OneNode cluster, String key) throws Exception {
+    return cluster.run("call", "burnt", key).exits(0);
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    Instant end = Instant.now().plus(Duration.ofMinutes(2));
+    while (!condition.call()) {
+      assertTrue(Instant.now().isBefore(end));
+ Waiting.millis(50);
+    }
+  }
+
+  private static void awaitPaused(OneNode cluster, int partitions) throws Exception {
+    await(() -> new ObjectMapper().readTree(cluster.run("status", "--json").exits(0)).get("timers_paused").asInt() == partitions);
+  }
+
+  @Test
+  void noneFiresUntilTheOperatorResumesThem() throws Exception {
+    Path classes = Run.compile(scratch, SOURCE);
+    Path backup = scratch.resolve("backup");
+    OneNode source = new OneNode(scratch, "source");
+    OneNode target = new OneNode(scratch, "target");
+    try {
+      source.up("--service=Impl", "--classpath", classes);
+      source.run("call", "burn", "kept").exits(0);
+      source.run("call", "burn", "snuffed").exits(0);
+      Instant at;
+      try (Run archiving = source.run("backup", "--to", backup, "--archive=3600")) {
+        Instant began = Instant.now();
+        archiving.awaitOutput("archiving");
+        await(() -> Interruptions.reach(backup).isAfter(began));
+        at = Instant.now();
+        await(() -> Interruptions.reach(backup).isAfter(at));
+      }
+      source.down();
+
+      target.up("--service=Impl", "--classpath", classes).run("restore", "--from", backup, "--at", at).exits(0);
+      String kept = burnt(target, "kept");
+      String snuffed = burnt(target, "snuffed");
+      awaitPaused(target, 2);
+      target.down();
+      target.up();
+      target.run("call", "snuff", "snuffed").exits(0);
+      assertEquals(kept, burnt(target, "kept"));
+
+      target.run("resume-timers").exits(0);
+      await(() -> !burnt(target, "kept").equals(kept));
+      awaitPaused(target, 0);
+      assertEquals(snuffed, burnt(target, "snuffed"));
+    } finally {
+      source.down();
+      target.down();
+    }
+  }
+}
