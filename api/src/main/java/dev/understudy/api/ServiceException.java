@@ -5,6 +5,12 @@ public final class ServiceException extends RuntimeException {
   /** The {@link #type} of a call that the framework ended. */
   public static final String DROPPED = "CallDropped";
 
+  /**
+   * The same if the write was not to blame: it would have added to a full backlog of messages. Make
+   * it again later, as a new request.
+   */
+  public static final String DROPPED_FOR_BACKLOG = DROPPED + "ForBacklog";
+
   private static final long serialVersionUID = 1;
 
   private final String type;
@@ -27,7 +33,7 @@ public final class ServiceException extends RuntimeException {
    * kept. The {@link #detail} says which. After any other exception, they were.
    */
   public boolean wasDropped() {
-    return type.equals(DROPPED);
+    return type.equals(DROPPED) || type.equals(DROPPED_FOR_BACKLOG);
   }
 
   /** The exception's message, or empty. */

@@ -1,5 +1,9 @@
 package dev.understudy.cli.load;
 
+import java.time.Duration;
+import java.util.function.Function;
+import dev.understudy.cli.backup.Partitions;
+import dev.understudy.service.BoundService;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProgressLine;
@@ -46,8 +50,10 @@ public final class LoadRun implements AutoCloseable {
   private final ClientSettings untilAnswered;
   private final List<RealEnvironment> loops = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
+  private final BoundService service;
   private final Load load;
   private Traffic traffic;
+  private @Nullable ClusterLog log;
 
   /** What to send, and the class that models the answers, with the cluster's own settings. */
   public record Source(Class<?> implementation, Map<String, String> settings, Workload workload) {}
@@ -85,10 +91,8 @@ public final class LoadRun implements AutoCloseable {
       throw new IllegalArgumentException(
           "the cluster hosts " + hosted.name() + ": name its class with --service and --classpath");
     }
-    load =
-        new Load(
-            scenario,
-            Services.bind(source.implementation(), hosted.settingValues()),
+    service = Services.bind(source.implementation(), hosted.settingValues());
+    load = new Load(scenario, service,
             source.workload(),
             part,
             seed);
@@ -142,6 +146,14 @@ public final class LoadRun implements AutoCloseable {
         .join()) {
       throw new Failure(
           "cannot reach the cluster: " + seat.loop().call(seat.client()::whyNotReady).join());
+    }
+  }
+
+  /** Has the check see the calls that no client makes, if the service has any. It comes first. */
+  public void followLogs(List<Address> managers, Security operator, int partitions) {
+    if (service.description().hasOutbox() || service.description().hasTimers()) {
+      log = new ClusterLog(managers, operator, partitions, service);
+      load.rerunWith(log);
     }
   }
 
@@ -212,7 +224,8 @@ public final class LoadRun implements AutoCloseable {
       load.writeHistory(history);
     }
     System.err.println("Checking every answer");
-    return load.report().with(counts);
+    List<String> ofMessages = log == null ? List.of() : log.finish(load.history());
+    return load.report().with(counts).withViolations(ofMessages);
   }
 
   private void showProgress(long nanos, long writes, ClusterWatch watch) {

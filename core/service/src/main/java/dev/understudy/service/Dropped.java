@@ -13,17 +13,16 @@ public final class Dropped {
           new IllegalStateException(
               "the result is too long: the limit is " + Write.MAX_COMMAND_BYTES + " bytes"));
 
-  /** Starts the cause if a timer's or a message's call has thrown what a client would be told. */
-  public static final String BY_EXCEPTION = "threw the exception ";
+  
 
   /** Why a write is dropped that would make its partition larger on a nearly full disk. */
   public static final String NO_SPACE =
       "would take more space, and a disk of its partition is nearly full";
 
-  /** Starts the cause if a write was not to blame, but the messages that were sent before it. */
-  public static final String BY_BACKLOG = "met a full backlog for partition ";
+  
 
   private static final byte[] ANY = result("");
+  private static final byte[] ANY_FOR_BACKLOG = forBacklog("");
 
   private Dropped() {}
 
@@ -32,10 +31,23 @@ public final class Dropped {
     return Results.threw(ServiceException.DROPPED, detail);
   }
 
+  /** The same for a write that would have added to a full backlog. */
+  public static byte[] forBacklog(String detail) {
+    return Results.threw(ServiceException.DROPPED_FOR_BACKLOG, detail);
+  }
+
   /** Whether a result is one of those. Any bytes may be given, such as the framework's own. */
   public static boolean is(byte[] result) {
-    int length = Results.lengthWithoutMessage(ANY);
-    return result.length > length && Arrays.equals(result, 0, length, ANY, 0, length);
+    return hasTypeOf(ANY, result) || isForBacklog(result);
+  }
+
+  public static boolean isForBacklog(byte[] result) {
+    return hasTypeOf(ANY_FOR_BACKLOG, result);
+  }
+
+  private static boolean hasTypeOf(byte[] sample, byte[] result) {
+    int length = Results.lengthWithoutMessage(sample);
+    return result.length > length && Arrays.equals(result, 0, length, sample, 0, length);
   }
 
   /** Whether it is one for {@link #NO_SPACE}. */

@@ -85,14 +85,13 @@ final class Circumstances implements Conditions {
     changed = true;
   }
 
-  void judge(int partition, Request request) {
-    List<Long> hindered =
+  void judge(int partition, Request request, List<Long> putOffNanos) {
+    Stream<Long> hindered =
         hindrances.stream()
             .filter(each -> each.client == request.client())
             .filter(each -> each.partition == partition || each.partition == EVERY_PARTITION)
-            .map(Hindrance::nanos)
-            .toList();
-    checkers.backInTime().judge(partition, request, hindered);
+            .map(Hindrance::nanos);
+    checkers.backInTime().judge(partition, request, Stream.concat(hindered, putOffNanos.stream()).sorted().toList());
   }
 
   /** Whether every client has been owed every answer for the last 15 s. */

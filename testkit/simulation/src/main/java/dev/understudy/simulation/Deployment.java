@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import java.nio.charset.StandardCharsets;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.api.Store;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
@@ -58,6 +60,10 @@ final class Deployment implements Reruns {
   /** Without the id's date, which a client renews if it has expired unused. */
   private final Map<RequestId, Set<Applied>> byId = new ConcurrentHashMap<>();
 
+  /** By seed, the results of the writes that have thrown. */
+  private final Map<Long, byte[]> thrown = new ConcurrentHashMap<>();
+
+  private final ReadTimes readTimes = new ReadTimes();
   private final SystemCalls systemCalls = new SystemCalls();
 
   private final BiPredicate<Integer, EntryId> survives;
@@ -104,15 +110,15 @@ final class Deployment implements Reruns {
     int own =
         machine.trueNanos() >= upgradeNanos.getOrDefault(machine.name(), Long.MAX_VALUE) ? 1 : 0;
     if (versions.get(own).usesStore()) {
-      return hosted(own);
+      return hosted(own, machine);
     }
     List<Long> kept = LongStream.rangeClosed(1, own + 1L).boxed().toList();
-    return new Versions(kept, own + 1L, version -> hosted((int) version - 1), () -> {});
+    return new Versions(kept, own + 1L, version -> hosted((int) version - 1, machine), () -> {});
   }
 
-  private Service hosted(int version) {
+  private Service hosted(int version, Machine machine) {
     Service code = versions.get(version);
-    Service watched = records ? new WrappedService(code, store -> recorded(version, store)) : code;
+    Service watched = records ? new WrappedService(code, store -> recorded(version, store, machine)) : code;
     return misbehaves ? Misbehaving.of(watched) : watched;
   }
 
@@ -124,28 +130,23 @@ final class Deployment implements Reruns {
       return;
     }
     Write named = SystemWrites.named(partition, entry);
+    long seed = PartitionMachine.seedOf(entry, write);
     if (SystemCommand.isIn(write) && SystemCommand.callOf(entry) != null) {
       byte[] result = Objects.requireNonNull(entry.effect()).result();
-      if (!isExcusedDrop(result)) {
+      if (!misbehaves || !Dropped.is(result)) {
+        // An exception is the service's own answer, here as in a client's call.
+        byte[] answer = Dropped.is(result) ? thrown.getOrDefault(seed, result) : result;
         systemCalls.onApplied(
-            named, result, versions.get(versions.size() - 1).description(), nanos);
+            named, answer, versions.get(versions.size() - 1).description(), nanos);
       }
     }
-    Inputs inputs = bySeed.get(dev.understudy.state.machine.PartitionMachine.seedOf(entry, write));
+    Inputs inputs = bySeed.get(seed);
     if (inputs != null) {
       byId.computeIfAbsent(
               new RequestId(named.client(), named.sequence(), 0),
               id -> ConcurrentHashMap.newKeySet(1))
           .add(new Applied(partition, new EntryId(entry.term(), entry.index()), inputs));
     }
-  }
-
-  /** An exception is the service's own answer, here as in a client's call. */
-  private boolean isExcusedDrop(byte[] result) {
-    String cause =
-        Dropped.is(result) ? Objects.requireNonNull(Glance.thrownIn(result)).detail() : null;
-    return cause != null
-        && (misbehaves || (cause.contains(Dropped.BY_EXCEPTION) && !Misuse.isIn(cause)));
   }
 
   /**
@@ -198,6 +199,16 @@ final class Deployment implements Reruns {
   }
 
   @Override
+  public boolean wasUndone(Request write) {
+    return systemCalls.wasUndone(write);
+  }
+
+  @Override
+  public LongStream timesOf(Request read) {
+    return readTimes.of(read);
+  }
+
+  @Override
   public boolean isComplete() {
     return records;
   }
@@ -207,12 +218,23 @@ final class Deployment implements Reruns {
     return calls;
   }
 
-  private StateMachine recorded(int version, Store store) {
+  private StateMachine recorded(int version, Store store, Machine machine) {
     return new ForwardingMachine(new HostedMachine(versions.get(version).open(store), calls)) {
       @Override
       public byte[] write(byte[] command, long wallMillis, long seed) {
         bySeed.putIfAbsent(seed, new Inputs(wallMillis, seed, version));
-        return super.write(command, wallMillis, seed);
+        byte[] result = super.write(command, wallMillis, seed);
+        if (!Dropped.isOverlong(result) && Glance.thrownIn(result) != null) {
+          thrown.put(seed, result);
+        }
+        return result;
+      }
+
+      @Override
+      public byte[] read(byte[] command) {
+        KeyedStore keyed = (KeyedStore) store;
+        readTimes.add(new String(keyed.key(), StandardCharsets.UTF_8), machine.trueNanos(), keyed.readMillis());
+        return super.read(command);
       }
     };
   }

@@ -277,9 +277,10 @@ final class Run implements Injector.Listener {
   }
 
   private void judgeWaits(List<Request> overdue) {
-    overdue.stream()
-        .filter(request -> !settling.mayHaveMetFullBacklog(request))
-        .forEach(request -> circumstances.judge(partitionOf(request.key()), request));
+    for (Request request : overdue) {
+      int partition = partitionOf(request.key());
+      circumstances.judge(partition, request, settling.putOffNanos(partition, request));
+    }
     if (!clients.areAllReady() && circumstances.hasOwedAll()) {
       watch.verdicts.broken("P4", -1, "a client that started late never got ready");
     }

@@ -1,5 +1,7 @@
 package dev.understudy.simulation;
 
+import java.util.List;
+import dev.understudy.simulation.check.MessageLedger;
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
@@ -27,7 +29,8 @@ final class Settling {
   private final @Nullable TimersOnce timers;
   final @Nullable EventReaders readers;
   private final @Nullable MessagesOnce messages;
-  private final Scenario scenario;
+  
+  private final int partitions;
   private final World world;
   private final Watch watch;
   private final Circumstances circumstances;
@@ -43,7 +46,8 @@ final class Settling {
       BoundService service,
       BooleanSupplier mustStop,
       BooleanSupplier wasDisturbed) {
-    scenario = options.scenario;
+    
+    partitions = options.scenario.fleet().partitions();
     this.world = world;
     this.watch = watch;
     this.circumstances = circumstances;
@@ -56,14 +60,14 @@ final class Settling {
     messages =
         latest.description().hasOutbox()
             ? watch.checkers.expectMessages(
-                Tuning.state(scenario.settings()).calls().backlogBytes(),
+                Tuning.state(options.scenario.settings()).calls().backlogBytes(),
                 call -> Narrator.describe(latest.description(), call))
             : null;
   }
 
   void run(Load load, Clients clients) {
     if (messages != null) {
-      awaitMessages(messages);
+      awaitMessages(messages.ledger);
     }
     clients.begin(LoadDriver::readBack);
     world.runUntil(() -> mustStop() || clients.areDone(), Run.OVERTIME);
@@ -113,7 +117,7 @@ final class Settling {
   }
 
   /** Those that were sent during the workload must arrive wherever both ends could commit. */
-  private void awaitMessages(MessagesOnce sent) {
+  private void awaitMessages(MessageLedger sent) {
     world.deliverKeyed();
     sent.closeAccounts();
     long endNanos = world.nanos() + LIMIT.toNanos();
@@ -123,25 +127,23 @@ final class Settling {
     }
     String missing = mustStop() ? null : sent.missing(circumstances::canCommit);
     if (!mustStop()) {
-      sent.compare();
+      sent.compare(watch.verdicts);
     }
     if (missing != null && wasAllOwed()) {
       watch.verdicts.broken(MessagesOnce.RULE, -1, missing);
     }
   }
 
-  /** A full backlog puts writes off for as long as its target is slow. */
-  boolean mayHaveMetFullBacklog(Request request) {
-    return messages != null
-        && wasDisturbed.getAsBoolean()
-        && messages.hasBeenFull(
-            Partitioning.partitionOf(request.key(), scenario.fleet().partitions()))
-        && service.description().method(request.op()).write();
+  /** When a full backlog may have put a request off, as it does for as long as its target is slow. */
+  List<Long> putOffNanos(int partition, Request request) {
+    return messages != null && service.description().method(request.op()).write()
+        ? messages.refusalNanos(partition)
+        : List.of();
   }
 
   /** A fault that lasts may keep an application's work from ever ending. */
   private boolean couldSettle() {
-    return IntStream.range(0, scenario.fleet().partitions()).allMatch(circumstances::canCommit)
+    return IntStream.range(0, partitions).allMatch(circumstances::canCommit)
         && wasAllOwed();
   }
 

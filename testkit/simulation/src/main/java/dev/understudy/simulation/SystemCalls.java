@@ -7,7 +7,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
-import dev.understudy.simulation.check.MessagesOnce;
+import dev.understudy.simulation.check.MessageLedger;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
@@ -70,9 +70,13 @@ final class SystemCalls {
         .toList();
   }
 
+  boolean wasUndone(Request write) {
+    return write.client() == NO_CLIENT && write.error() != null;
+  }
+
   boolean claim(Request write, KeyedStore model) {
     SystemCommand command = commandsById.get(write.id());
     // A message's claim needs the rows of other keys. MessagesOnce checks it.
-    return command == null || MessagesOnce.messageOf(command) != null || command.claim(model);
+    return command == null || MessageLedger.messageOf(command) != null || command.claim(model);
   }
 }

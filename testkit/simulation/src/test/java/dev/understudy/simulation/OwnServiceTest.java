@@ -1,5 +1,8 @@
 package dev.understudy.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.understudy.api.Timers;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -159,6 +162,41 @@ public class OwnServiceTest {
     @Override
     public long get(String name) {
       return clock.millis() - super.get(name);
+    }
+  }
+
+  /** Its reads ask the clock, and show what another key's write has left. */
+  public static class AgesInAField extends StampsInAField {
+    public AgesInAField(Store store, Clock clock) {
+      super(store, clock);
+    }
+
+    @Override
+    public long get(String name) {
+      return clock.millis() - super.get(name);
+    }
+  }
+
+  /** Its timers change the count and throw: all, or those that follow another key's write. */
+  public static class FailsLater extends StoredStamps {
+    private final Timers<Counters> timers;
+    private final boolean always;
+
+    public FailsLater(Store store, Clock clock, Timers<Counters> timers, @Setting(name = "always", orElse = "true") boolean always) {
+      super(store, clock);
+      this.timers = timers;
+      this.always = always;
+    }
+
+    @Override
+    public long add(String name, int amount) {
+      long before = super.add(name, amount);
+      if (amount != Integer.MIN_VALUE) {
+        timers.set("at " + before, clock.instant().plusMillis(100), it -> it.add(name, Integer.MIN_VALUE));
+      } else if (always || get(name.equals("u0") ? "u1" : "u0") != 0) {
+        throw new IllegalStateException("too late");
+      }
+      return before;
     }
   }
 
@@ -325,6 +363,26 @@ public class OwnServiceTest {
   @Test
   void aReadThatAsksTheTimeIsNotBlamed() {
     assertEquals("", run(Subject.of(AsksTheTimeInReads.class, Map.of(), null)).firstViolation());
+  }
+
+  @Test
+  void aReadThatAsksTheTimeIsStillChecked() {
+    String found = runInOnePartition(AgesInAField.class, Map.of(), 20);
+    assertTrue(found.contains("not linearizable"), found);
+  }
+
+  /** A busy key is checked in another way. */
+  @ParameterizedTest
+  @ValueSource(ints = {20, 600})
+  void aTimerMayThrowOnlyWhereTheModelDoes(int rate) {
+    assertEquals("", runInOnePartition(FailsLater.class, Map.of(), rate));
+    String found = runInOnePartition(FailsLater.class, Map.of("always", "false"), rate);
+    assertTrue(found.contains("not linearizable") && found.contains("too late"), found);
+  }
+
+  private static String runInOnePartition(Class<?> service, Map<String, String> settings, int rate) {
+    Scenario shared = Scenario.parse("[fleet]\npartitions = 1\n[workload]\nusers = 3\nduration = '1s'\nrate = " + rate);
+    return new Simulation(shared, Subject.of(service, settings, null), 1).run().firstViolation();
   }
 
   @Test

@@ -102,7 +102,7 @@ final class Instance {
     } else if (Dropped.is(result)) {
       throw new VersionGap(thrown.detail());
     }
-    throw new Invocation.Breach(Dropped.BY_EXCEPTION + thrown.getMessage());
+    throw new Invocation.Breach("threw the exception " + thrown.getMessage());
   }
 
   /** A call has ended, after reading so many bytes of rows. */

@@ -23,6 +23,15 @@ final class Outgoing {
   private List<Parcel.Message> messages = List.of();
   private int bytes;
 
+  /** Drops a write that would add to a backlog which has stood still. */
+  static final class Stuck extends Invocation.Breach {
+    private static final long serialVersionUID = 1;
+
+    Stuck(String what) {
+      super(what);
+    }
+  }
+
   void add(Parcel.Message message) {
     bytes += message.weightBytes();
     if (bytes > MOST_BYTES) {
@@ -41,10 +50,10 @@ final class Outgoing {
       Backlog full =
           new OutboxTable(store).addUnlessFull(sender.entry(), messages, partitions, fullBytes);
       if (full != null) {
-        String what = Dropped.BY_BACKLOG + full.target();
+        String what = "met a full backlog for partition " + full.target();
         throw Math.abs(sender.entry().wallMillis() - full.movedMillis()) < STUCK_MILLIS
             ? new StoreCall.Crowded(what)
-            : new Invocation.Breach(what + ", which is not taking messages");
+            : new Stuck(what + ", which is not taking messages");
       }
       messages = List.of();
       bytes = 0;

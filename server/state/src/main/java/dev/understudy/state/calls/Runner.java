@@ -171,6 +171,8 @@ final class Runner {
   Effect verdictOn(Request request, Throwable failure) {
     if (failure instanceof StoreCall.Crowded) {
       return NO_ROOM;
+    } else if (failure instanceof Outgoing.Stuck) {
+      return new Effect(Effect.Kind.RAN, Dropped.forBacklog(detailOf(request, Invocation.causeOf(failure))));
     }
     return request.handler() != null
             && (failure instanceof VersionGap
@@ -196,8 +198,11 @@ final class Runner {
   }
 
   Effect dropped(Request request, String cause) {
-    String changes = request.isWrite() ? "; it changed nothing" : "";
-    return new Effect(Effect.Kind.RAN, Dropped.result(methodOf(request) + " " + cause + changes));
+    return new Effect(Effect.Kind.RAN, Dropped.result(detailOf(request, cause)));
+  }
+
+  private String detailOf(Request request, String cause) {
+    return methodOf(request) + " " + cause + (request.isWrite() ? "; it changed nothing" : "");
   }
 
   /** Returns the entry of a write. If it ran, later calls see it. */

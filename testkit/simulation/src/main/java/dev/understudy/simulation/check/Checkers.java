@@ -264,7 +264,7 @@ public final class Checkers {
       events.onFirstApplied(partition, entry);
     }
     if (messages != null) {
-      messages.onFirstApplied(partition, entry);
+      messages.onFirstApplied(partition, entry, applied.nanos);
     }
     for (Execution each : applied.executed) {
       once.onExecuted(partition, entry, idDigestOf(each.write), each.resultDigest);

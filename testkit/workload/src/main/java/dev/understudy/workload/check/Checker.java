@@ -1,5 +1,6 @@
 package dev.understudy.workload.check;
 
+import dev.understudy.api.ServiceException;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Dropped;
@@ -168,6 +169,10 @@ public final class Checker {
     if (misbehaviour != null) {
       return misbehaviour;
     }
+    List<LoggedWrite> log = reruns.logOf(requests.get(0).key());
+    if (log != null && judge instanceof ModelJudge model) {
+      return model.judge(requests, log, invariants.allowsDroppedCalls());
+    }
     // The model runs the service at each step, so its search may take minutes to give up.
     boolean hintsComeFirst = judge instanceof ModelJudge && requests.size() > BUSY_KEY_REQUESTS;
     return hintsComeFirst && (isExplainedInOnePass(requests) || isOrderedWithHints(requests))
@@ -183,7 +188,7 @@ public final class Checker {
         return Finding.of("the service breaks a rule of the framework (" + error + ")", request);
       } else if (ModelJudge.wasDropped(request)
           && !invariants.allowsDroppedCalls()
-          && !String.valueOf(error).contains(Dropped.BY_BACKLOG)) {
+          && !String.valueOf(error).startsWith(ServiceException.DROPPED_FOR_BACKLOG + ":")) {
         return Finding.of("a call of the service was dropped (" + error + ")", request);
       }
     }

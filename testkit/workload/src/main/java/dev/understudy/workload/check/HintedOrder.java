@@ -26,44 +26,40 @@ final class HintedOrder {
    * at each step, which for a busy key that grows takes quadratic time.
    */
   static boolean explainsAll(List<Request> requests, Hints hints, Reruns reruns) {
-    BoundService service = reruns.versions().get(0);
-    ModelStore store = new ModelStore(requests.get(0).key());
-    StateMachine model = new HostedMachine(service.open(store), reruns.watcher());
+    KeyModel model = new KeyModel(reruns, requests.get(0).key());
     List<Request> openReads = new ArrayList<>();
     for (Request request : inOrder(requests, hints)) {
-      Signature method = service.description().method(request.op());
+      Signature method = model.methodOf(request);
       if (!method.write()) {
         if (request.answered()
             && !ModelJudge.wasDropped(request)
-            && !isAnswerOf(model, store, method, request)) {
+            && !model.explains(request)) {
           openReads.add(request);
         }
       } else if (tookEffect(request)) {
+        KeyModel runner = reruns.wasUndone(request) ? model.copy() : model;
         if (openReads.stream().anyMatch(read -> read.endNanos() < request.startNanos())
-            || !reruns.claim(request, store)) {
+            || !reruns.claim(request, runner.store)) {
           return false;
         }
-        byte[] result = run(model, method, request, reruns);
-        if (result == null
-            || (request.answered() && !isSame(request, answered(request, method, result)))) {
+        byte[] result = run(runner, method, request, reruns);
+        if (result == null || (request.answered() && !KeyModel.isAnswer(request, method, result))) {
           return false;
         }
         openReads.removeIf(
-            read -> isAnswerOf(model, store, service.description().method(read.op()), read));
+            model::explains);
       }
     }
     return openReads.isEmpty();
   }
 
   static List<Request> narrow(List<Request> requests, Hints hints, Reruns reruns) {
-    BoundService service = reruns.versions().get(0);
-    StateMachine model =
-        new HostedMachine(service.open(new ModelStore(requests.get(0).key())), reruns.watcher());
+    KeyModel model = new KeyModel(reruns, requests.get(0).key());
     List<Request> narrowed = new ArrayList<>(inOrder(requests, hints));
     for (int i = 0; i < narrowed.size(); i++) {
       Request request = narrowed.get(i);
-      Signature method = service.description().method(request.op());
-      if (method.write() && tookEffect(request)) {
+      Signature method = model.methodOf(request);
+      if (method.write() && tookEffect(request) && !reruns.wasUndone(request)) {
         byte[] result = run(model, method, request, reruns);
         if (result != null && !request.answered()) {
           narrowed.set(i, answered(request, method, result));
@@ -85,23 +81,10 @@ final class HintedOrder {
   }
 
   private static byte @Nullable [] run(
-      StateMachine model, Signature method, Request write, Reruns reruns) {
+      KeyModel model, Signature method, Request write, Reruns reruns) {
     Reruns.Inputs inputs =
         Objects.requireNonNullElse(reruns.inputsOf(write), ModelJudge.GUESSED_INPUTS);
-    return ModelJudge.unlessDropped(
-        () -> model.write(ModelJudge.command(method, write), inputs.wallMillis(), inputs.seed()));
-  }
-
-  private static boolean isAnswerOf(
-      StateMachine model, ModelStore store, Signature method, Request read) {
-    byte[] result = ModelJudge.unlessDropped(() -> model.read(ModelJudge.command(method, read)));
-    return store.takeAskedTheTime()
-        || (result != null && isSame(read, answered(read, method, result)));
-  }
-
-  private static boolean isSame(Request one, Request other) {
-    return Objects.equals(one.result(), other.result())
-        && Objects.equals(one.error(), other.error());
+    return model.write(ModelJudge.command(method, write), inputs);
   }
 
   private static Request answered(Request write, Signature method, byte[] result) {

@@ -1,5 +1,6 @@
 package dev.understudy.workload.check;
 
+import java.util.stream.LongStream;
 import dev.understudy.api.ServiceException;
 import dev.understudy.client.Outcome;
 import dev.understudy.service.BoundService;
@@ -36,13 +37,8 @@ final class ModelJudge implements Judge {
 
   private record Step(
       Request request, Signature method, byte[] command, Reruns.@Nullable Inputs inputs) {
-    boolean explains(byte[] result) {
-      try {
-        return Objects.equals(method.plainResult(result), request.result())
-            && request.error() == null;
-      } catch (ServiceException thrown) {
-        return Objects.equals(thrown.getMessage(), request.error());
-      }
+    boolean explains(byte @Nullable [] result) {
+      return KeyModel.isAnswer(request, method, result);
     }
   }
 
@@ -78,8 +74,7 @@ final class ModelJudge implements Judge {
     return method.encodePlain(arguments);
   }
 
-  @Override
-  public @Nullable Finding judge(List<Request> requests) {
+  private Trial trialOf(List<Request> requests) {
     List<Step> answered = new ArrayList<>();
     List<Step> unanswered = new ArrayList<>();
     for (Request request :
@@ -98,23 +93,48 @@ final class ModelJudge implements Judge {
                     method.write() ? reruns.inputsOf(request) : null));
       }
     }
+    return new Trial(requests.get(0).key(), answered, unanswered);
+  }
+
+  /** Tries only the order of the log. */
+  @Nullable Finding judge(List<Request> requests, List<LoggedWrite> log, boolean allowsDroppedCalls) {
+    KeyModel model = new KeyModel(reruns, requests.get(0).key());
+    Finding finding = new LoggedOrder(model, service.description(), requests, allowsDroppedCalls).judge(log);
+    if (finding == null) {
+      return null;
+    }
+    boolean isOfRead = finding.requests().stream().anyMatch(each -> !model.methodOf(each).write());
+    return isOfRead && model.hasReadTheClock
+        ? undecided(finding, "a read's time, which no log holds")
+        : explained(finding, trialOf(requests));
+  }
+
+  @Override
+  public @Nullable Finding judge(List<Request> requests) {
+    Trial trial = trialOf(requests);
+    List<Step> answered = trial.answered;
     Timeline timeline =
         new Timeline(
             answered.stream().mapToLong(step -> step.request.startNanos()).toArray(),
             answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
-    Trial trial = new Trial(requests.get(0).key(), answered, unanswered);
+    
     Run empty = new Run(trial, new Placed(timeline), new ModelStore(trial.key));
     empty.settle(hosted(service.open(empty.store)), 0);
     OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
     Finding finding =
         Finding.of(search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
     if (finding != null && service.description().hasOutbox() && !reruns.isComplete()) {
-      return undecided(finding, "a message, which only the emulator can give to the model");
+      return undecided(finding, "a message, which a history does not hold");
     } else if (finding != null && trial.usedContext && !reruns.isComplete()) {
       return undecided(
           finding,
-          "a timer, or a write's time or randomness, which only the emulator can give to the model");
-    } else if (finding != null && finding.certain() && varies(trial)) {
+          "a timer, or a call's time or randomness, which a history does not hold");
+    }
+    return explained(finding, trial);
+  }
+
+  private @Nullable Finding explained(@Nullable Finding finding, Trial trial) {
+    if (finding != null && finding.certain() && varies(trial)) {
       return undecided(
           finding,
           "the system's time or the service's own randomness, since the same calls come out differently when they run again. Take the given Clock or RandomGenerator, or return false from isOwnModel()");
@@ -259,6 +279,11 @@ final class ModelJudge implements Judge {
       if (result == null || (known && !write.explains(result))) {
         return null;
       }
+      boolean wasUndone = reruns.wasUndone(write.request);
+      if (wasUndone) {
+        run = new Run(trial, run.placed, store.copy());
+        run.heap = heap;
+      }
       run.guessed.or(guessed);
       if (known) {
         run.placed.add(number);
@@ -267,7 +292,7 @@ final class ModelJudge implements Judge {
       }
       run.writesHash = writesHash + scramble(known ? number : -2 - number);
       run.haste = haste + (known ? (double) write.request.endNanos() - deadline() : 1e10);
-      run.settle(machine, inputs.version());
+      run.settle(wasUndone ? run.open(inputs.version()) : machine, inputs.version());
       return run;
     }
 
@@ -292,12 +317,18 @@ final class ModelJudge implements Judge {
     private void placeReads(StateMachine machine) {
       for (int i = placed.next(0, deadline()); i >= 0; i = placed.next(i + 1, deadline())) {
         Step step = answered.get(i);
-        byte[] result =
-            step.method.write() ? null : unlessDropped(() -> machine.read(step.command));
-        if (store.takeAskedTheTime() || (result != null && step.explains(result))) {
+        if (!step.method.write()
+            && store.holdsAtSomeTime(
+                () -> timesOf(step.request),
+                () -> step.explains(unlessDropped(() -> machine.read(step.command))))) {
           placed.add(i);
         }
       }
+    }
+
+    private LongStream timesOf(Request read) {
+      trial.usedContext = true;
+      return reruns.timesOf(read);
     }
   }
 }

@@ -1,5 +1,8 @@
 package dev.understudy.workload.check;
 
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import dev.understudy.api.Rows;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Names;
@@ -17,6 +20,7 @@ final class ModelStore implements KeyedStore {
   private final TreeMap<byte[], TreeMap<byte[], byte[]>> groups = new TreeMap<>(Arrays::compare);
   private final String owner;
   private long hash;
+  private long readMillis;
   private boolean wasAskedTheTime;
 
   ModelStore(String key) {
@@ -61,14 +65,20 @@ final class ModelStore implements KeyedStore {
   @Override
   public long readMillis() {
     wasAskedTheTime = true;
-    return 0;
+    return readMillis;
   }
 
-  /** Whether a read has asked for its time, which no history holds, since this was last called. */
-  boolean takeAskedTheTime() {
-    boolean was = wasAskedTheTime;
+  /** Whether a read comes out right. If it asks the clock, it must do so at one of those times. */
+  boolean holdsAtSomeTime(Supplier<LongStream> times, BooleanSupplier read) {
     wasAskedTheTime = false;
-    return was;
+    boolean holds = holdsAt(0, read);
+    long[] known = wasAskedTheTime ? times.get().toArray() : new long[0];
+    return known.length == 0 ? holds : LongStream.of(known).anyMatch(each -> holdsAt(each, read));
+  }
+
+  private boolean holdsAt(long millis, BooleanSupplier read) {
+    readMillis = millis;
+    return read.getAsBoolean();
   }
 
   @Override

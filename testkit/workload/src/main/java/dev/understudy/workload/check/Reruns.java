@@ -1,5 +1,6 @@
 package dev.understudy.workload.check;
 
+import java.util.stream.LongStream;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.workload.history.Request;
@@ -7,8 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a model needs in order to run a write again, and a history does not hold. Only the emulator
- * knows it. It says nothing of the order of clients' writes, or of their results.
+ * What a model needs in order to run a write again, and a history does not hold. The emulator
+ * knows it, and a real cluster's logs hold it.
  */
 public interface Reruns {
   /**
@@ -35,6 +36,21 @@ public interface Reruns {
   /** Does to the model's rows what comes before a write, and returns whether they let it run. */
   default boolean claim(Request write, KeyedStore model) {
     return true;
+  }
+
+  /** Whether one of those has thrown, so that it changed nothing. */
+  default boolean wasUndone(Request write) {
+    return false;
+  }
+
+  /** What the clock may have shown a read, in milliseconds. Empty if that is not known. */
+  default LongStream timesOf(Request read) {
+    return LongStream.empty();
+  }
+
+  /** All of a key's writes in their logged order, or null. It takes the place of their inputs. */
+  default @Nullable List<LoggedWrite> logOf(String key) {
+    return null;
   }
 
   /** It hears of the model's calls. */

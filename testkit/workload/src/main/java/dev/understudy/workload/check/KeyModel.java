@@ -1,0 +1,71 @@
+package dev.understudy.workload.check;
+
+import dev.understudy.workload.history.Request;
+import dev.understudy.service.StateMachine;
+import dev.understudy.service.Signature;
+import dev.understudy.service.BoundService;
+import dev.understudy.api.ServiceException;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The service with one key's state, which takes that key's writes in one given order. */
+final class KeyModel {
+  final ModelStore store;
+
+  /** Whether some read has asked the clock. */
+  boolean hasReadTheClock;
+
+  private final Reruns reruns;
+  private final BoundService service;
+  private final StateMachine machine;
+
+  KeyModel(Reruns reruns, String key) {
+    this(reruns, new ModelStore(key));
+  }
+
+  private KeyModel(Reruns reruns, ModelStore store) {
+    this.reruns = reruns;
+    this.store = store;
+    service = reruns.versions().get(0);
+    machine = new HostedMachine(service.open(store), reruns.watcher());
+  }
+
+  Signature methodOf(Request request) {
+    return service.description().method(request.op());
+  }
+
+  /** The result, or null if a node would drop the call. */
+  byte @Nullable [] write(byte[] command, Reruns.Inputs inputs) {
+    return ModelJudge.unlessDropped(
+        () -> machine.write(command, inputs.wallMillis(), inputs.seed()));
+  }
+
+  KeyModel copy() {
+    KeyModel copy = new KeyModel(reruns, store.copy());
+    copy.machine.loadState(machine.saveState());
+    return copy;
+  }
+
+  /** Whether a read would get the same answer now. */
+  boolean explains(Request read) {
+    Signature method = methodOf(read);
+    byte[] command = ModelJudge.command(method, read);
+    return store.holdsAtSomeTime(
+        () -> {
+          hasReadTheClock = true;
+          return reruns.timesOf(read);
+        },
+        () -> isAnswer(read, method, ModelJudge.unlessDropped(() -> machine.read(command))));
+  }
+
+  /** Whether a result is what a request was answered with. */
+  static boolean isAnswer(Request request, Signature method, byte @Nullable [] result) {
+    try {
+      return result != null
+          && Objects.equals(method.plainResult(result), request.result())
+          && request.error() == null;
+    } catch (ServiceException thrown) {
+      return Objects.equals(thrown.getMessage(), request.error());
+    }
+  }
+}
