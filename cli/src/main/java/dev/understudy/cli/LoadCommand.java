@@ -1,6 +1,5 @@
 package dev.understudy.cli;
 
-import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.cluster.Cores;
 import dev.understudy.cli.load.ClusterWatch;
 import dev.understudy.cli.load.LoadRun;
@@ -86,7 +85,10 @@ final class LoadCommand implements Callable<Integer> {
                   cluster.clientSettings())) {
         // Each of several parts would have to read the logs of all.
         if (share.count() == 1) {
-          load.followLogs(cluster.managers(), cluster.security(Rights.OPERATOR), operations.status().partitions());
+          load.followLogs(
+              cluster.managers(),
+              cluster.security(Rights.OPERATOR),
+              operations.status().partitions());
         }
         load.claimUsers();
         load.preload();

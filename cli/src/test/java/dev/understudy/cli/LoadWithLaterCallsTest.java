@@ -44,18 +44,26 @@ class LoadWithLaterCallsTest {
   @TempDir private Path scratch;
 
   private Path compile(String kind, String echo) throws Exception {
-    return Run.compile(Files.createDirectory(scratch.resolve(echo)), SOURCE.replace("KIND", kind).replace("ECHO", echo));
+    return Run.compile(
+        Files.createDirectory(scratch.resolve(echo)),
+        SOURCE.replace("KIND", kind).replace("ECHO", echo));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"KeyState", "HeapState"})
-  void itPassesOnAUsedClusterAndFindsALaterCallThatDiffersFromTheModel(String kind) throws Exception {
+  void itPassesOnAUsedClusterAndFindsALaterCallThatDiffersFromTheModel(String kind)
+      throws Exception {
     Path hosted = compile(kind, "1");
-    Path scenario = Files.writeString(scratch.resolve("load.toml"), "workload = { users = 10, rate = 100, duration = '2s' }");
+    Path scenario =
+        Files.writeString(
+            scratch.resolve("load.toml"), "workload = { users = 10, rate = 100, duration = '2s' }");
     OneNode cluster = new OneNode(scratch, "cluster");
     try {
       cluster.up("--service=Impl", "--classpath", hosted);
-      String differing = cluster.run("load", scenario, "--service=Impl", "--classpath", compile(kind, "2")).exits(1);
+      String differing =
+          cluster
+              .run("load", scenario, "--service=Impl", "--classpath", compile(kind, "2"))
+              .exits(1);
       assertTrue(differing.contains("the logged order does not explain"), differing);
       cluster.run("load", scenario, "--service=Impl", "--classpath", hosted).exits(0);
     } finally {

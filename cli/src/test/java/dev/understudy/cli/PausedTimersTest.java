@@ -1,15 +1,15 @@
 package dev.understudy.cli;
 
-import dev.understudy.process.support.Waiting;
-import dev.understudy.cli.backup.Interruptions;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import static org.junit.jupiter.api.Assertions.assertTrue;
-import java.util.concurrent.Callable;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.understudy.cli.backup.Interruptions;
+import dev.understudy.process.support.Waiting;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -54,12 +54,18 @@ class PausedTimersTest {
     Instant end = Instant.now().plus(Duration.ofMinutes(2));
     while (!condition.call()) {
       assertTrue(Instant.now().isBefore(end));
- Waiting.millis(50);
+      Waiting.millis(50);
     }
   }
 
   private static void awaitPaused(OneNode cluster, int partitions) throws Exception {
-    await(() -> new ObjectMapper().readTree(cluster.run("status", "--json").exits(0)).get("timers_paused").asInt() == partitions);
+    await(
+        () ->
+            new ObjectMapper()
+                    .readTree(cluster.run("status", "--json").exits(0))
+                    .get("timers_paused")
+                    .asInt()
+                == partitions);
   }
 
   @Test
@@ -82,7 +88,10 @@ class PausedTimersTest {
       }
       source.down();
 
-      target.up("--service=Impl", "--classpath", classes).run("restore", "--from", backup, "--at", at).exits(0);
+      target
+          .up("--service=Impl", "--classpath", classes)
+          .run("restore", "--from", backup, "--at", at)
+          .exits(0);
       String kept = burnt(target, "kept");
       String snuffed = burnt(target, "snuffed");
       awaitPaused(target, 2);

@@ -1,6 +1,5 @@
 package dev.understudy.cli.drill;
 
-import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.cluster.ClusterFile;
 import dev.understudy.cli.cluster.ClusterLayout;
 import dev.understudy.cli.cluster.Cores;
@@ -119,7 +118,8 @@ public final class Drill {
                   cluster.security(Rights.CLIENT),
                   Limits.needsFaultyClients(scenario) ? injector::addClient : null,
                   ClientSettings.DEFAULTS)) {
-        load.followLogs(shape.managerAddresses(), cluster.security(Rights.OPERATOR), shape.partitions());
+        load.followLogs(
+            shape.managerAddresses(), cluster.security(Rights.OPERATOR), shape.partitions());
         load.preload();
         long startNanos = System.nanoTime();
         injector.start(startNanos + scenario.workload().warmupNanos(), watch);

@@ -1,39 +1,36 @@
 package dev.understudy.cli.load;
 
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import java.util.concurrent.CompletableFuture;
-import dev.understudy.runtime.Security;
 import dev.understudy.cli.support.Failure;
-import dev.understudy.state.machine.RestoreStep;
-import dev.understudy.state.machine.Position;
-import dev.understudy.state.reach.Primaries;
+import dev.understudy.client.RequestId;
+import dev.understudy.env.Address;
+import dev.understudy.process.support.Waiting;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.runtime.Halt;
-import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.RealEnvironment;
-import dev.understudy.process.support.Waiting;
-import dev.understudy.workload.history.Request;
-import dev.understudy.protocol.Partitioning;
-import dev.understudy.state.machine.PartitionMachine;
-import dev.understudy.client.RequestId;
-import dev.understudy.state.machine.SystemCommand;
-import dev.understudy.protocol.Effect;
-import dev.understudy.protocol.Write;
-import dev.understudy.state.archive.LogMessage;
-import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Entries;
-import dev.understudy.env.Address;
-import dev.understudy.simulation.check.Verdicts;
-import dev.understudy.workload.history.History;
-import dev.understudy.simulation.trace.Narrator;
-import dev.understudy.workload.check.LoggedWrite;
-import dev.understudy.simulation.check.MessageLedger;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
 import dev.understudy.service.BoundService;
-import dev.understudy.cli.backup.Partitions;
+import dev.understudy.simulation.check.MessageLedger;
+import dev.understudy.simulation.check.Verdicts;
+import dev.understudy.simulation.trace.Narrator;
+import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.reach.Primaries;
+import dev.understudy.state.reach.Whereabouts;
+import dev.understudy.workload.check.LoggedWrite;
 import dev.understudy.workload.check.Reruns;
+import dev.understudy.workload.history.History;
+import dev.understudy.workload.history.Request;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -43,8 +40,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -78,7 +78,8 @@ final class ClusterLog implements Reruns, LogTail.Listener {
   ClusterLog(List<Address> managers, Security operator, int partitions, BoundService service) {
     this.service = service;
     throughMillis = new long[partitions];
-    messages = new MessageLedger(partitions, call -> Narrator.describe(service.description(), call));
+    messages =
+        new MessageLedger(partitions, call -> Narrator.describe(service.description(), call));
     env = RealEnvironment.start(RuntimeOptions.client("log", operator, Halt::process));
     Switchboard switchboard = new Switchboard(env, 0, Member.NOBODY);
     primaries = env.call(() -> new Primaries(env, switchboard, managers, PATIENCE)).join();
@@ -88,8 +89,19 @@ final class ClusterLog implements Reruns, LogTail.Listener {
 
   private Position endOf(int partition) {
     CompletableFuture<Supplier<byte[]>> standing = new CompletableFuture<>();
-    Consumer<String> failed = reason -> standing.complete(() -> { throw new Failure(reason); });
-    env.execute(() -> primaries.read(partition, RestoreStep.bare(0, 0, false), result -> standing.complete(() -> result), failed));
+    Consumer<String> failed =
+        reason ->
+            standing.complete(
+                () -> {
+                  throw new Failure(reason);
+                });
+    env.execute(
+        () ->
+            primaries.read(
+                partition,
+                RestoreStep.bare(0, 0, false),
+                result -> standing.complete(() -> result),
+                failed));
     return RestoreStep.Standing.CODEC.fromBytes(standing.join().get()).position();
   }
 
@@ -111,9 +123,11 @@ final class ClusterLog implements Reruns, LogTail.Listener {
     env.close();
     Verdicts verdicts = new Verdicts(() -> 0);
     messages.compare(verdicts);
-    String wrong = verdicts.isClean() ? messages.missing(any -> true) : verdicts.violations().get(0).text();
+    String wrong =
+        verdicts.isClean() ? messages.missing(any -> true) : verdicts.violations().get(0).text();
     if (!lost.isEmpty()) {
-      System.err.println("Note: the logs of " + lost.size() + " partitions could not be followed to the end.");
+      System.err.println(
+          "Note: the logs of " + lost.size() + " partitions could not be followed to the end.");
     }
     return wrong == null ? List.of() : List.of("M1 " + wrong);
   }
@@ -131,7 +145,9 @@ final class ClusterLog implements Reruns, LogTail.Listener {
   }
 
   private void await(BooleanSupplier condition) {
-    for (long end = System.nanoTime() + PATIENCE.toNanos(); System.nanoTime() < end; Waiting.millis(100)) {
+    for (long end = System.nanoTime() + PATIENCE.toNanos();
+        System.nanoTime() < end;
+        Waiting.millis(100)) {
       synchronized (this) {
         if (condition.getAsBoolean()) {
           return;
@@ -204,7 +220,9 @@ final class ClusterLog implements Reruns, LogTail.Listener {
 
   @Override
   public @Nullable List<LoggedWrite> logOf(String key) {
-    return lost.contains(Partitioning.partitionOf(key, throughMillis.length)) ? null : byKey.getOrDefault(key, List.of());
+    return lost.contains(Partitioning.partitionOf(key, throughMillis.length))
+        ? null
+        : byKey.getOrDefault(key, List.of());
   }
 
   @Override

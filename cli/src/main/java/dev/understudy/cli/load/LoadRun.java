@@ -1,9 +1,5 @@
 package dev.understudy.cli.load;
 
-import java.time.Duration;
-import java.util.function.Function;
-import dev.understudy.cli.backup.Partitions;
-import dev.understudy.service.BoundService;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProgressLine;
@@ -18,6 +14,7 @@ import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.faults.Conditions;
 import dev.understudy.runtime.faults.FaultyEnvironment;
+import dev.understudy.service.BoundService;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Services;
 import dev.understudy.workload.load.Load;
@@ -92,10 +89,7 @@ public final class LoadRun implements AutoCloseable {
           "the cluster hosts " + hosted.name() + ": name its class with --service and --classpath");
     }
     service = Services.bind(source.implementation(), hosted.settingValues());
-    load = new Load(scenario, service,
-            source.workload(),
-            part,
-            seed);
+    load = new Load(scenario, service, source.workload(), part, seed);
     for (int index = 1; index < load.clients(); index++) {
       seats.add(seat(index, managers, security, faulty));
     }

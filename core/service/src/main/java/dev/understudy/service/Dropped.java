@@ -13,13 +13,9 @@ public final class Dropped {
           new IllegalStateException(
               "the result is too long: the limit is " + Write.MAX_COMMAND_BYTES + " bytes"));
 
-  
-
   /** Why a write is dropped that would make its partition larger on a nearly full disk. */
   public static final String NO_SPACE =
       "would take more space, and a disk of its partition is nearly full";
-
-  
 
   private static final byte[] ANY = result("");
   private static final byte[] ANY_FOR_BACKLOG = forBacklog("");

@@ -91,7 +91,9 @@ final class Circumstances implements Conditions {
             .filter(each -> each.client == request.client())
             .filter(each -> each.partition == partition || each.partition == EVERY_PARTITION)
             .map(Hindrance::nanos);
-    checkers.backInTime().judge(partition, request, Stream.concat(hindered, putOffNanos.stream()).sorted().toList());
+    checkers
+        .backInTime()
+        .judge(partition, request, Stream.concat(hindered, putOffNanos.stream()).sorted().toList());
   }
 
   /** Whether every client has been owed every answer for the last 15 s. */

@@ -1,7 +1,5 @@
 package dev.understudy.simulation;
 
-import java.nio.charset.StandardCharsets;
-import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.api.Store;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
@@ -14,12 +12,12 @@ import dev.understudy.service.Dropped;
 import dev.understudy.service.ForwardingMachine;
 import dev.understudy.service.Glance;
 import dev.understudy.service.KeyedStore;
-import dev.understudy.service.Misuse;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
 import dev.understudy.service.WrappedService;
 import dev.understudy.simulation.check.SystemWrites;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.workload.check.HostedMachine;
 import dev.understudy.workload.check.Reruns;
@@ -28,6 +26,7 @@ import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.ScenarioException;
 import dev.understudy.workload.scenario.Target;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -118,7 +117,8 @@ final class Deployment implements Reruns {
 
   private Service hosted(int version, Machine machine) {
     Service code = versions.get(version);
-    Service watched = records ? new WrappedService(code, store -> recorded(version, store, machine)) : code;
+    Service watched =
+        records ? new WrappedService(code, store -> recorded(version, store, machine)) : code;
     return misbehaves ? Misbehaving.of(watched) : watched;
   }
 
@@ -233,7 +233,10 @@ final class Deployment implements Reruns {
       @Override
       public byte[] read(byte[] command) {
         KeyedStore keyed = (KeyedStore) store;
-        readTimes.add(new String(keyed.key(), StandardCharsets.UTF_8), machine.trueNanos(), keyed.readMillis());
+        readTimes.add(
+            new String(keyed.key(), StandardCharsets.UTF_8),
+            machine.trueNanos(),
+            keyed.readMillis());
         return super.read(command);
       }
     };

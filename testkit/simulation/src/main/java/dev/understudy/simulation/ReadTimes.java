@@ -10,7 +10,9 @@ import java.util.stream.LongStream;
 final class ReadTimes {
   private final NavigableSet<Shown> all =
       new ConcurrentSkipListSet<>(
-          Comparator.comparing(Shown::key).thenComparingLong(Shown::trueNanos).thenComparingLong(Shown::millis));
+          Comparator.comparing(Shown::key)
+              .thenComparingLong(Shown::trueNanos)
+              .thenComparingLong(Shown::millis));
 
   private record Shown(String key, long trueNanos, long millis) {}
 
@@ -20,9 +22,12 @@ final class ReadTimes {
 
   /** A read has no id, so these are the times of all of its key's that ran while it was open. */
   LongStream of(Request read) {
-    return all.subSet(
+    return all
+        .subSet(
             new Shown(read.key(), read.startNanos(), Long.MIN_VALUE),
             new Shown(read.key(), read.endNanos(), Long.MAX_VALUE))
-        .stream().mapToLong(Shown::millis).distinct();
+        .stream()
+        .mapToLong(Shown::millis)
+        .distinct();
   }
 }

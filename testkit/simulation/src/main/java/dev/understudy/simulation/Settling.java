@@ -1,20 +1,18 @@
 package dev.understudy.simulation;
 
-import java.util.List;
-import dev.understudy.simulation.check.MessageLedger;
 import dev.understudy.emulator.World;
-import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
 import dev.understudy.settings.Tuning;
 import dev.understudy.simulation.check.EventsInOrder;
+import dev.understudy.simulation.check.MessageLedger;
 import dev.understudy.simulation.check.MessagesOnce;
 import dev.understudy.simulation.check.TimersOnce;
 import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.load.Load;
 import dev.understudy.workload.load.LoadDriver;
-import dev.understudy.workload.scenario.Scenario;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -29,7 +27,7 @@ final class Settling {
   private final @Nullable TimersOnce timers;
   final @Nullable EventReaders readers;
   private final @Nullable MessagesOnce messages;
-  
+
   private final int partitions;
   private final World world;
   private final Watch watch;
@@ -46,7 +44,7 @@ final class Settling {
       BoundService service,
       BooleanSupplier mustStop,
       BooleanSupplier wasDisturbed) {
-    
+
     partitions = options.scenario.fleet().partitions();
     this.world = world;
     this.watch = watch;
@@ -134,7 +132,9 @@ final class Settling {
     }
   }
 
-  /** When a full backlog may have put a request off, as it does for as long as its target is slow. */
+  /**
+   * When a full backlog may have put a request off, as it does for as long as its target is slow.
+   */
   List<Long> putOffNanos(int partition, Request request) {
     return messages != null && service.description().method(request.op()).write()
         ? messages.refusalNanos(partition)
@@ -143,8 +143,7 @@ final class Settling {
 
   /** A fault that lasts may keep an application's work from ever ending. */
   private boolean couldSettle() {
-    return IntStream.range(0, partitions).allMatch(circumstances::canCommit)
-        && wasAllOwed();
+    return IntStream.range(0, partitions).allMatch(circumstances::canCommit) && wasAllOwed();
   }
 
   private boolean wasAllOwed() {

@@ -1,8 +1,5 @@
 package dev.understudy.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.understudy.api.Timers;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,6 +11,7 @@ import dev.understudy.api.Read;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
+import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
 import dev.understudy.simulation.explore.Explorer;
 import dev.understudy.simulation.junit.Trial;
@@ -29,6 +27,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A service that is not the inbox, as a user would test it. */
 public class OwnServiceTest {
@@ -182,7 +182,11 @@ public class OwnServiceTest {
     private final Timers<Counters> timers;
     private final boolean always;
 
-    public FailsLater(Store store, Clock clock, Timers<Counters> timers, @Setting(name = "always", orElse = "true") boolean always) {
+    public FailsLater(
+        Store store,
+        Clock clock,
+        Timers<Counters> timers,
+        @Setting(name = "always", orElse = "true") boolean always) {
       super(store, clock);
       this.timers = timers;
       this.always = always;
@@ -192,7 +196,8 @@ public class OwnServiceTest {
     public long add(String name, int amount) {
       long before = super.add(name, amount);
       if (amount != Integer.MIN_VALUE) {
-        timers.set("at " + before, clock.instant().plusMillis(100), it -> it.add(name, Integer.MIN_VALUE));
+        timers.set(
+            "at " + before, clock.instant().plusMillis(100), it -> it.add(name, Integer.MIN_VALUE));
       } else if (always || get(name.equals("u0") ? "u1" : "u0") != 0) {
         throw new IllegalStateException("too late");
       }
@@ -380,8 +385,11 @@ public class OwnServiceTest {
     assertTrue(found.contains("not linearizable") && found.contains("too late"), found);
   }
 
-  private static String runInOnePartition(Class<?> service, Map<String, String> settings, int rate) {
-    Scenario shared = Scenario.parse("[fleet]\npartitions = 1\n[workload]\nusers = 3\nduration = '1s'\nrate = " + rate);
+  private static String runInOnePartition(
+      Class<?> service, Map<String, String> settings, int rate) {
+    Scenario shared =
+        Scenario.parse(
+            "[fleet]\npartitions = 1\n[workload]\nusers = 3\nduration = '1s'\nrate = " + rate);
     return new Simulation(shared, Subject.of(service, settings, null), 1).run().firstViolation();
   }
 

@@ -1,7 +1,6 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.SystemRows;
 import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;

@@ -172,7 +172,8 @@ final class Runner {
     if (failure instanceof StoreCall.Crowded) {
       return NO_ROOM;
     } else if (failure instanceof Outgoing.Stuck) {
-      return new Effect(Effect.Kind.RAN, Dropped.forBacklog(detailOf(request, Invocation.causeOf(failure))));
+      return new Effect(
+          Effect.Kind.RAN, Dropped.forBacklog(detailOf(request, Invocation.causeOf(failure))));
     }
     return request.handler() != null
             && (failure instanceof VersionGap

@@ -1,9 +1,7 @@
 package dev.understudy.simulation.check;
 
-import java.util.function.Predicate;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Partitioning;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.KeptMessage;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.state.machine.Deliver;
@@ -15,15 +13,13 @@ import dev.understudy.state.mail.Parcel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,7 +160,9 @@ public final class MessageLedger {
   }
 
   private boolean isWhole(Pair pair) {
-    return isJudged.test(pair.from) && !followerOf(pair.from).hasForked && !followerOf(pair.to).hasForked;
+    return isJudged.test(pair.from)
+        && !followerOf(pair.from).hasForked
+        && !followerOf(pair.to).hasForked;
   }
 
   private Followed followerOf(String key) {

@@ -2,28 +2,17 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.Dropped;
-import dev.understudy.service.KeptMessage;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.state.machine.Deliver;
-import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +79,10 @@ public final class MessagesOnce {
           }
         });
     boolean isFull = !backlogs.full.isEmpty();
-    if (!isFull && ofClients.stream().anyMatch(each -> Dropped.isForBacklog(each.result()) && each.kind() == Effect.Kind.RAN)) {
+    if (!isFull
+        && ofClients.stream()
+            .anyMatch(
+                each -> Dropped.isForBacklog(each.result()) && each.kind() == Effect.Kind.RAN)) {
       object(partition, entry, "blames a backlog, and none is full");
     } else if (isFull && ofClients.stream().anyMatch(each -> each.kind() == Effect.Kind.REFUSED)) {
       backlogs.refusalNanos.add(nanos);

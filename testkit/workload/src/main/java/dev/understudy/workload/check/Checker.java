@@ -3,7 +3,6 @@ package dev.understudy.workload.check;
 import dev.understudy.api.ServiceException;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Services;

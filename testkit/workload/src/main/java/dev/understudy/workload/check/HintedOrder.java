@@ -2,9 +2,7 @@ package dev.understudy.workload.check;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.client.Outcome;
-import dev.understudy.service.BoundService;
 import dev.understudy.service.Signature;
-import dev.understudy.service.StateMachine;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -31,9 +29,7 @@ final class HintedOrder {
     for (Request request : inOrder(requests, hints)) {
       Signature method = model.methodOf(request);
       if (!method.write()) {
-        if (request.answered()
-            && !ModelJudge.wasDropped(request)
-            && !model.explains(request)) {
+        if (request.answered() && !ModelJudge.wasDropped(request) && !model.explains(request)) {
           openReads.add(request);
         }
       } else if (tookEffect(request)) {
@@ -46,8 +42,7 @@ final class HintedOrder {
         if (result == null || (request.answered() && !KeyModel.isAnswer(request, method, result))) {
           return false;
         }
-        openReads.removeIf(
-            model::explains);
+        openReads.removeIf(model::explains);
       }
     }
     return openReads.isEmpty();

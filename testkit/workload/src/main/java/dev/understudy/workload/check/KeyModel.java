@@ -1,10 +1,10 @@
 package dev.understudy.workload.check;
 
-import dev.understudy.workload.history.Request;
-import dev.understudy.service.StateMachine;
-import dev.understudy.service.Signature;
-import dev.understudy.service.BoundService;
 import dev.understudy.api.ServiceException;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Signature;
+import dev.understudy.service.StateMachine;
+import dev.understudy.workload.history.Request;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package dev.understudy.workload.check;
 
 import dev.understudy.client.Outcome;
-import dev.understudy.service.Glance;
+import dev.understudy.client.RequestId;
 import dev.understudy.service.Dropped;
-import dev.understudy.workload.history.Request;
+import dev.understudy.service.Glance;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
-import dev.understudy.client.RequestId;
+import dev.understudy.workload.history.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * believed: each write must fit its caller's times, and the model must give every answer itself.
  */
 final class LoggedOrder {
-  private static final String UNEXPLAINED = "P2 not linearizable: the logged order does not explain this answer";
+  private static final String UNEXPLAINED =
+      "P2 not linearizable: the logged order does not explain this answer";
 
   private final KeyModel model;
   private final String key;
@@ -44,7 +45,8 @@ final class LoggedOrder {
     this.schema = schema;
     this.allowsDroppedCalls = allowsDroppedCalls;
     key = requests.get(0).key();
-    for (Request each : requests.stream().sorted(Comparator.comparingLong(Request::startNanos)).toList()) {
+    for (Request each :
+        requests.stream().sorted(Comparator.comparingLong(Request::startNanos)).toList()) {
       if (model.methodOf(each).write()) {
         RequestId id = RequestId.parse(each.id());
         writes.put(new RequestId(id.client(), id.sequence(), 0), each);

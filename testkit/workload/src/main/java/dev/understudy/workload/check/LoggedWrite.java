@@ -1,7 +1,7 @@
 package dev.understudy.workload.check;
 
-import dev.understudy.service.KeyedStore;
 import dev.understudy.client.RequestId;
+import dev.understudy.service.KeyedStore;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -12,4 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param claim as {@link Reruns#claim}
  */
 public record LoggedWrite(
-    @Nullable RequestId id, byte[] command, Reruns.Inputs inputs, byte[] result, Predicate<KeyedStore> claim) {}
+    @Nullable RequestId id,
+    byte[] command,
+    Reruns.Inputs inputs,
+    byte[] result,
+    Predicate<KeyedStore> claim) {}

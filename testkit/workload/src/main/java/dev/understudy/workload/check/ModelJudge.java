@@ -1,6 +1,5 @@
 package dev.understudy.workload.check;
 
-import java.util.stream.LongStream;
 import dev.understudy.api.ServiceException;
 import dev.understudy.client.Outcome;
 import dev.understudy.service.BoundService;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,9 +97,11 @@ final class ModelJudge implements Judge {
   }
 
   /** Tries only the order of the log. */
-  @Nullable Finding judge(List<Request> requests, List<LoggedWrite> log, boolean allowsDroppedCalls) {
+  @Nullable Finding judge(
+      List<Request> requests, List<LoggedWrite> log, boolean allowsDroppedCalls) {
     KeyModel model = new KeyModel(reruns, requests.get(0).key());
-    Finding finding = new LoggedOrder(model, service.description(), requests, allowsDroppedCalls).judge(log);
+    Finding finding =
+        new LoggedOrder(model, service.description(), requests, allowsDroppedCalls).judge(log);
     if (finding == null) {
       return null;
     }
@@ -117,7 +119,7 @@ final class ModelJudge implements Judge {
         new Timeline(
             answered.stream().mapToLong(step -> step.request.startNanos()).toArray(),
             answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
-    
+
     Run empty = new Run(trial, new Placed(timeline), new ModelStore(trial.key));
     empty.settle(hosted(service.open(empty.store)), 0);
     OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
@@ -127,8 +129,7 @@ final class ModelJudge implements Judge {
       return undecided(finding, "a message, which a history does not hold");
     } else if (finding != null && trial.usedContext && !reruns.isComplete()) {
       return undecided(
-          finding,
-          "a timer, or a call's time or randomness, which a history does not hold");
+          finding, "a timer, or a call's time or randomness, which a history does not hold");
     }
     return explained(finding, trial);
   }

@@ -1,8 +1,5 @@
 package dev.understudy.workload.check;
 
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
-import java.util.stream.LongStream;
 import dev.understudy.api.Rows;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Names;
@@ -13,6 +10,9 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A store on the heap that is cheap to copy, for trying out orders of one key's writes. */

@@ -1,15 +1,15 @@
 package dev.understudy.workload.check;
 
-import java.util.stream.LongStream;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.workload.history.Request;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a model needs in order to run a write again, and a history does not hold. The emulator
- * knows it, and a real cluster's logs hold it.
+ * What a model needs in order to run a write again, and a history does not hold. The emulator knows
+ * it, and a real cluster's logs hold it.
  */
 public interface Reruns {
   /**
