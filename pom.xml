@@ -172,7 +172,8 @@
         <surefire.excludes>
           **/cli/**, **/gateway/**, **/runtime/**, **/rocks/**, **/*$*,
           **/*Fuzz*, **/Many*, **/*ScenariosTest, **/ModelTest, **/RandomFaultTest, **/ExplorationTest,
-          **/OwnServiceTest, **/InboxJudgeTest, **/SaturationTest, **/LoadBalanceTest
+          **/OwnServiceTest, **/InboxJudgeTest, **/SaturationTest, **/LoadBalanceTest,
+          **/SecondFaultTest
         </surefire.excludes>
       </properties>
     </profile>

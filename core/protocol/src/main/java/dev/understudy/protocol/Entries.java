@@ -3,6 +3,7 @@ package dev.understudy.protocol;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -35,6 +36,24 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
         entries.get(next++).encode(out);
       }
       runs.add(new Entries(first.term(), first.index(), next - start, out.toBytes()));
+    }
+    return runs;
+  }
+
+  /** Joins consecutive runs as far as their terms and sizes allow. */
+  public static List<Entries> joined(List<Entries> parts) {
+    List<Entries> runs = new ArrayList<>(1);
+    for (int next = 0; next < parts.size(); ) {
+      Entries first = parts.get(next);
+      int start = next;
+      int length = 0;
+      while (next < parts.size() && parts.get(next).term == first.term && length < FULL_BYTES) {
+        length += parts.get(next++).bytes.length;
+      }
+      ByteBuffer all = ByteBuffer.allocate(length);
+      parts.subList(start, next).forEach(part -> all.put(part.bytes));
+      int count = (int) (parts.get(next - 1).lastIndex() - first.firstIndex + 1);
+      runs.add(new Entries(first.term, first.firstIndex, count, all.array()));
     }
     return runs;
   }

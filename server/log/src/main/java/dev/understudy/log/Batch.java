@@ -204,7 +204,7 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
       switch (in.getByte()) {
         case ENTRIES -> {
           Section section = Section.parse(in);
-          action.accept(section.partition(), section.entries(bytes));
+          action.accept(section.partition(), List.of(section.run(bytes).decode()));
         }
         case SHAPE -> {
           in.getVarInt();

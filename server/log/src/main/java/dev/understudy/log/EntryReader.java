@@ -1,5 +1,7 @@
 package dev.understudy.log;
 
+import static dev.understudy.log.PartitionLog.NO_PLACE;
+
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
@@ -9,6 +11,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,14 +51,17 @@ final class EntryReader {
   private int openReads;
   private @Nullable IOException failure;
 
+  /** Its address is where its first entry lay when it was queued. */
   private record Request(
-      Partition partition, long fromIndex, int maxBytes, Consumer<List<Entry>> then) {
-    boolean needsDisk() {
-      return fromIndex > partition.baseIndex() && fromIndex < partition.firstCachedIndex();
-    }
-
-    long address() {
-      return partition.sections().address(partition.sections().slotOf(fromIndex));
+      Partition partition,
+      long fromIndex,
+      int maxBytes,
+      long endAddress,
+      Consumer<List<Entries>> then,
+      long address) {
+    Request located() {
+      return new Request(
+          partition, fromIndex, maxBytes, endAddress, then, partition.placeOf(fromIndex));
     }
   }
 
@@ -68,7 +74,7 @@ final class EntryReader {
     final int length;
 
     /** Null until read, and if damaged. */
-    @Nullable List<Entry> entries;
+    @Nullable Entries entries;
 
     Piece(Partition owner, int slot, long fromIndex) {
       SectionIndex index = owner.sections();
@@ -86,14 +92,10 @@ final class EntryReader {
     this.log = log;
   }
 
-  void read(Partition partition, long fromIndex, int maxBytes, Consumer<List<Entry>> then) {
+  void read(
+      Partition partition, long fromIndex, int maxBytes, long end, Consumer<List<Entries>> then) {
     int limit = log.env.rarely("log: a short read") ? 1 : Math.max(1, maxBytes);
-    Request request = new Request(partition, fromIndex, limit, then);
-    if (request.needsDisk()) {
-      enqueue(request);
-    } else {
-      log.env.atEndOfTurn(() -> answerFromMemory(request));
-    }
+    enqueue(new Request(partition, fromIndex, limit, end, then, partition.placeOf(fromIndex)));
   }
 
   /** Runs a task once the reads that have begun are over, so that it may reuse their files. */
@@ -106,6 +108,10 @@ final class EntryReader {
   }
 
   private void enqueue(Request request) {
+    if (request.address == NO_PLACE) {
+      log.env.atEndOfTurn(() -> answerFromMemory(request.located()));
+      return;
+    }
     waiting.add(request);
     if (!busy) {
       busy = true;
@@ -114,52 +120,51 @@ final class EntryReader {
   }
 
   private void answerFromMemory(Request request) {
-    if (request.needsDisk()) {
+    if (request.address != NO_PLACE) {
       enqueue(request);
       return;
     }
-    List<Entry> entries = new ArrayList<>();
+    List<Entries> runs = new ArrayList<>();
     long bytes = 0;
     long next = request.fromIndex;
     Entries run = request.partition.cached(next);
     for (; run != null && bytes < request.maxBytes; run = request.partition.cached(next)) {
+      long first = next;
       for (Decoder in = run.at(next); in.remaining() > 0 && bytes < request.maxBytes; next++) {
-        Entry entry = Entry.view(in);
-        entries.add(entry);
-        bytes += entry.weightBytes();
+        bytes += Entry.view(in).weightBytes();
       }
+      runs.add(run.from(first).through(next - 1));
     }
-    request.then.accept(entries);
+    request.then.accept(Entries.joined(runs));
   }
 
   private void startRound() {
-    List<Request> candidates = new ArrayList<>();
-    for (Request request : waiting) {
-      if (request.needsDisk()) {
-        candidates.add(request);
-      } else {
-        log.env.atEndOfTurn(() -> answerFromMemory(request));
-      }
-    }
-    waiting = new ArrayList<>();
-    if (candidates.isEmpty()) {
-      busy = false;
-      return;
-    }
-    long start =
-        ++rounds % FAIR_ROUND == 0
-            ? candidates.get(0).address()
-            : candidates.stream().mapToLong(Request::address).min().orElseThrow();
     List<Job> jobs = new ArrayList<>();
-    for (Request request : candidates) {
-      long address = request.address();
-      if (address >= start && address < start + WINDOW_BYTES) {
-        jobs.add(plan(request, start + WINDOW_BYTES));
-      } else {
-        waiting.add(request);
+    while (jobs.isEmpty() && !waiting.isEmpty()) {
+      List<Request> candidates = waiting;
+      waiting = new ArrayList<>();
+      Request first =
+          ++rounds % FAIR_ROUND == 0
+              ? candidates.get(0)
+              : Collections.min(candidates, Comparator.comparingLong(Request::address));
+      for (Request request : candidates) {
+        if (!sharesARound(request, first)) {
+          waiting.add(request);
+        } else if (request.partition.placeOf(request.fromIndex) == request.address) {
+          jobs.add(plan(request, first.address + WINDOW_BYTES));
+        } else {
+          enqueue(request.located());
+        }
       }
     }
+    busy = !jobs.isEmpty();
     fetch(jobs);
+  }
+
+  private static boolean sharesARound(Request request, Request first) {
+    return request.endAddress == NO_PLACE
+        ? request.address >= first.address && request.address < first.address + WINDOW_BYTES
+        : request.endAddress == first.endAddress;
   }
 
   private static Job plan(Request request, long windowEnd) {
@@ -175,7 +180,9 @@ final class EntryReader {
     } while (slot < index.size()
         && index.firstIndex(slot) < cachedFrom
         && bytes < request.maxBytes
-        && (index.address(slot) < windowEnd || pieces.size() < LEAST_SECTIONS));
+        && (request.endAddress == NO_PLACE
+            ? index.address(slot) < windowEnd || pieces.size() < LEAST_SECTIONS
+            : index.address(slot) < request.endAddress));
     return new Job(request, partition.cuts, pieces);
   }
 
@@ -232,7 +239,7 @@ final class EntryReader {
         });
   }
 
-  private static @Nullable List<Entry> decode(Piece piece, byte[] bytes, int offset) {
+  private static @Nullable Entries decode(Piece piece, byte[] bytes, int offset) {
     if (offset + piece.length > bytes.length) {
       return null;
     }
@@ -243,8 +250,7 @@ final class EntryReader {
           || section.lastIndex() < piece.last) {
         return null;
       }
-      int from = (int) (piece.first - section.firstIndex());
-      return section.entries(bytes).subList(from, from + (int) (piece.last - piece.first + 1));
+      return section.run(bytes).from(piece.first).through(piece.last);
     } catch (MalformedException damaged) {
       return null;
     }
@@ -283,7 +289,7 @@ final class EntryReader {
       waiting.add(job.request);
       return;
     }
-    List<Entry> entries = new ArrayList<>();
+    List<Entries> entries = new ArrayList<>();
     for (Piece piece : job.pieces) {
       if (piece.entries == null && partition.awaitsCheckpointPast(piece.last)) {
         log.env.schedule(SharedLog.RETRY_NANOS, () -> enqueue(job.request));
@@ -292,13 +298,13 @@ final class EntryReader {
         onDamage(partition, piece);
         break;
       }
-      entries.addAll(piece.entries);
+      entries.add(piece.entries);
     }
     // Damage further on may have made the listener cut the log, or raised its base.
-    entries.removeIf(entry -> !partition.holds(entry));
-    boolean starts = !entries.isEmpty() && entries.get(0).index() == job.request.fromIndex;
+    entries.removeIf(run -> !partition.holds(run));
+    boolean starts = !entries.isEmpty() && entries.get(0).firstIndex() == job.request.fromIndex;
     if (starts) {
-      job.request.then.accept(entries);
+      job.request.then.accept(Entries.joined(entries));
     } else {
       waiting.add(job.request);
     }

@@ -234,11 +234,27 @@ final class Partition implements PartitionLog {
 
   @Override
   public void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then) {
+    readRuns(
+        fromIndex,
+        maxBytes,
+        NO_PLACE,
+        runs -> then.accept(runs.stream().flatMap(run -> Arrays.stream(run.decode())).toList()));
+  }
+
+  @Override
+  public long placeOf(long index) {
+    return index > baseIndex() && index < firstCachedIndex()
+        ? sections().address(sections().slotOf(index))
+        : NO_PLACE;
+  }
+
+  @Override
+  public void readRuns(long fromIndex, int maxBytes, long endPlace, Consumer<List<Entries>> then) {
     if (fromIndex <= unreadIndex) {
       // Whoever asks will ask again at once.
       log.env.schedule(SharedLog.RETRY_NANOS, () -> then.accept(List.of()));
     } else {
-      log.reader.read(this, fromIndex, maxBytes, then);
+      log.reader.read(this, fromIndex, maxBytes, endPlace, then);
     }
   }
 
@@ -363,6 +379,10 @@ final class Partition implements PartitionLog {
 
   boolean holds(Entry entry) {
     return shape.holds(entry.index(), entry.term());
+  }
+
+  boolean holds(Entries run) {
+    return shape.holds(run.firstIndex(), run.term()) && shape.holds(run.lastIndex(), run.term());
   }
 
   boolean hasEntries() {

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * with the next group sync. A crash keeps a prefix of the changes.
  */
 public interface PartitionLog {
+  long NO_PLACE = -1;
+
   /** The last position that is no longer held. It rises when old segments are dropped. */
   long baseIndex();
 
@@ -66,6 +68,16 @@ public interface PartitionLog {
    * entry that is no longer in this log.
    */
   void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then);
+
+  /**
+   * As {@link #read}, without decoding. Given a place other than {@link #NO_PLACE}, it ends with
+   * the last entry that lies before that, so partitions that name the same place share all their
+   * reads of the disk.
+   */
+  void readRuns(long fromIndex, int maxBytes, long endPlace, Consumer<List<Entries>> then);
+
+  /** Where an entry lies among the bytes of all partitions, if it would be read from the disk. */
+  long placeOf(long index);
 
   /**
    * The entries through this index could not be read in this boot, or it is 0. They are not lost,

@@ -1,14 +1,11 @@
 package dev.understudy.log;
 
 import dev.understudy.protocol.Entries;
-import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.LongFunction;
 import java.util.zip.CRC32C;
 
@@ -74,22 +71,17 @@ record Section(
     return firstIndex + count - 1;
   }
 
-  /** Checks the checksum and decodes the entries. */
-  List<Entry> entries(byte[] bytes) {
+  /** Checks the checksum and the entries. */
+  Entries run(byte[] bytes) {
     int checksum = Checksums.of(bytes, offset + CHECKSUM_BYTES, length - CHECKSUM_BYTES);
     if (new Decoder(bytes, offset, length).getInt() != checksum) {
       throw new MalformedException("a section fails its checksum");
     }
     // The copy keeps an entry from pinning all that was read with its section.
-    Decoder in = new Decoder(Arrays.copyOfRange(bytes, entriesAt, offset + length));
-    List<Entry> entries = new ArrayList<>();
-    for (int i = 0; i < count; i++) {
-      Entry entry = Entry.view(in);
-      if (entry.index() != firstIndex + i || entry.term() != term) {
-        throw new MalformedException("an entry is not where its section says");
-      }
-      entries.add(entry);
+    Entries run = Entries.parse(Arrays.copyOfRange(bytes, entriesAt, offset + length));
+    if (run.firstIndex() != firstIndex || run.term() != term || run.count() != count) {
+      throw new MalformedException("an entry is not where its section says");
     }
-    return entries;
+    return run;
   }
 }

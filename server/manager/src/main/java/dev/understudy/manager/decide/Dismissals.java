@@ -84,14 +84,16 @@ final class Dismissals {
             || facts.stuckCopies.isFillingInVain(draft, member.node()))
         && member.node() != draft.primary().node()
         && draft.successor == NodeIds.NONE
-        && facts.view(draft.primary()).health() != Health.LEAVING;
+        && facts.view(draft.primary()).health() != Health.LEAVING
+        && !facts.awaitsTurnToLeave(draft, facts.view(member));
   }
 
   private boolean hasWaitedToLeave(Member member, Draft draft) {
     NodeView view = facts.view(member);
     return view.health() == Health.LEAVING
         && facts.hasPassed(
-            view.changedNanos() + (facts.replicas() == 2 ? SIGNAL_SPREAD_NANOS : LEAVE_NANOS),
+            facts.leavesAtNanos(draft, view)
+                + (facts.replicas() == 2 ? SIGNAL_SPREAD_NANOS : LEAVE_NANOS),
             draft);
   }
 

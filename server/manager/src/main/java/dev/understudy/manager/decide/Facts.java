@@ -6,11 +6,13 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.health.Silence;
 import dev.understudy.manager.health.Surveys;
 import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Stagger;
 import dev.understudy.protocol.Standing;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,6 +90,23 @@ final class Facts {
     }
     agenda.reviewAt(draft.partition, nanos);
     return false;
+  }
+
+  /** When a leaving node is due to give up its role in this partition. */
+  long leavesAtNanos(Draft draft, NodeView view) {
+    return view.changedNanos()
+        + Stagger.LEAVE.delayNanos(draft.partition, view.entry().partitionCount());
+  }
+
+  /** Whether the node is leaving, but has other partitions to give up first. */
+  boolean awaitsTurnToLeave(Draft draft, NodeView view) {
+    return view.health() == Health.LEAVING && !hasPassed(leavesAtNanos(draft, view), draft);
+  }
+
+  /** When a former is due to be made a learner again, if no write waits for it. */
+  long returnsAtNanos(Draft draft, NodeView view) {
+    return Math.max(view.changedNanos(), mayLearnAtNanos(draft, view))
+        + Stagger.RETURN.delayNanos(draft.partition, view.entry().partitionCount());
   }
 
   /** See {@link Fleet#confirm}. */

@@ -60,7 +60,8 @@ final class Handovers {
             || draft.completeMembers().size() < draft.members().size())) {
       draft.outgoing = leastNeeded(draft).node();
     }
-    if (!primary.record().isAccepting() || (surplus && draft.outgoing == primary.node())) {
+    if ((!primary.record().isAccepting() && !facts.awaitsTurnToLeave(draft, primary))
+        || (surplus && draft.outgoing == primary.node())) {
       offer(draft, primary);
     }
     if (surplus && draft.outgoing != primary.node()) {

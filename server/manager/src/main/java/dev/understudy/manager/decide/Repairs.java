@@ -157,7 +157,9 @@ final class Repairs {
       NodeView view = facts.view(former);
       if (draft.isIntactFormer(former.node())
           && !draft.isHolder(former.node())
-          && isReady(view, draft)) {
+          && isReady(view, draft)
+          && (StandIns.isNeeded(draft)
+              || facts.hasPassed(facts.returnsAtNanos(draft, view), draft))) {
         draft.learners.add(new Config.Learner(view.node(), former.disk(), sources(draft).get(0)));
         room--;
       }

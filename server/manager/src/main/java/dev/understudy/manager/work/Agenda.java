@@ -7,9 +7,9 @@ import dev.understudy.manager.index.PartitionQueue;
 import dev.understudy.manager.index.PartitionSet;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Stagger;
 import dev.understudy.protocol.operations.Event;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +32,6 @@ public final class Agenda {
 
   /** Telling one node takes about as long as this many reviews. */
   private static final int REVIEWS_PER_PUSH = 10;
-
-  private static final int GRADUAL_AT_ONCE = 16;
-  private static final long GRADUAL_NANOS_EACH = 4_000_000;
-  private static final long LONGEST_GRADUAL_NANOS = 4_000_000_000L;
 
   private final Environment env;
   private final PartitionQueue first = new PartitionQueue();
@@ -101,19 +97,17 @@ public final class Agenda {
     review(entry.partitions());
   }
 
-  /**
-   * Spreads the reviews of a large node over a few seconds. Thousands of changes at once would keep
-   * it and its peers from their writes for longer than any one change does.
-   */
+  /** Spreads the reviews of a large node over a few seconds. */
   public void reviewGradually(NodeEntry entry) {
-    int[] partitions = entry.partitions();
-    long spanNanos = Math.min(GRADUAL_NANOS_EACH * partitions.length, LONGEST_GRADUAL_NANOS);
-    review(Arrays.copyOf(partitions, Math.min(partitions.length, GRADUAL_AT_ONCE)));
-    for (int i = GRADUAL_AT_ONCE; i < partitions.length; i++) {
-      // The first changes run code that has yet to be compiled, so the pace starts low.
-      double share = Math.sqrt((double) i / partitions.length);
-      reviewAt(partitions[i], now() + (long) (share * (double) spanNanos));
+    for (int partition : entry.partitions()) {
+      long delayNanos = Stagger.LEAVE.delayNanos(partition, entry.partitionCount());
+      if (delayNanos == 0) {
+        review(partition);
+      } else {
+        reviewAt(partition, now() + delayNanos);
+      }
     }
+    wake();
   }
 
   public void review(int[] partitions) {

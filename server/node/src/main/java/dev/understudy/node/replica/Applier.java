@@ -12,14 +12,13 @@ import org.jspecify.annotations.Nullable;
  * Feeds one partition's committed entries to its state, from memory or back from the disk. Runs
  * pass through as they are, so the loop's work does not grow with their length.
  */
-final class Applier {
-  private static final int READ_BYTES = 128 << 10;
-
+final class Applier implements ReadTurns.Reader {
   private final Replica replica;
   private final PartitionLog log;
   private final PartitionState state;
   private List<Entries> readBack = List.of();
   private boolean reading;
+  private boolean hasTurn;
 
   /** The last term in which a write was seen to have its effect. Then all of that term's do. */
   private long termWithEffects;
@@ -33,7 +32,9 @@ final class Applier {
   /** Applies as much as is committed and at hand. */
   void run() {
     while (canApply() && applyNext()) {}
-    if (!readBack.isEmpty() && (!state.exists() || state.appliedIndex() >= replica.commitIndex())) {
+    if (hasTurn && (!state.exists() || state.appliedIndex() >= replica.commitIndex())) {
+      hasTurn = false;
+      replica.node.replays.leave(this);
       readBack = List.of();
     }
   }
@@ -45,14 +46,25 @@ final class Applier {
         && !isHeldBack();
   }
 
-  /** A learner's replay must not fill the store's queue: that would refuse the members' writes. */
+  /**
+   * The replay of a learner or a stand-in must not fill the store's queue: that would refuse the
+   * members' writes.
+   */
   private boolean isHeldBack() {
-    return !replica.isMember() && state.isBehind();
+    return !replica.isComplete() && state.isBehind();
   }
 
   /** Whether committed entries are waiting for the disk or for their turn. */
   boolean isReplaying() {
     return state.appliedIndex() < replica.commitIndex() && (reading || isHeldBack());
+  }
+
+  /** Has its entries read ahead of other partitions', if calls wait for them. */
+  private void hurryIfAwaited() {
+    Primary primary = reading ? replica.primary() : null;
+    if (primary != null && primary.isAwaited()) {
+      replica.node.replays.hurry(this);
+    }
   }
 
   /** Applies from the next entry on, if that is at hand. Otherwise it has the log read it. */
@@ -62,8 +74,11 @@ final class Applier {
     if (run == null) {
       if (!reading && index > log.baseIndex()) {
         reading = true;
-        log.read(index, READ_BYTES, this::onRead);
+        hasTurn = false;
+        readBack = List.of();
+        replica.node.replays.join(this, log.placeOf(index));
       }
+      hurryIfAwaited();
       return false;
     }
     if (run.term() == termWithEffects) {
@@ -91,12 +106,25 @@ final class Applier {
     return log.cached(index);
   }
 
-  private void onRead(List<Entry> entries) {
+  @Override
+  public void readBatch(int maxBytes, long endPlace) {
+    log.readRuns(state.appliedIndex() + 1, maxBytes, endPlace, this::onRead);
+  }
+
+  private void onRead(List<Entries> runs) {
     reading = false;
+    hasTurn = true;
+    replica.node.replays.onRead(runs.stream().mapToLong(Entries::weightBytes).sum());
     // An entry past the commit point could still be replaced.
+    long commitIndex = replica.commitIndex();
     readBack =
-        Entries.of(
-            entries.stream().filter(entry -> entry.index() <= replica.commitIndex()).toList());
+        runs.stream()
+            .filter(run -> run.firstIndex() <= commitIndex)
+            .map(run -> run.through(Math.min(run.lastIndex(), commitIndex)))
+            .toList();
+    if (readBack.isEmpty() || replica.isRemoved()) {
+      replica.node.replays.leave(this);
+    }
     replica.onReady();
   }
 }

@@ -1,35 +1,38 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Stagger;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Takes turns among the followers that need old entries, so that a returning node does not fill its
- * link and the disk with hundreds of batches at once. Those that writers wait for go first.
+ * Paces what this node's primaries ask of a peer that is back: to follow, to take what it has
+ * missed, and to become a member. Whatever writes wait for is not held back.
  */
 final class CatchUps {
-  static final int BATCH_BYTES = 256 << 10;
-
   private static final int FULL_BATCHES_PER_PEER = 4;
 
-  /**
-   * Among thousands of partitions a batch is a few entries, which lie between those of all the
-   * others. The batches of one turn share a pass over the log.
-   */
-  private static final int MOST_BATCHES_PER_PEER = 512;
-
-  /** A peer that is being sent so many partitions' backlogs is slow to answer anything else. */
-  private static final int CROWD = 32;
-
   /** A node that was asked to follow thousands at once would fall silent over it. */
-  private static final int MOST_OPENING_PER_PEER = 64;
+  private static final int MOST_OPENING_PER_PEER = 256;
+
+  /** Longer than the gaps between the learners that the managers name for a node. */
+  private static final long LULL_NANOS = 150_000_000L;
 
   private final Environment env;
-  private final Map<Integer, Set<Follower>> openingByPeer = new HashMap<>();
-  private final Map<Integer, Turns> byPeer = new HashMap<>();
+  private final Map<Integer, Peer> peers = new HashMap<>();
+
+  private final class Peer {
+    final Set<Follower> opening = new HashSet<>();
+    final ReadTurns turns = new ReadTurns(env, FULL_BATCHES_PER_PEER);
+
+    /** The learners that go on from their own logs, and the most that there have been. */
+    final Set<Follower> returning = new HashSet<>();
+
+    int mostReturning;
+    long busyUntilNanos;
+  }
 
   CatchUps(Environment env) {
     this.env = env;
@@ -37,91 +40,86 @@ final class CatchUps {
 
   /** Returns whether a learner that no write waits for may be asked to follow now. */
   boolean tryOpen(Follower learner) {
-    Set<Follower> opening =
-        openingByPeer.computeIfAbsent(learner.link.peer(), unused -> new LinkedHashSet<>());
+    Set<Follower> opening = peerOf(learner).opening;
     return opening.size() < MOST_OPENING_PER_PEER && opening.add(learner);
   }
 
   void onOpeningEnded(Follower follower) {
-    Set<Follower> opening = openingByPeer.get(follower.link.peer());
-    if (opening != null && opening.remove(follower) && opening.isEmpty()) {
-      openingByPeer.remove(follower.link.peer());
+    Peer peer = peers.get(follower.link.peer());
+    if (peer != null && peer.opening.remove(follower)) {
+      forgetIfDone(follower, peer);
     }
   }
 
-  boolean areCrowding(int peer) {
-    Turns turns = byPeer.get(peer);
-    return turns != null && turns.sending.size() + turns.waiting.size() >= CROWD;
+  /** A learner goes on from the log that it has. */
+  void onReturning(Follower learner) {
+    Peer peer = peerOf(learner);
+    peer.returning.add(learner);
+    if (peer.returning.size() > Math.max(peer.mostReturning, ReadTurns.CROWD)) {
+      peer.mostReturning = peer.returning.size();
+      peer.busyUntilNanos = env.nanos() + LULL_NANOS;
+      peer.turns.gatherUntil(peer.busyUntilNanos);
+    }
   }
 
-  void join(Follower follower) {
-    Turns turns = byPeer.computeIfAbsent(follower.link.peer(), Turns::new);
-    (follower.isAwaited() ? turns.awaited : turns.waiting).add(follower);
-    turns.grantSoon();
+  /** It has become a member, or is gone. */
+  void onReturnEnded(Follower follower) {
+    Peer peer = peers.get(follower.link.peer());
+    if (peer != null && peer.returning.remove(follower)) {
+      forgetIfDone(follower, peer);
+    }
+  }
+
+  /** A peer that is busy with many partitions' backlogs or admissions is slow to acknowledge. */
+  boolean isTurnToAdmit(Follower learner, int partition) {
+    Peer peer = peers.get(learner.link.peer());
+    return peer == null
+        || (!peer.turns.isCrowded()
+            && env.nanos() - peer.busyUntilNanos
+                >= Stagger.ADMISSION.delayNanos(partition, peer.mostReturning));
+  }
+
+  /** Has it wait for its turn to be sent the entries from that place in the log on. */
+  void join(Follower follower, long place) {
+    peerOf(follower).turns.join(follower, place);
+    reconsider(follower);
   }
 
   /** Moves a waiting follower ahead, if writers have come to wait for it. */
   void reconsider(Follower follower) {
-    Turns turns = byPeer.get(follower.link.peer());
-    if (turns != null && follower.isAwaited() && turns.waiting.remove(follower)) {
-      turns.awaited.add(follower);
+    Peer peer = peers.get(follower.link.peer());
+    if (peer != null && follower.holdsCallsUp()) {
+      peer.turns.hurry(follower);
     }
   }
 
   /** Notes the size of a batch that was read back from the disk. */
   void onRead(Follower follower, long bytes) {
-    Turns turns = byPeer.get(follower.link.peer());
-    if (turns != null) {
-      turns.usualBytes = Math.max(bytes, turns.usualBytes - turns.usualBytes / 8);
+    Peer peer = peers.get(follower.link.peer());
+    if (peer != null) {
+      peer.turns.onRead(bytes);
+      if (peer.turns.isCrowded()) {
+        peer.busyUntilNanos = Math.max(peer.busyUntilNanos, env.nanos());
+      }
     }
   }
 
   /** Ends a follower's turn, or its wait for one. */
   void leave(Follower follower) {
-    Turns turns = byPeer.get(follower.link.peer());
-    if (turns != null) {
-      turns.awaited.remove(follower);
-      turns.waiting.remove(follower);
-      turns.sending.remove(follower);
-      turns.grantSoon();
+    Peer peer = peers.get(follower.link.peer());
+    if (peer != null) {
+      peer.turns.leave(follower);
+      forgetIfDone(follower, peer);
     }
   }
 
-  private final class Turns {
-    private final int peer;
-    private final Set<Follower> awaited = new LinkedHashSet<>();
-    private final Set<Follower> waiting = new LinkedHashSet<>();
-    private final Set<Follower> sending = new LinkedHashSet<>();
-    private boolean grantDue;
-
-    /** A large batch counts at once, and is forgotten gradually. */
-    private long usualBytes = BATCH_BYTES;
-
-    Turns(int peer) {
-      this.peer = peer;
+  private void forgetIfDone(Follower follower, Peer peer) {
+    if (peer.opening.isEmpty() && peer.returning.isEmpty() && peer.turns.isIdle()) {
+      peers.remove(follower.link.peer());
     }
+  }
 
-    void grantSoon() {
-      if (!grantDue) {
-        grantDue = true;
-        env.atEndOfTurn(this::grant);
-      }
-    }
-
-    private void grant() {
-      long fitting = (long) FULL_BATCHES_PER_PEER * BATCH_BYTES / usualBytes;
-      long batches = Math.max(FULL_BATCHES_PER_PEER, Math.min(MOST_BATCHES_PER_PEER, fitting));
-      while (sending.size() < batches && !(awaited.isEmpty() && waiting.isEmpty())) {
-        Set<Follower> first = awaited.isEmpty() ? waiting : awaited;
-        Follower next = first.iterator().next();
-        first.remove(next);
-        sending.add(next);
-        next.sendBatch();
-      }
-      grantDue = false;
-      if (sending.isEmpty()) {
-        byPeer.remove(peer);
-      }
-    }
+  private Peer peerOf(Follower follower) {
+    return peers.computeIfAbsent(follower.link.peer(), unused -> new Peer());
   }
 }

@@ -8,7 +8,6 @@ import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Opened;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
-import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -18,7 +17,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's side of its attachment to one other replica: how far it is, and what to send it. */
-final class Follower {
+final class Follower implements ReadTurns.Reader {
   /** A learner that falls this far behind is fed in batches, so that it holds up nobody. */
   private static final long MAX_UNACKED_ENTRIES = 16_384;
 
@@ -131,6 +130,10 @@ final class Follower {
     return isRequired() || primary.followers.isShortOfAMachine();
   }
 
+  boolean holdsCallsUp() {
+    return isAwaited() && primary.isAwaited();
+  }
+
   /** Whether the link's grants cover the partition (L3). */
   boolean isFenced() {
     return stage != Stage.DETACHED && stage != Stage.OPENING;
@@ -156,7 +159,7 @@ final class Follower {
 
   /** Whether its node has other partitions to catch up on, and has not taken long over them. */
   boolean isBusyElsewhere() {
-    return replica.node.catchUps.areCrowding(link.peer())
+    return !replica.node.catchUps.isTurnToAdmit(this, replica.partition)
         && replica.node.parts.clock().awakeNanos() - alignedAt < CROWDED_NANOS;
   }
 
@@ -277,6 +280,7 @@ final class Follower {
     reading = false;
     queued = false;
     replica.node.catchUps.onOpeningEnded(this);
+    replica.node.catchUps.onReturnEnded(this);
     replica.node.catchUps.leave(this);
   }
 
@@ -336,6 +340,9 @@ final class Follower {
         && (theirs.log().lastIndex() > 0 || hasBeenMember() || replica.commitIndex() == 0)) {
       behindCommits = common < replica.commitIndex();
       sendAlign(Alignment.CONTINUE, common);
+      if (role == Role.LEARNER) {
+        replica.node.catchUps.onReturning(this);
+      }
       startAfter(common);
     } else if (role == Role.MEMBER) {
       // It lacks committed entries, so it is lost. It returns as a learner.
@@ -389,6 +396,8 @@ final class Follower {
     if (stage != Stage.LIVE) {
       if (presumedEnd != null) {
         send(entries);
+      } else if (queued) {
+        replica.node.catchUps.reconsider(this);
       }
       return;
     }
@@ -417,18 +426,18 @@ final class Follower {
     }
     behindCommits = behindCommits && ackedIndex < replica.commitIndex();
     if (stage == Stage.CATCHING_UP && ackedIndex == nextIndex - 1 && !reading && !queued) {
-      replica.node.catchUps.leave(this);
       joinQueue();
     }
   }
 
   private void joinQueue() {
     queued = true;
-    replica.node.catchUps.join(this);
+    replica.node.catchUps.join(this, log.placeOf(nextIndex));
   }
 
   /** Sends the next batch of missed entries, when it is this follower's turn on the link. */
-  void sendBatch() {
+  @Override
+  public void readBatch(int maxBytes, long endPlace) {
     queued = false;
     noteProgress();
     if (nextIndex <= log.baseIndex()) {
@@ -439,22 +448,22 @@ final class Follower {
       cacheAfterIndex = log.lastIndex();
       reading = true;
       long readFor = ticket;
-      int bytes = replica.node.parts.env().rarely("tiny catch-up batch") ? 1 : CatchUps.BATCH_BYTES;
-      log.read(nextIndex, bytes, entries -> onRead(readFor, entries));
+      int bytes = replica.node.parts.env().rarely("tiny catch-up batch") ? 1 : maxBytes;
+      log.readRuns(nextIndex, bytes, endPlace, runs -> onRead(readFor, runs));
     }
   }
 
-  private void onRead(long readFor, List<Entry> entries) {
+  private void onRead(long readFor, List<Entries> runs) {
     if (!holds(readFor)) {
       return;
     }
     reading = false;
-    if (entries.isEmpty()) {
+    if (runs.isEmpty()) {
       primary.onDetached(this);
       return;
     }
-    replica.node.catchUps.onRead(this, entries.stream().mapToLong(Entry::weightBytes).sum());
-    Entries.of(entries).forEach(this::send);
+    replica.node.catchUps.onRead(this, runs.stream().mapToLong(Entries::weightBytes).sum());
+    runs.forEach(this::send);
     sendCachedTail();
     cacheAfterIndex = Long.MAX_VALUE;
   }

@@ -107,6 +107,9 @@ final class Followers implements Iterable<Follower> {
         if (!known.isRequired()) {
           known.noteProgress();
         }
+        if (known.role != role) {
+          primary.replica.node.catchUps.onReturnEnded(known);
+        }
         known.member = member;
         known.role = role;
         known.candidate = false;

@@ -53,6 +53,7 @@ public final class Replicas {
   final Slots<Reads.Taken> takenReads = new Slots<>();
   final Appends appends;
   final CatchUps catchUps;
+  final ReadTurns replays;
   final HeldHistories heldHistories;
   final Stops stops = new Stops(this);
 
@@ -98,6 +99,7 @@ public final class Replicas {
     this.pushedConfigs = new PushedConfigs(this, registeredVersion, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
     this.catchUps = new CatchUps(parts.env());
+    this.replays = new ReadTurns(parts.env(), ReadTurns.CROWD);
     this.appends = new Appends(this);
     this.links = new Links(parts, new PeerRouter(this));
     this.loadSinceNanos = parts.env().nanos();

@@ -1,0 +1,209 @@
+package dev.understudy.node.replica;
+
+import static dev.understudy.log.PartitionLog.NO_PLACE;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.log.PartitionLog;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes turns among the partitions that read old entries for one consumer: a peer, or this node's
+ * store. A few each read a batch of their own. A crowd's entries lie all mixed in the log, so it
+ * passes over the log once and together, a stretch at a time. A few that writes wait for go first.
+ */
+final class ReadTurns {
+  static final int CROWD = 32;
+  static final int BATCH_BYTES = 256 << 10;
+
+  /** What may always be under way, however slow the consumer is. */
+  private static final int LEAST_BYTES = 4 * BATCH_BYTES;
+
+  /** More would make a long turn of the loop. */
+  private static final int MOST_BYTES = 4 << 20;
+
+  /** Longer batches cost less for each entry, which counts for more once writes wait anyway. */
+  private static final int MOST_AWAITED_BYTES = 12 << 20;
+
+  private static final int LONGEST_STRETCH_BYTES = 16 << 20;
+
+  /** A stretch is as long as the consumer takes in about this time. */
+  private static final long STRETCH_NANOS = 250_000_000L;
+
+  /** After this, a crowd goes on without those that have not finished their stretch. */
+  private static final long STRAGGLING_NANOS = 2_000_000_000L;
+
+  /** One partition's reading. It has its turn until it leaves or joins again. */
+  interface Reader {
+    /** See {@link PartitionLog#readRuns}. */
+    void readBatch(int maxBytes, long endPlace);
+  }
+
+  private final Environment env;
+  private final int leastBatches;
+
+  /** Each with the place of its next entry. */
+  private final Map<Reader, Long> waiting = new LinkedHashMap<>();
+
+  private final Set<Reader> awaited = new LinkedHashSet<>();
+  private final Set<Reader> reading = new HashSet<>();
+  private boolean grantDue;
+  private long gathersUntilNanos;
+  private boolean gathering;
+
+  /** A large batch counts at once, and is forgotten gradually. */
+  private long usualBytes = BATCH_BYTES;
+
+  private long stretchBytes = LEAST_BYTES;
+  private long stretchEnd;
+  private long stretchBeganNanos;
+  private long readInStretch;
+
+  /** Set while a stretch is under way. */
+  private @Nullable Timer straggling;
+
+  /** So many of a few may read at once, however large their batches are. */
+  ReadTurns(Environment env, int leastBatches) {
+    this.env = env;
+    this.leastBatches = leastBatches;
+  }
+
+  boolean isCrowded() {
+    return waiting.size() + reading.size() >= CROWD;
+  }
+
+  boolean isIdle() {
+    return waiting.isEmpty() && reading.isEmpty();
+  }
+
+  /** More are on their way, so a crowd that nothing waits for does not set out yet. */
+  void gatherUntil(long nanos) {
+    gathersUntilNanos = nanos;
+  }
+
+  void join(Reader reader, long place) {
+    reading.remove(reader);
+    waiting.put(reader, place);
+    grantSoon();
+  }
+
+  /** Moves it ahead if it waits, since writes wait for it. */
+  void hurry(Reader reader) {
+    if (waiting.containsKey(reader) && awaited.add(reader)) {
+      grantSoon();
+    }
+  }
+
+  void onRead(long bytes) {
+    usualBytes = Math.max(bytes, usualBytes - usualBytes / 8);
+    readInStretch += bytes;
+  }
+
+  /** Ends its turn, or its wait for one. */
+  void leave(Reader reader) {
+    awaited.remove(reader);
+    if (reading.remove(reader) || waiting.remove(reader) != null) {
+      grantSoon();
+    }
+  }
+
+  private void grantSoon() {
+    if (!grantDue) {
+      grantDue = true;
+      env.atEndOfTurn(this::grant);
+    }
+  }
+
+  private void grant() {
+    grantDue = false;
+    if (straggling != null) {
+      if (!reading.isEmpty()) {
+        return;
+      }
+      straggling.cancel();
+      straggling = null;
+      fitStretch();
+    }
+    if (waiting.size() < CROWD || (!awaited.isEmpty() && awaited.size() < CROWD)) {
+      grantBatches();
+    } else if (!awaited.isEmpty() || env.nanos() >= gathersUntilNanos) {
+      grantStretch();
+    } else if (!gathering) {
+      gathering = true;
+      env.schedule(gathersUntilNanos - env.nanos(), this::onGathered);
+    }
+  }
+
+  private void onGathered() {
+    gathering = false;
+    grantSoon();
+  }
+
+  private void grantBatches() {
+    long batches = Math.max(leastBatches, LEAST_BYTES / usualBytes);
+    Set<Reader> others = waiting.size() < CROWD ? waiting.keySet() : Set.of();
+    while (reading.size() < batches && !(awaited.isEmpty() && others.isEmpty())) {
+      start((awaited.isEmpty() ? others : awaited).iterator().next(), BATCH_BYTES, NO_PLACE);
+    }
+    if (waiting.size() >= CROWD) {
+      awaitAll(0);
+    }
+  }
+
+  private void grantStretch() {
+    long first =
+        waiting.values().stream().filter(place -> place != NO_PLACE).min(Long::compare).orElse(0L);
+    if (Math.abs(first - stretchEnd) > stretchBytes) {
+      // The crowd's entries may lie far closer together there.
+      stretchBytes = Math.min(stretchBytes, MOST_BYTES);
+    }
+    long end = first + stretchBytes;
+    stretchEnd = end;
+    List<Reader> within = new ArrayList<>();
+    waiting.forEach(
+        (reader, place) -> {
+          if (place < end) {
+            within.add(reader);
+          }
+        });
+    awaitAll(env.nanos());
+    within.forEach(reader -> start(reader, MOST_BYTES, end));
+  }
+
+  /** Nobody else gets a turn until those who have one are done. Batches have 0 as their start. */
+  private void awaitAll(long beganNanos) {
+    stretchBeganNanos = beganNanos;
+    readInStretch = 0;
+    straggling =
+        env.schedule(
+            STRAGGLING_NANOS,
+            () -> {
+              reading.clear();
+              grantSoon();
+            });
+  }
+
+  private void fitStretch() {
+    if (stretchBeganNanos != 0 && readInStretch > 0) {
+      long fitting = readInStretch * STRETCH_NANOS / Math.max(1, env.nanos() - stretchBeganNanos);
+      long most = awaited.size() < CROWD ? MOST_BYTES : MOST_AWAITED_BYTES;
+      long wanted = Math.max(LEAST_BYTES, Math.min(most, fitting));
+      long next = Math.min(2 * stretchBytes, stretchBytes * wanted / readInStretch);
+      stretchBytes = Math.max(LEAST_BYTES, Math.min(LONGEST_STRETCH_BYTES, next));
+    }
+  }
+
+  private void start(Reader reader, int maxBytes, long endPlace) {
+    awaited.remove(reader);
+    waiting.remove(reader);
+    reading.add(reader);
+    reader.readBatch(maxBytes, endPlace);
+  }
+}
