@@ -298,7 +298,10 @@ final class Replica implements Links.Listener {
     } else if (message instanceof RaftMessage.Standing standing) {
       onStanding(from, standing);
     } else if (cluster() == 0 && !founding.mayJoin(from.cluster())) {
-      warnOf(from);
+      // A listed manager has just created the cluster, and will say so at the next probe.
+      if (!options.managers().contains(from.address())) {
+        warnOf(from);
+      }
     } else if (!trust.mayWorkWith(from.id())) {
       links.send(from.address(), new RaftMessage.Probe());
     } else {
