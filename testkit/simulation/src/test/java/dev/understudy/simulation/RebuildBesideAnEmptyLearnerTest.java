@@ -13,9 +13,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RebuildBesideAnEmptyLearnerTest {
   @Test
-  @ExpectedToFail(
-      value = "a rebuild takes a learner that has stored nothing for one that has lost its copy",
-      withExceptions = AssertionError.class)
   void anIntactLearnerIsNotCountedAsLost() {
     long seed = 1_200_032_932;
     Scenario scenario = new Explorer(Subject.inbox(), null).scenario(seed);
@@ -25,9 +22,6 @@ class RebuildBesideAnEmptyLearnerTest {
 
   /** The same by steps, since a change of timing can hide the bug from a seed. */
   @Test
-  @ExpectedToFail(
-      value = "it counts as lost, and the partition waits",
-      withExceptions = AssertionError.class)
   void norIsOneThatLostPowerBeforeItHeardOfThePartition() {
     try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
       story.client.append("before");

@@ -292,14 +292,19 @@ final class Census {
 
   private RebuiltState rebuilt(long newEpoch) {
     Map<Integer, RebuiltState.Disk> disks = new TreeMap<>();
-    answers.forEach(
-        (node, answer) ->
-            disks.put(
-                node,
-                new RebuiltState.Disk(
-                    answer.life.disk(),
-                    isRolledBack(answer) ? Set.of() : Set.copyOf(answer.inventory.intact()))));
+    answers.forEach((node, answer) -> disks.put(node, diskOf(answer)));
     return new RebuiltState(Objects.requireNonNull(plan), newEpoch, disks, isRemembered());
+  }
+
+  private RebuiltState.Disk diskOf(Answer answer) {
+    if (isRolledBack(answer)) {
+      return new RebuiltState.Disk(answer.life.disk(), Set.of(), partition -> false);
+    }
+    Set<Integer> held = Set.copyOf(answer.inventory.held());
+    return new RebuiltState.Disk(
+        answer.life.disk(),
+        Set.copyOf(answer.inventory.intact()),
+        partition -> !held.contains(partition));
   }
 
   /** The whole state, once nobody is awaited. */

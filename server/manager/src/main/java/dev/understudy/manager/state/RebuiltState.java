@@ -20,15 +20,19 @@ import org.jspecify.annotations.Nullable;
  * have had a later configuration gets no member, and so waits for an operator.
  */
 public final class RebuiltState {
-  private static final Disk NO_DISK = new Disk(0, Set.of());
+  private static final Disk NO_DISK = new Disk(0, Set.of(), partition -> false);
 
   private final ClusterPlan plan;
   private final long version;
   private final boolean remembered;
   private final Map<Integer, Disk> disks;
 
-  /** What a node has answered: its disk's id, and the partitions that are intact on it. */
-  public record Disk(long id, Set<Integer> intact) {}
+  /**
+   * What a node has answered: its disk's id, and the partitions that are intact on it.
+   *
+   * @param blank those of which it stores nothing, though it is not known to have lost anything
+   */
+  public record Disk(long id, Set<Integer> intact, IntPredicate blank) {}
 
   /**
    * Begins an epoch.
@@ -121,7 +125,11 @@ public final class RebuiltState {
       boolean counts =
           !former.isLost()
               || (former.node() == last.primary().node() && !silent.contains(former.node()));
-      formers.add(counts ? doubted(last, former.node(), former.disk()) : former);
+      if (latest && hasYetToStore(last, former)) {
+        formers.add(former.asDoubted());
+      } else {
+        formers.add(counts ? doubted(last, former.node(), former.disk()) : former);
+      }
     }
     for (Config.Learner learner : last.learners()) {
       Member former = last.former(learner.node());
@@ -146,6 +154,18 @@ public final class RebuiltState {
         filling.stream().distinct().filter(node -> !lost.test(node)).toList(),
         evidence(last, vouchers, forgotten),
         last);
+  }
+
+  /**
+   * A learner that was made a voucher answers from an empty log, as it would without a rebuild. Only a
+   * later configuration could have made it delete a copy.
+   */
+  private boolean hasYetToStore(Config latest, Member former) {
+    Disk answered = disks.getOrDefault(former.node(), NO_DISK);
+    return former.boot() == Member.DOUBTED
+        && latest.filling().contains(former.node())
+        && answered.id == former.disk()
+        && answered.blank.test(latest.partition());
   }
 
   private Config.Evidence evidence(
