@@ -81,9 +81,6 @@ class OpenScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the role goes round the loops of both machines before one goes on alone",
-      withExceptions = AssertionError.class)
   void twoNodesOfSeveralLoopsThatAreCutApartGoOnInTime() throws IOException {
     assertHolds("cut-pair-of-two-loops", 990317148);
   }

@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.manager.health.Surveys;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeRecord;
@@ -164,7 +165,7 @@ final class Succession {
         return List.of();
       }
     }
-    List<Member> due = facts.yields.leastTried(draft, able);
+    List<Member> due = facts.yields.leastTried(draft, withoutThoseCutFromASureOne(able, draft));
     for (int i = draft.formers().size() - 1; i >= 0; i--) {
       Member latest = Member.on(draft.formers().get(i).node(), due);
       if (latest != null && draft.isIntactFormer(latest.node())) {
@@ -173,6 +174,19 @@ final class Succession {
       }
     }
     return Facts.prefer(due, each -> draft.base.isComplete(each.node()));
+  }
+
+  /**
+   * Their complaints make that member come and go, which has their turns forgotten, so it might
+   * never get its own.
+   */
+  private List<Member> withoutThoseCutFromASureOne(List<Member> able, Draft draft) {
+    List<Member> sure =
+        Facts.those(
+            draft.members(), each -> facts.isSure(each) && Member.on(each.node(), able) != null);
+    return Facts.those(
+        able,
+        each -> Member.on(each.node(), sure) != null || !facts.cuts.isDoubted(each.node(), sure));
   }
 
   private static boolean keepsItsDisk(Member life, Draft draft) {
@@ -215,7 +229,8 @@ final class Succession {
    */
   private void replaceForCuts(Draft draft) {
     Member blamed = draft.primary();
-    Predicate<Member> informed = each -> !isCutFromEverySureMember(each, draft);
+    // Another loop of its machine has the same cuts.
+    Predicate<Member> informed = each -> NodeIds.machine(each.node()) != NodeIds.machine(blamed.node()) && !isCutFromEverySureMember(each, draft);
     replace(draft, informed, "manager: a primary that is cut off is replaced");
     if (!draft.hasNewTerm() && StandIns.isNeeded(draft)) {
       List<Member> others = Facts.those(otherHolders(draft), informed);
@@ -232,7 +247,13 @@ final class Succession {
   /** Such a node could not take over (rule 4), and would only keep a sure one from the role. */
   private boolean isCutFromEverySureMember(Member life, Draft draft) {
     List<Member> sure = Facts.those(draft.members(), facts::isSure);
-    return !sure.isEmpty() && !Facts.any(sure, each -> !facts.cuts.isCut(life.node(), each.node()));
+    return !sure.isEmpty() && !Facts.any(sure, each -> !areApart(each, life));
+  }
+
+  /** A cut's penalty lapses between tries, while a primary's surveys go on. */
+  private boolean areApart(Member sure, Member other) {
+    return facts.cuts.isCut(other.node(), sure.node())
+        || facts.surveys.resultOf(sure.node(), facts.view(other)) == Surveys.Result.OUT_OF_REACH;
   }
 
   /** Whether nothing can commit until the members have changed. */
