@@ -7,10 +7,8 @@ package dev.understudy.protocol;
 public enum Stagger {
   /** A node gives up its roles, well within the time for which it waits to stop. */
   LEAVE(16, 4_000_000, 6_000_000_000L),
-  /** A node that is back is made a learner. Its partitions lack a copy meanwhile. */
-  RETURN(128, 200_000, 3_000_000_000L),
-  /** One primary's learners on such a node become members. */
-  ADMISSION(32, 2_000_000, 2_000_000_000L);
+  /** A node that is back is made a learner, or a member. Its partitions lack a copy meanwhile. */
+  RETURN(128, 200_000, 3_000_000_000L);
 
   /**
    * The pace rises for this share of the time. The first changes take branches that compiled code

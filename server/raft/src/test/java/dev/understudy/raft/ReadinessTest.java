@@ -1,5 +1,9 @@
 package dev.understudy.raft;
 
+import dev.understudy.emulator.Monitor;
+import java.util.List;
+import java.util.ArrayList;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -19,6 +23,22 @@ class ReadinessTest {
     }
 
     assertTrue(group.commitsWithin(ofSeconds(1)));
+  }
+
+  @Test
+  void managersThatHaveLongAwaitedTheFounderDoNotWarnOfIt() {
+    for (long seed = 1; seed <= 10; seed++) {
+      Group group = new Group(seed, 3, Limits.DEFAULTS, 0);
+      List<String> lines = new ArrayList<>();
+      group.world.monitor(Monitor.printing(lines::add));
+      group.get(1).start();
+      group.get(2).start();
+      group.world.runFor(ofMillis(3000 + 70 * seed));
+      group.get(0).start();
+      group.commit();
+
+      assertEquals(List.of(), lines.stream().filter(line -> line.contains("ignoring")).toList());
+    }
   }
 
   @Test

@@ -65,7 +65,6 @@ class OpenScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the role goes round the members", withExceptions = AssertionError.class)
   void aNodeThatIsCutFromAllOthersAfterRebootsHoldsNothingUp() throws IOException {
     assertHolds("cut-from-all-after-reboots", 1, 100);
   }

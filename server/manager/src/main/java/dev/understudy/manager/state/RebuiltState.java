@@ -125,7 +125,7 @@ public final class RebuiltState {
       boolean counts =
           !former.isLost()
               || (former.node() == last.primary().node() && !silent.contains(former.node()));
-      if (latest && hasYetToStore(last, former)) {
+      if (hasYetToStore(last, former)) {
         formers.add(former.asDoubted());
       } else {
         formers.add(counts ? doubted(last, former.node(), former.disk()) : former);
@@ -158,14 +158,14 @@ public final class RebuiltState {
 
   /**
    * A learner that was made a voucher answers from an empty log, as it would without a rebuild. Only a
-   * later configuration could have made it delete a copy.
+   * later configuration could have made it delete a copy, and where there may be one the partition waits anyway.
    */
-  private boolean hasYetToStore(Config latest, Member former) {
+  private boolean hasYetToStore(Config last, Member former) {
     Disk answered = disks.getOrDefault(former.node(), NO_DISK);
     return former.boot() == Member.DOUBTED
-        && latest.filling().contains(former.node())
+        && last.filling().contains(former.node())
         && answered.id == former.disk()
-        && answered.blank.test(latest.partition());
+        && answered.blank.test(last.partition());
   }
 
   private Config.Evidence evidence(

@@ -71,12 +71,11 @@ final class CatchUps {
   }
 
   /** A peer that is busy with many partitions' backlogs or admissions is slow to acknowledge. */
-  boolean isTurnToAdmit(Follower learner, int partition) {
+  boolean isTurnToAdmit(Follower learner, Replica replica) {
     Peer peer = peers.get(learner.link.peer());
-    return peer == null
-        || (!peer.turns.isCrowded()
-            && env.nanos() - peer.busyUntilNanos
-                >= Stagger.ADMISSION.delayNanos(partition, peer.mostReturning));
+    // The peer has about as many replicas as this node, and all their primaries admit it at once.
+    long delayNanos = Stagger.RETURN.delayNanos(replica.partition, replica.node.assignments.replicas().size());
+    return peer == null || (!peer.turns.isCrowded() && (peer.busyUntilNanos == 0 || env.nanos() - peer.busyUntilNanos >= delayNanos));
   }
 
   /** Has it wait for its turn to be sent the entries from that place in the log on. */

@@ -159,7 +159,7 @@ final class Follower implements ReadTurns.Reader {
 
   /** Whether its node has other partitions to catch up on, and has not taken long over them. */
   boolean isBusyElsewhere() {
-    return !replica.node.catchUps.isTurnToAdmit(this, replica.partition)
+    return !replica.node.catchUps.isTurnToAdmit(this, replica)
         && replica.node.parts.clock().awakeNanos() - alignedAt < CROWDED_NANOS;
   }
 
