@@ -1,14 +1,14 @@
 package dev.understudy.raft;
 
-import dev.understudy.emulator.Monitor;
-import java.util.List;
-import java.util.ArrayList;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.emulator.Monitor;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** When a supervisor may go on to the next manager. Each is always told to create a cluster. */

@@ -9,7 +9,6 @@ import dev.understudy.simulation.explore.Explorer;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RebuildBesideAnEmptyLearnerTest {
   @Test

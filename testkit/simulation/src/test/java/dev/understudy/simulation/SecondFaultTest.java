@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import org.junit.jupiter.api.Test;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +9,7 @@ import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 
 /** One of three dense nodes is back with a backlog, and a second goes before it has caught up. */
 class SecondFaultTest {

@@ -1,7 +1,7 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.manager.health.Surveys;
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.health.Surveys;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.protocol.Member;
@@ -115,6 +115,7 @@ final class Succession {
         : Facts.any(asked, each -> mayYetAnswer(each, draft))) {
       return;
     }
+    able = withoutThoseCutFromASureOne(able, draft);
     able = Facts.those(able, each -> facts.yields.count(draft, each.node()) == 0);
     if (able.isEmpty()) {
       able = otherHolders(draft);
@@ -230,7 +231,10 @@ final class Succession {
   private void replaceForCuts(Draft draft) {
     Member blamed = draft.primary();
     // Another loop of its machine has the same cuts.
-    Predicate<Member> informed = each -> NodeIds.machine(each.node()) != NodeIds.machine(blamed.node()) && !isCutFromEverySureMember(each, draft);
+    Predicate<Member> informed =
+        each ->
+            NodeIds.machine(each.node()) != NodeIds.machine(blamed.node())
+                && !isCutFromEverySureMember(each, draft);
     replace(draft, informed, "manager: a primary that is cut off is replaced");
     if (!draft.hasNewTerm() && StandIns.isNeeded(draft)) {
       List<Member> others = Facts.those(otherHolders(draft), informed);
@@ -252,8 +256,10 @@ final class Succession {
 
   /** A cut's penalty lapses between tries, while a primary's surveys go on. */
   private boolean areApart(Member sure, Member other) {
+    Surveys.Result found = facts.surveys.resultOf(sure.node(), facts.view(other));
     return facts.cuts.isCut(other.node(), sure.node())
-        || facts.surveys.resultOf(sure.node(), facts.view(other)) == Surveys.Result.OUT_OF_REACH;
+        || found == Surveys.Result.MISSED
+        || found == Surveys.Result.OUT_OF_REACH;
   }
 
   /** Whether nothing can commit until the members have changed. */

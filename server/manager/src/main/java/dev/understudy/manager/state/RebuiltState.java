@@ -157,8 +157,9 @@ public final class RebuiltState {
   }
 
   /**
-   * A learner that was made a voucher answers from an empty log, as it would without a rebuild. Only a
-   * later configuration could have made it delete a copy, and where there may be one the partition waits anyway.
+   * A learner that was made a voucher answers from an empty log, as it would without a rebuild.
+   * Only a later configuration could have made it delete a copy, and where there may be one the
+   * partition waits anyway.
    */
   private boolean hasYetToStore(Config last, Member former) {
     Disk answered = disks.getOrDefault(former.node(), NO_DISK);

@@ -74,8 +74,11 @@ final class CatchUps {
   boolean isTurnToAdmit(Follower learner, Replica replica) {
     Peer peer = peers.get(learner.link.peer());
     // The peer has about as many replicas as this node, and all their primaries admit it at once.
-    long delayNanos = Stagger.RETURN.delayNanos(replica.partition, replica.node.assignments.replicas().size());
-    return peer == null || (!peer.turns.isCrowded() && (peer.busyUntilNanos == 0 || env.nanos() - peer.busyUntilNanos >= delayNanos));
+    long delayNanos =
+        Stagger.RETURN.delayNanos(replica.partition, replica.node.assignments.replicas().size());
+    return peer == null
+        || (!peer.turns.isCrowded()
+            && (peer.busyUntilNanos == 0 || env.nanos() - peer.busyUntilNanos >= delayNanos));
   }
 
   /** Has it wait for its turn to be sent the entries from that place in the log on. */
