@@ -10,6 +10,10 @@ the partition then waits for `recover`. In seed 1200032932 the learner's disk is
 With this one alarm taken out, the first two seeds pass, and read every key back. The third breaks only P4, on disks that take
 [800 ms for a sync](recovery-on-a-slow-disk.md). Before that, its operator accepts empty starts while later crashes keep the nodes with copies down.
 
-**Not fixed.** A node that stores nothing may also have lost what it had acknowledged. To count it as an answer, the rebuild needs proof that it has not.
+**Fix.** Such a voucher stays doubted if it answers from its disk, is not known to be rolled back, and stores nothing of the partition. It then answers the takeover from an empty log, as it would without a rebuild.
 
-**Tests.** `RebuildBesideAnEmptyLearnerTest` has a seed and a story, both expected to fail. In the story a manager is left and every node has its disk, so this is the only reason to wait.
+We first held that this needed proof that the node had lost nothing. But there are three ways to store nothing after an acknowledgement, and each is covered.
+Damage that cannot be traced gives the disk a new id. An unseen rollback is what "doubted" means. A deletion takes a later configuration, and if there may be one, the partition gets no members.
+A node that the last configuration still names as a learner must store that configuration, since only that denies a later one.
+
+**Tests.** `RebuildBesideAnEmptyLearnerTest` has a seed and a story.
