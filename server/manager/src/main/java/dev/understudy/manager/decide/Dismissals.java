@@ -90,11 +90,10 @@ final class Dismissals {
 
   private boolean hasWaitedToLeave(Member member, Draft draft) {
     NodeView view = facts.view(member);
-    return view.health() == Health.LEAVING
-        && facts.hasPassed(
-            facts.leavesAtNanos(draft, view)
-                + (facts.replicas() == 2 ? SIGNAL_SPREAD_NANOS : LEAVE_NANOS),
-            draft);
+    // Stand-ins come in the same order at twice the pace, to be there before the node gives up.
+    long turnNanos = (view.changedNanos() + facts.leavesAtNanos(draft, view)) / 2;
+    long waitNanos = facts.replicas() == 2 ? SIGNAL_SPREAD_NANOS : LEAVE_NANOS;
+    return view.health() == Health.LEAVING && facts.hasPassed(turnNanos + waitNanos, draft);
   }
 
   /** Whether the rest could commit, and take over if their primary failed. */

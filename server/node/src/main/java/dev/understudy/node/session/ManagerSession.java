@@ -32,7 +32,7 @@ public final class ManagerSession implements Managers {
   private static final long SETTLE_NANOS = 200_000_000L;
 
   private static final long UNSETTLED_REPORT_NANOS = 500_000_000L;
-  private static final long LEAVE_PATIENCE_NANOS = 14_000_000_000L;
+  private static final long LEAVE_PATIENCE_NANOS = 10_000_000_000L;
   private static final long LEADERLESS_NANOS = 3_000_000_000L;
   private static final long REGISTER_PATIENCE_NANOS = 2_000_000_000L;
 
@@ -282,7 +282,7 @@ public final class ManagerSession implements Managers {
       env.log(Environment.Level.WARN, "stopping although some roles were not handed over");
       releaseLeavers();
     } else {
-      env.schedule(LEADERLESS_NANOS / 30, () -> awaitHandover(askedNanos, ledNanos));
+      env.schedule(LEAVE_PATIENCE_NANOS / 100, () -> awaitHandover(askedNanos, ledNanos));
     }
   }
 
