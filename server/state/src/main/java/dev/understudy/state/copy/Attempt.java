@@ -69,7 +69,8 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
       } else if (!copies.findSpace(transfer, offeredBytes())) {
         onFailed("the disk has no room for it");
       } else {
-        transfer.spool.open(copies.isBrief(offeredBytes()), () -> onSpoolOpen(offered));
+        boolean keeps = transfer.transferredBytes > 0 || !copies.isBrief(offeredBytes());
+ transfer.spool.open(keeps, () -> onSpoolOpen(offered));
       }
     } else if (assembler == null || (!window.hasCredit() && message.cost() > 0)) {
       onFailed("it sent what was not asked for");
@@ -125,7 +126,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   }
 
   private void onData(Assembler into, CopyMessage message) {
-    window.spend(message.cost(), env.nanos());
+    window.spend(message.cost(), offer == null ? 0 : offer.spareNanos(), env.nanos());
     if (message instanceof CopyMessage.Literal || message instanceof CopyMessage.Ballast) {
       transfer.transferredBytes += message.cost();
     }

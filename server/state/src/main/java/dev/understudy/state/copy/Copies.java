@@ -22,10 +22,8 @@ public final class Copies {
   /** What has arrived of a copy that nobody asks for any more is kept for this long. */
   private static final long ORPHAN_NANOS = 300_000_000_000L;
 
-  /** Linux writes a dirty page after 30 s, or sooner if there are very many. */
+  /** To start so short a copy anew costs less than to write each of them twice. */
   private static final int BRIEF_SECONDS = 10;
-
-  private static final long BRIEF_BYTES = 128 << 20;
   private static final long FULL_SIZE_BYTES = 2 << 20;
   private static final int MOST_IN_ONE_PLACE = 8;
   private static final Comparator<Transfer> AS_ASKED_FOR =
@@ -49,7 +47,7 @@ public final class Copies {
 
   private final CopySettings settings;
   private final Observer observer;
-  private final Pace pace;
+  final Pace pace;
   private final Map<Integer, Transfer> transfers = new LinkedHashMap<>();
   private final Set<Transfer> urgentWaiting = new TreeSet<>(AS_ASKED_FOR);
   private final Set<Transfer> waiting = new TreeSet<>(AS_ASKED_FOR);
@@ -163,8 +161,7 @@ public final class Copies {
 
   /** Whether a copy of this size would end soon, with its share of the present pace. */
   boolean isBrief(long bytes) {
-    return bytes <= BRIEF_BYTES
-        && bytes * settings.concurrency() <= BRIEF_SECONDS * pace.bytesPerSecond();
+    return bytes * settings.concurrency() <= BRIEF_SECONDS * pace.bytesPerSecond();
   }
 
   Window.Path pathFrom(Address source) {

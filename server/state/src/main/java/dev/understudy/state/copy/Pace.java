@@ -90,6 +90,15 @@ final class Pace {
     return rate;
   }
 
+  /** How long a live write may queue behind copies in the network. It crosses that twice. */
+  long spareNanos() {
+    return (long) (toleratedNanos() - baselineNanos) / 2;
+  }
+
+  private double toleratedNanos() {
+    return Math.max(HARMLESS_NANOS, baselineNanos * TOLERANCE);
+  }
+
   /** Accounts for bytes, and says how much time they take at the present rate. */
   long charge(boolean sent, int bytes, long now) {
     review(now);
@@ -127,8 +136,9 @@ final class Pace {
         quietTails[quietWindows++ % QUIET_WINDOWS] = tail;
         followQuietTail(elapsedNanos);
       }
-      boolean high = tail > Math.max(HARMLESS_NANOS, baselineNanos * TOLERANCE);
-      probing = achieved == 0 || (probing && !high);
+      boolean high = tail > toleratedNanos();
+      boolean hurts = high && wasHigh && achieved > 2 * floor;
+      probing = achieved == 0 || (probing && !hurts);
       if (high) {
         // One bad window is as likely to be a collection or a neighbour, so the rate only holds.
         next = wasHigh ? Math.max(rate / 2, Math.min(rate, achieved) * FALL) : rate;

@@ -26,6 +26,7 @@ final class Spool {
   static final String PREFIX = "copy-1-";
 
   private static final int HEAD_BYTES = 16;
+  private static final int UNSYNCED_BYTES = 2 << 20;
 
   /** Their digests fit in a frame. */
   private static final int MAX_CHUNKS = 400_000;
@@ -37,7 +38,8 @@ final class Spool {
   private long indexedBytes;
   private long endBytes;
   private long ballastBytes;
-  private boolean synced;
+  private boolean keeps;
+  private long syncedBytes;
 
   /** Counts closings, after which work that is under way is dropped. */
   private int closings;
@@ -50,12 +52,10 @@ final class Spool {
   /**
    * Opens the file and learns what it holds, up to its first bad record.
    *
-   * @param brief whether the copy should end before the system writes the file's pages, which then
-   *     never reach the disk. Otherwise each record is synced, so that no heap of dirty pages
-   *     builds up ahead of the log's syncs.
+   * @param keepsMore whether what arrives is to be added
    */
-  void open(boolean brief, Runnable done) {
-    synced = !brief;
+  void open(boolean keepsMore, Runnable done) {
+    keeps = keepsMore;
     file = env.disk().open(name, Disk.Lane.BULK);
     indexNext(closings, done);
   }
@@ -77,11 +77,17 @@ final class Spool {
   }
 
   void append(List<byte[]> pieces, long ballastSoFar, Completion done) {
+    if (!keeps) {
+      env.atEndOfTurn(() -> done.onComplete(null));
+      return;
+    }
     int length = pieces.stream().mapToInt(piece -> piece.length).sum();
     Encoder out = new Encoder(HEAD_BYTES + length).putInt(length).putInt(0).putLong(ballastSoFar);
     pieces.forEach(piece -> out.putRaw(piece, 0, piece.length));
     out.setInt(Integer.BYTES, checksum(out.array(), HEAD_BYTES, length, ballastSoFar));
-    if (synced) {
+    // No heap of dirty pages may build up ahead of the log's syncs.
+    if (length == 0 || Math.abs(endBytes - syncedBytes) >= UNSYNCED_BYTES) {
+      syncedBytes = endBytes;
       Objects.requireNonNull(file).writeAndSync(endBytes, out.array(), out.length(), done);
     } else {
       Objects.requireNonNull(file).write(endBytes, out.array(), out.length(), done);

@@ -6,14 +6,14 @@ import java.util.function.IntSupplier;
 
 /** Lets the copies of one direction take turns, evenly spaced at the node's pace. */
 final class Turnstile {
-  /** A late timer may be made up for by this much. */
-  private static final long SLACK_NANOS = 1_000_000;
+  /** A busy loop comes this late, and may make up for it. The windows bound the burst. */
+  private static final long SLACK_NANOS = 10_000_000;
 
   /** Urgent copies get all turns but one in this many. */
   private static final int SHARE = 4;
 
   /** Bounds the time for which unpaced copies hold the loop. */
-  private static final int TURNS_AT_ONCE = 8;
+  private static final int TURNS_AT_ONCE = 32;
 
   private final Environment env;
   private final Pace pace;

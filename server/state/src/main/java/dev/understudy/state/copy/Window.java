@@ -10,8 +10,7 @@ import java.util.ArrayDeque;
  */
 final class Window {
   /**
-   * The window shrinks when a piece comes this much later than the quickest, or twice as late if
-   * that is more. A write takes two round trips and a sync, so it is slowed by less than half.
+   * The window shrinks when a piece comes this much later than the quickest, unless it is less than twice as late, or the sender's writes can spare that.
    */
   private static final long LEAST_QUEUE_NANOS = 500_000;
 
@@ -49,12 +48,12 @@ final class Window {
   }
 
   /** Grows or shrinks the window by about a piece for each round trip. */
-  void spend(int bytes, long now) {
+  void spend(int bytes, long spareNanos, long now) {
     if (bytes == PIECE_BYTES) {
       long tripNanos = now - grantedNanos.element();
       path.quickestNanos = Math.min(path.quickestNanos, tripNanos);
       int step = PIECE_BYTES * PIECE_BYTES / limitBytes;
-      long queueNanos = Math.max(LEAST_QUEUE_NANOS, path.quickestNanos);
+      long queueNanos = Math.max(Math.max(LEAST_QUEUE_NANOS, spareNanos), path.quickestNanos);
       limitBytes += tripNanos - path.quickestNanos <= queueNanos ? step / 2 : -step;
       limitBytes = Math.max(PIECE_BYTES, Math.min(MOST_BYTES, limitBytes));
     }

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import java.util.ArrayDeque;
 import dev.understudy.env.BlockingReads;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.DiskStore;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Hands a partition's layers to a copy. It writes nothing, so it works on a full disk too. */
 final class RunExport implements Snapshots.Export {
+  /** A trip to the bulk worker takes a turn of the loop, so several blocks share one. */
+  private static final int BYTES_A_TRIP = 800 << 10;
+
   private final RunEngine engine;
   private final RunState state;
   private final BlockingReads reads;
@@ -23,6 +27,7 @@ final class RunExport implements Snapshots.Export {
   private final List<Run> runs;
   private final SnapshotWriter snapshot;
   private final Encoder block = new Encoder(256);
+  private final ArrayDeque<byte[]> ready = new ArrayDeque<>();
   private long estimatedBytes;
   private @Nullable Walk walk;
   private boolean reading;
@@ -124,12 +129,16 @@ final class RunExport implements Snapshots.Export {
 
   @Override
   public void next(Consumer<byte @Nullable []> then, Runnable failed) {
+    if (!ready.isEmpty() || !snapshot.hasNext()) {
+      then.accept(ready.poll());
+      return;
+    }
     reading = true;
     engine
         .host
         .env()
         .offloadBulk(
-            () -> Outcome.<byte[]>of(this::nextBlock),
+            () -> Outcome.<byte[]>of(this::nextBlocks),
             outcome -> {
               reading = false;
               boolean wasClosed = closed;
@@ -144,13 +153,14 @@ final class RunExport implements Snapshots.Export {
             });
   }
 
-  private byte @Nullable [] nextBlock() {
-    if (!snapshot.hasNext()) {
-      return null;
+  /** Returns the first. */
+  private byte[] nextBlocks() {
+    for (int bytes = 0; bytes < BYTES_A_TRIP && snapshot.hasNext(); bytes += block.length()) {
+      block.clear();
+      snapshot.appendNext(block);
+      ready.add(block.toBytes());
     }
-    block.clear();
-    snapshot.appendNext(block);
-    return block.toBytes();
+    return ready.remove();
   }
 
   @Override

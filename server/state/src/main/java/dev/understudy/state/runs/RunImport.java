@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import java.util.ArrayList;
 import static dev.understudy.env.Completion.orFail;
 
 import dev.understudy.env.Completion;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes a copy as one run in a file of its own, which no manifest lists until it is whole. */
 final class RunImport implements Snapshots.Import {
+  /** Each trip to the bulk worker and the disk takes two turns of the loop, so blocks share one. */
+  private static final int WAITING_BYTES = 1 << 20;
+
   private final RunEngine engine;
   private final Environment env;
   private final int partition;
@@ -28,6 +32,14 @@ final class RunImport implements Snapshots.Import {
   private final Consumer<LiveState> built;
   private final SnapshotReader reader;
   private final RunOutput output;
+  private List<byte[]> waiting = new ArrayList<>();
+  private int waitingBytes;
+  private boolean working;
+  private @Nullable IOException failed;
+
+  /** What the open call does once the blocks at work are written. */
+  private @Nullable Runnable afterWork;
+
   private boolean ended;
 
   // These belong to the bulk worker.
@@ -47,16 +59,50 @@ final class RunImport implements Snapshots.Import {
 
   @Override
   public void add(byte[] block, Completion done) {
-    besideLoop(
-        () -> reader.add(block, 0, block.length, (name, count, bytes) -> rowsOf(name)),
-        () -> {
-          if (output.builder.output().length() < Snapshots.BLOCK_BYTES / 4) {
-            done.onComplete(null);
-          } else {
-            output.write(false, unlessEnded(done));
-          }
-        },
-        done);
+    if (failed != null) {
+      done.onComplete(failed);
+    } else if (waitingBytes >= WAITING_BYTES) {
+      afterWork = () -> add(block, done);
+    } else {
+      waiting.add(block);
+      waitingBytes += block.length;
+      work();
+      env.atEndOfTurn(() -> unlessEnded(done).onComplete(null));
+    }
+  }
+
+  private void work() {
+    if (working || waiting.isEmpty() || failed != null) {
+      return;
+    }
+    working = true;
+    List<byte[]> blocks = waiting;
+    waiting = new ArrayList<>();
+    waitingBytes = 0;
+    besideLoop(() -> blocks.forEach(this::read), this::writeIfWorthIt, this::onWorked);
+  }
+
+  private void read(byte[] block) {
+    reader.add(block, 0, block.length, (name, count, bytes) -> rowsOf(name));
+  }
+
+  private void writeIfWorthIt() {
+    if (output.builder.output().length() < Snapshots.BLOCK_BYTES) {
+      onWorked(null);
+    } else {
+      output.write(false, unlessEnded(this::onWorked));
+    }
+  }
+
+  private void onWorked(@Nullable IOException failure) {
+    working = false;
+    failed = failure;
+    work();
+    Runnable next = afterWork;
+    afterWork = null;
+    if (next != null) {
+      next.run();
+    }
   }
 
   private BiConsumer<byte[], byte[]> rowsOf(byte[] name) {
@@ -66,6 +112,13 @@ final class RunImport implements Snapshots.Import {
 
   @Override
   public void finish(Completion done) {
+    if (failed != null) {
+      done.onComplete(failed);
+      return;
+    } else if (working) {
+      afterWork = () -> finish(done);
+      return;
+    }
     long hour = engine.hour();
     besideLoop(
         () -> endRun(hour),
