@@ -1,5 +1,9 @@
 package dev.understudy.runtime;
 
+import java.util.Iterator;
+import java.util.Collections;
+import java.lang.management.ManagementFactory;
+import com.sun.management.UnixOperatingSystemMXBean;
 import static java.nio.file.StandardOpenOption.READ;
 
 import dev.understudy.env.BlockingReads;
@@ -11,13 +15,16 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /** Reads real files through a bounded number of descriptors, which all threads share. */
 final class SharedReads implements BlockingReads {
-  private static final int MOST_OPEN = 2048;
+  /** A node of terabytes has some ten thousand files. Most descriptors are left to connections. */
+  private static final long MOST_OPEN =
+      ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+              .getMaxFileDescriptorCount()
+          / 16;
 
   /** The JDK copies through a native buffer as large as the transfer, and keeps it per thread. */
   private static final int TRANSFER_BYTES = 1 << 20;
@@ -42,6 +49,7 @@ final class SharedReads implements BlockingReads {
 
   private final Function<String, Path> paths;
   private final Map<String, FileChannel> open = new ConcurrentHashMap<>();
+  private Iterator<String> nextToClose = Collections.emptyIterator();
   private volatile boolean closed;
 
   // Threads race for these two, which only blurs a judgement.
@@ -123,8 +131,8 @@ final class SharedReads implements BlockingReads {
         throw new IOException("the directory is closed");
       }
       if (open.size() >= MOST_OPEN) {
-        int skipped = ThreadLocalRandom.current().nextInt(MOST_OPEN / 2);
-        forget(open.keySet().stream().skip(skipped).findFirst().orElse(name));
+        nextToClose = nextToClose.hasNext() ? nextToClose : open.keySet().iterator();
+        forget(nextToClose.next());
       }
       channel = FileChannel.open(paths.apply(name), READ);
       open.put(name, channel);

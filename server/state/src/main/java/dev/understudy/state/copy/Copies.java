@@ -23,7 +23,7 @@ public final class Copies {
   private static final long ORPHAN_NANOS = 300_000_000_000L;
 
   /** To start so short a copy anew costs less than to write each of them twice. */
-  private static final int BRIEF_SECONDS = 10;
+  private static final int BRIEF_SECONDS = 60;
   private static final long FULL_SIZE_BYTES = 2 << 20;
   private static final int MOST_IN_ONE_PLACE = 8;
   private static final Comparator<Transfer> AS_ASKED_FOR =
@@ -161,7 +161,7 @@ public final class Copies {
 
   /** Whether a copy of this size would end soon, with its share of the present pace. */
   boolean isBrief(long bytes) {
-    return bytes * settings.concurrency() <= BRIEF_SECONDS * pace.bytesPerSecond();
+    return bytes * settings.concurrency() <= BRIEF_SECONDS * pace.receivedPerSecond();
   }
 
   Window.Path pathFrom(Address source) {

@@ -62,6 +62,7 @@ final class Pace {
   private long sentBytes;
   private long receivedBytes;
   private double rate;
+  private double receivedPerSecond;
   private double baselineNanos;
 
   /** Until a copy first hurts, the rate climbs quickly. */
@@ -90,6 +91,12 @@ final class Pace {
     return rate;
   }
 
+  /** The best rate of the last seconds. */
+  double receivedPerSecond() {
+    review(env.nanos());
+    return receivedPerSecond;
+  }
+
   /** How long a live write may queue behind copies in the network. It crosses that twice. */
   long spareNanos() {
     return (long) (toleratedNanos() - baselineNanos) / 2;
@@ -115,6 +122,8 @@ final class Pace {
     if (elapsed < (writes >= WINDOW_WRITES || writes == 0 ? WINDOW_NANOS : LONGEST_WINDOW_NANOS)) {
       return;
     }
+    receivedPerSecond =
+        Math.max(receivedBytes * 1e9 / elapsed, receivedPerSecond * (1 - elapsed / FADE_NANOS));
     if (settings.paced()) {
       adjust(Math.max(sentBytes, receivedBytes) * 1e9 / elapsed, elapsed);
     }

@@ -26,7 +26,6 @@ final class Spool {
   static final String PREFIX = "copy-1-";
 
   private static final int HEAD_BYTES = 16;
-  private static final int UNSYNCED_BYTES = 2 << 20;
 
   /** Their digests fit in a frame. */
   private static final int MAX_CHUNKS = 400_000;
@@ -86,11 +85,14 @@ final class Spool {
     pieces.forEach(piece -> out.putRaw(piece, 0, piece.length));
     out.setInt(Integer.BYTES, checksum(out.array(), HEAD_BYTES, length, ballastSoFar));
     // No heap of dirty pages may build up ahead of the log's syncs.
-    if (length == 0 || Math.abs(endBytes - syncedBytes) >= UNSYNCED_BYTES) {
+    if (length == 0 || Math.abs(endBytes - syncedBytes) >= Snapshots.BLOCK_BYTES) {
       syncedBytes = endBytes;
       Objects.requireNonNull(file).writeAndSync(endBytes, out.array(), out.length(), done);
     } else {
       Objects.requireNonNull(file).write(endBytes, out.array(), out.length(), done);
+    }
+    if (endBytes == 0) {
+      env.disk().syncDirectory(Disk.Lane.BULK, harmless -> {});
     }
     endBytes += out.length();
   }

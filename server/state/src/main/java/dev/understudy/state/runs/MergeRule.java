@@ -4,7 +4,8 @@ import java.util.List;
 
 /**
  * Says how many of a partition's newest runs are to become one. A run is rewritten once those on it
- * outweigh it, so a row is written about four times, and a partition has about four runs.
+ * outweigh it, so a row is written four times where a partition is 70 times its memtable, and nine
+ * times where it is 30,000 times that. It has about as many runs.
  */
 final class MergeRule {
   private static final long LEAST_STALE_HOURS = 12;
@@ -13,7 +14,7 @@ final class MergeRule {
   private static final long BYTES_FOR_A_STALE_HOUR = 64_000_000_000L;
 
   /** How many times its size must lie on a run that is not the lowest. */
-  private static final double UPPER_FACTOR = 2.5;
+  private static final double UPPER_FACTOR = 2;
 
   private static final int FEWEST_UPPER = 4;
 
@@ -28,8 +29,8 @@ final class MergeRule {
   /** Or, on a disk that is short of space, if this share of it is deleted. */
   private static final double PRESSING_SHARE = 0.1;
 
-  /** Sizes that fall steadily would otherwise let runs pile up. */
-  static final int MANY_RUNS = 10;
+  /** This {@link #surplus} comes only of merges that are behind, or of sizes that fall steadily. */
+  static final int MANY_RUNS = 7;
 
   private MergeRule() {}
 
@@ -41,6 +42,12 @@ final class MergeRule {
    * @param roomBytes what one merge may write, since its inputs are freed only at its end
    */
   record Conditions(long nowHour, long staleHours, long roomBytes, boolean isShortOfSpace) {}
+
+  /** The number of runs beyond one for each doubling from the newest's size to that of all. */
+  static int surplus(List<Run> runs) {
+    long times = runs.isEmpty() ? 1 : Run.bytesOf(runs) / runs.get(0).bytes();
+    return runs.size() - (Long.SIZE - 1 - Long.numberOfLeadingZeros(times));
+  }
 
   static long staleHours(long storeBytes) {
     return Math.max(LEAST_STALE_HOURS, storeBytes / BYTES_FOR_A_STALE_HOUR);
@@ -66,7 +73,7 @@ final class MergeRule {
       due = outweighed || run.file.isDoomed ? i + 1 : due;
       above += run.treeBytes;
     }
-    return free > MANY_RUNS ? Math.max(due, free / 2) : due;
+    return surplus(runs.subList(0, free)) > MANY_RUNS ? Math.max(due, free / 2) : due;
   }
 
   private static boolean isLowestDue(int partition, List<Run> runs, Conditions now) {

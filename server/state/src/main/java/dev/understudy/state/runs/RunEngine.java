@@ -23,8 +23,8 @@ public final class RunEngine implements Engine {
   /** 2^32 over the golden ratio. It spreads evenly the strides in which partitions are placed. */
   private static final int SCATTER = 0x9E3779B9;
 
-  /** With more in one partition, writes wait for the merges. */
-  private static final int MOST_RUNS = 3 * MergeRule.MANY_RUNS;
+  /** With a larger surplus in one partition, writes wait for the merges. */
+  private static final int MOST_RUNS = 25;
 
   final Host host;
   final Trouble trouble;
@@ -167,8 +167,10 @@ public final class RunEngine implements Engine {
     return TimeUnit.MILLISECONDS.toHours(host.env().wallMillis());
   }
 
-  /** The number of a partition's runs has changed. */
-  void onRunCount(int before, int now) {
+  /** A partition's runs have changed. */
+  void onRuns(List<Run> old, List<Run> runs) {
+    int before = MergeRule.surplus(old);
+    int now = MergeRule.surplus(runs);
     boolean hadTooMany = hasTooManyRuns();
     withManyRuns += Boolean.compare(now >= MergeRule.MANY_RUNS, before >= MergeRule.MANY_RUNS);
     withTooManyRuns += Boolean.compare(now > MOST_RUNS, before > MOST_RUNS);

@@ -87,7 +87,7 @@ final class RunImport implements Snapshots.Import {
   }
 
   private void writeIfWorthIt() {
-    if (output.builder.output().length() < Snapshots.BLOCK_BYTES) {
+    if (output.builder.output().length() < Snapshots.BLOCK_BYTES / 4) {
       onWorked(null);
     } else {
       output.write(false, unlessEnded(this::onWorked));

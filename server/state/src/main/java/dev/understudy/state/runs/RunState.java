@@ -46,7 +46,7 @@ final class RunState implements LiveState {
     isUnreadable = damage != null;
     // These are for the worker, which lets go of them when it has others.
     engine.catalog.hold(stored.runs());
-    engine.onRunCount(0, stored.runs().size());
+    engine.onRuns(List.of(), stored.runs());
   }
 
   Stored stored() {
@@ -77,7 +77,7 @@ final class RunState implements LiveState {
     List<Run> old = stored.runs();
     Stored next = new Stored(partition, position, List.copyOf(runs));
     stored = next;
-    engine.onRunCount(old.size(), runs.size());
+    engine.onRuns(old, runs);
     engine.catalog.list(this, next, flushed == 0 ? () -> {} : () -> onDurable(position));
     engine.catalog.hold(next.runs());
     afterWorker(() -> layers.use(next.runs(), flushed), () -> engine.catalog.release(old));
@@ -177,7 +177,7 @@ final class RunState implements LiveState {
     if (!isClosed()) {
       calls.close();
       List<Run> last = stored.runs();
-      engine.onRunCount(last.size(), 0);
+      engine.onRuns(last, List.of());
       afterWorker(layers::close, () -> engine.catalog.release(last));
     }
   }

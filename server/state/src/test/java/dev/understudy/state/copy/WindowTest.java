@@ -40,7 +40,7 @@ class WindowTest {
         arrivals.add(linkFreeNanos);
       }
       now = arrivals.remove();
-      window.spend(PIECE_BYTES, now);
+      window.spend(PIECE_BYTES, 0, now);
     }
     assertTrue(pieces * pieceNanos > 0.95 * RUN_NANOS, pieces + " pieces came");
     assertTrue(longestQueueNanos <= mostQueueNanos, "a piece queued for " + longestQueueNanos);

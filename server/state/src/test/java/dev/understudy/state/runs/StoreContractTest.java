@@ -145,7 +145,7 @@ class StoreContractTest {
     List<byte[]> blocks = largeExport();
     EngineRig rig = new EngineRig(Kind.DISK);
     Snapshots.Import copy = rig.startImport(new Position(8000, 1), blocks);
-    assertTrue(hasRuns(rig));
+    rig.world.await(() -> hasRuns(rig), Duration.ofSeconds(1));
     copy.finish(failure -> {});
     rig.world.await(
         () -> rig.machine.drive().list().containsKey(Catalog.DRAFT), Duration.ofSeconds(9));
