@@ -1,18 +1,18 @@
 package dev.understudy.runtime;
 
-import java.util.Iterator;
-import java.util.Collections;
-import java.lang.management.ManagementFactory;
-import com.sun.management.UnixOperatingSystemMXBean;
 import static java.nio.file.StandardOpenOption.READ;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.understudy.env.BlockingReads;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;

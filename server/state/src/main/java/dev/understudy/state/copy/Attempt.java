@@ -70,7 +70,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
         onFailed("the disk has no room for it");
       } else {
         boolean keeps = transfer.transferredBytes > 0 || !copies.isBrief(offeredBytes());
- transfer.spool.open(keeps, () -> onSpoolOpen(offered));
+        transfer.spool.open(keeps, () -> onSpoolOpen(offered));
       }
     } else if (assembler == null || (!window.hasCredit() && message.cost() > 0)) {
       onFailed("it sent what was not asked for");

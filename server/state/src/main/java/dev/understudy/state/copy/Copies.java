@@ -24,6 +24,7 @@ public final class Copies {
 
   /** To start so short a copy anew costs less than to write each of them twice. */
   private static final int BRIEF_SECONDS = 60;
+
   private static final long FULL_SIZE_BYTES = 2 << 20;
   private static final int MOST_IN_ONE_PLACE = 8;
   private static final Comparator<Transfer> AS_ASKED_FOR =

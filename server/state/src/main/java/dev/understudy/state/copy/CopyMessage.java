@@ -35,8 +35,12 @@ public sealed interface CopyMessage {
   /** The sender cannot serve this copy now. */
   record Refused(String reason) implements CopyMessage {}
 
-  /** The sender has frozen its state. The size is an estimate. Its writes can spare so long for the copy's queue in the network. */
-  record Offer(long index, long term, long stateBytes, long ballastBytes, long spareNanos) implements CopyMessage {}
+  /**
+   * The sender has frozen its state. The size is an estimate. Its writes can spare so long for the
+   * copy's queue in the network.
+   */
+  record Offer(long index, long term, long stateBytes, long ballastBytes, long spareNanos)
+      implements CopyMessage {}
 
   /** What earlier attempts left with the receiver: the digests of chunks, end to end. */
   record Have(byte[] digests, long ballastBytes) implements CopyMessage {}

@@ -99,7 +99,11 @@ final class Sender implements Channel.Handler<CopyMessage> {
       copies.onOffered(frozen.estimatedBytes() + copies.ballastBytes);
       send(
           new CopyMessage.Offer(
-              frozen.index(), frozen.term(), frozen.estimatedBytes(), copies.ballastBytes, copies.pace.spareNanos()));
+              frozen.index(),
+              frozen.term(),
+              frozen.estimatedBytes(),
+              copies.ballastBytes,
+              copies.pace.spareNanos()));
     }
   }
 

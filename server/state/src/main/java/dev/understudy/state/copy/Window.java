@@ -10,7 +10,8 @@ import java.util.ArrayDeque;
  */
 final class Window {
   /**
-   * The window shrinks when a piece comes this much later than the quickest, unless it is less than twice as late, or the sender's writes can spare that.
+   * The window shrinks when a piece comes this much later than the quickest, unless it is less than
+   * twice as late, or the sender's writes can spare that.
    */
   private static final long LEAST_QUEUE_NANOS = 500_000;
 

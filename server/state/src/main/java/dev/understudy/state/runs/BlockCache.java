@@ -12,9 +12,13 @@ import org.jspecify.annotations.Nullable;
  * entry is published by the last store of a method.
  */
 final class BlockCache {
-  private static final int CHUNK_BITS = 18;
-  private static final int CHUNK_BYTES = 1 << CHUNK_BITS;
-  private static final int LONGEST_BLOCK = CHUNK_BYTES / 4;
+  private static final int LEAST_CHUNK_BYTES = 256 << 10;
+
+  /** Only a chunk of several megabytes gets huge pages. */
+  private static final int MOST_CHUNK_BYTES = 16 << 20;
+
+  private static final int FEWEST_LARGE_CHUNKS = 16;
+  private static final int LONGEST_BLOCK = LEAST_CHUNK_BYTES / 4;
   private static final int BYTES_FOR_A_SLOT = 512;
   private static final int WAYS = 4;
 
@@ -25,6 +29,8 @@ final class BlockCache {
   private static final long TAG_MASK = (1 << TAG_BITS) - 1;
 
   private final @Nullable ByteBuffer[] chunks;
+  private final int chunkBytes;
+  private final int chunkBits;
   final long capacity;
 
   /** An entry's address, over some bits of its hash. Addresses only grow. */
@@ -33,8 +39,11 @@ final class BlockCache {
   private long next;
 
   BlockCache(long bytes) {
-    chunks = new ByteBuffer[(int) Math.max(2, bytes >> CHUNK_BITS)];
-    capacity = (long) chunks.length << CHUNK_BITS;
+    long wanted = Long.highestOneBit(bytes / FEWEST_LARGE_CHUNKS);
+    chunkBytes = (int) Math.max(LEAST_CHUNK_BYTES, Math.min(MOST_CHUNK_BYTES, wanted));
+    chunkBits = Integer.numberOfTrailingZeros(chunkBytes);
+    chunks = new ByteBuffer[(int) Math.max(2, bytes >> chunkBits)];
+    capacity = (long) chunks.length << chunkBits;
     // An empty slot then names an address that has been overwritten.
     next = 2 * capacity;
   }
@@ -60,7 +69,7 @@ final class BlockCache {
       slots = new long[Integer.highestOneBit((int) Math.min(1 << 28, capacity / BYTES_FOR_A_SLOT))];
     }
     int size = HEAD_BYTES + length;
-    long address = offsetOf(next) + size > CHUNK_BYTES ? (next | (CHUNK_BYTES - 1)) + 1 : next;
+    long address = offsetOf(next) + size > chunkBytes ? (next | (chunkBytes - 1)) + 1 : next;
     next = address + size;
     int start = offsetOf(address);
     chunkAt(address)
@@ -111,16 +120,16 @@ final class BlockCache {
   }
 
   private ByteBuffer chunkAt(long address) {
-    int number = (int) ((address >>> CHUNK_BITS) % chunks.length);
+    int number = (int) ((address >>> chunkBits) % chunks.length);
     ByteBuffer chunk = chunks[number];
     if (chunk == null) {
-      chunk = ByteBuffer.allocateDirect(CHUNK_BYTES);
+      chunk = ByteBuffer.allocateDirect(chunkBytes);
       chunks[number] = chunk;
     }
     return chunk;
   }
 
-  private static int offsetOf(long address) {
-    return (int) address & (CHUNK_BYTES - 1);
+  private int offsetOf(long address) {
+    return (int) address & (chunkBytes - 1);
   }
 }

@@ -94,9 +94,8 @@ final class GroupRows implements Rows {
 
   private boolean isStored(Cut row, BlockSource source, Item into) {
     Cut name = Cut.before(groupKey);
-    long filterHash = GroupFilter.hashOf(name);
     for (Run run : layers.runs) {
-      if (run.findGroup(name, filterHash, source, into)
+      if (run.find(run.root(source), name, source, into)
           && run.find(Block.inside(into), row, source, into)) {
         return true;
       }
@@ -266,7 +265,7 @@ final class GroupRows implements Rows {
   private static @Nullable Cursor cursorIn(
       Run run, Cut name, boolean descending, Cut start, BlockSource source) {
     Item found = new Item();
-    return run.findGroup(name, GroupFilter.hashOf(name), source, found)
+    return run.find(run.root(source), name, source, found)
         ? new TreeCursor(run, source, Block.inside(found), descending, start)
         : null;
   }

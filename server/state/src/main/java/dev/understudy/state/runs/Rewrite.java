@@ -41,6 +41,7 @@ final class Rewrite {
   /** Returns whether it has ended. Otherwise it has filled the output, or worked for a while. */
   boolean step(RunBuilder builder, int fullBytes, BlockingReads reads) {
     builder.cache = cache;
+    builder.filtersRows = !isLowest;
     try {
       if (walk == null) {
         walk = new Walk(frozen.stream().map(Freeze::table).toList(), runs, reads);

@@ -95,22 +95,10 @@ final class Run {
         return false;
       } else if (into.kind != Item.CHILD) {
         return true;
+      } else if (!KeyFilter.mayHold(into, key)) {
+        return false;
       }
     }
-  }
-
-  /** The same for a group's item. The hash is {@link GroupFilter}'s. */
-  boolean findGroup(Cut key, long hash, BlockSource source, Item into) {
-    for (Block block = root(source);
-        findIn(block, key, into);
-        block = source.read(this, into.childOffset, into.childLength)) {
-      if (into.kind != Item.CHILD) {
-        return true;
-      } else if (!GroupFilter.mayHold(into, hash)) {
-        break;
-      }
-    }
-    return false;
   }
 
   private static boolean findIn(Block block, Cut key, Item into) {

@@ -33,6 +33,9 @@ final class RunBuilder {
   /** Gets the blocks as they are made. */
   @Nullable BlockCache cache;
 
+  /** Whether large groups' rows get filters too. A get that reaches the lowest run mostly hits. */
+  boolean filtersRows;
+
   private final RunFile file;
   private final Encoder out;
   private final Tree groups = new Tree(GROUP_BLOCK_BYTES, 0, ROOT_BYTES);
@@ -234,8 +237,8 @@ final class RunBuilder {
       probe.read(block.bytes(), block.startOf(items - 1));
       pointerBody.clear();
       Item.bodyUpTo(probe.high, pointerBody).putVar(offset).putVar(length).putVar(total);
-      if (level == 0 && this == groups) {
-        byte[] filter = GroupFilter.of(block, items, probe);
+      if (level == 0 && (this == groups || (filtersRows && parent != root))) {
+        byte[] filter = KeyFilter.of(block, items, probe);
         pointerBody.putRaw(filter, 0, filter.length);
       }
       probe.readLow(block.bytes(), 0);

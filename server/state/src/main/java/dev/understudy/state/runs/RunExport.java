@@ -1,6 +1,5 @@
 package dev.understudy.state.runs;
 
-import java.util.ArrayDeque;
 import dev.understudy.env.BlockingReads;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.DiskStore;
@@ -9,6 +8,7 @@ import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.RowSource;
 import dev.understudy.state.snapshot.Identity;
 import dev.understudy.state.snapshot.SnapshotWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;

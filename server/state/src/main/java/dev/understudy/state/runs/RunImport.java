@@ -1,6 +1,5 @@
 package dev.understudy.state.runs;
 
-import java.util.ArrayList;
 import static dev.understudy.env.Completion.orFail;
 
 import dev.understudy.env.Completion;
@@ -13,6 +12,7 @@ import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

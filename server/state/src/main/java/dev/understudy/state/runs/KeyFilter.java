@@ -3,21 +3,25 @@ package dev.understudy.state.runs;
 import dev.understudy.protocol.wire.Checksums;
 
 /**
- * A Bloom filter of the groups in one block. It ends the pointer to that block, so it is cached
- * like any other part of a run, and takes no memory of its own.
+ * A Bloom filter of the keys in one block. It ends the pointer to that block, so it is cached like
+ * any other part of a run, and takes no memory of its own.
  */
-final class GroupFilter {
-  /** With these, about one absent group in forty passes. */
-  private static final int BYTES_A_GROUP = 1;
+final class KeyFilter {
+  /** With these, about one absent key in forty passes. */
+  private static final int BYTES_A_KEY = 1;
 
   private static final int PROBES = 4;
 
-  private GroupFilter() {}
+  private KeyFilter() {}
 
-  static byte[] of(BlockBuilder groups, int count, Item probe) {
-    byte[] filter = new byte[count * BYTES_A_GROUP];
+  /** A block with a deleted range gets none. */
+  static byte[] of(BlockBuilder block, int count, Item probe) {
+    byte[] filter = new byte[count * BYTES_A_KEY];
     for (int i = 0; i < count; i++) {
-      probe.readLow(groups.bytes(), groups.startOf(i));
+      probe.readLow(block.bytes(), block.startOf(i));
+      if (probe.kind == Item.GAP) {
+        return new byte[0];
+      }
       long hash = hashOf(probe.low);
       for (int each = 0; each < PROBES; each++) {
         int bit = bitOf(hash, each, filter.length);
@@ -28,9 +32,13 @@ final class GroupFilter {
   }
 
   /** A pointer without a filter may hold any. */
-  static boolean mayHold(Item pointer, long hash) {
+  static boolean mayHold(Item pointer, Cut key) {
     int length = pointer.end - pointer.filterAt;
-    for (int each = 0; each < PROBES && length > 0; each++) {
+    if (length == 0) {
+      return true;
+    }
+    long hash = hashOf(key);
+    for (int each = 0; each < PROBES; each++) {
       int bit = bitOf(hash, each, length);
       if ((pointer.bytes[pointer.filterAt + (bit >>> 3)] & (1 << (bit & 7))) == 0) {
         return false;
@@ -39,7 +47,7 @@ final class GroupFilter {
     return true;
   }
 
-  static long hashOf(Cut key) {
+  private static long hashOf(Cut key) {
     long hash = Checksums.of(key.bytes, key.at, key.length) * 0x9E3779B97F4A7C15L;
     return hash ^ (hash >>> 32);
   }
