@@ -54,7 +54,7 @@ public record Deliver(
   /** The same with marks that may remember earlier ones, and that the caller saves. */
   public boolean claim(KeyedStore store, Marks marks) {
     return take(store, marks)
-        && !(Setbacks.in(store).putOff() > 0
+        && !(marks.isAnyPutOff(store)
             && new TimerTable(store).queueBehind(message.from(), message.call()));
   }
 

@@ -1,5 +1,6 @@
 package dev.understudy.state.mail;
 
+import dev.understudy.service.Setbacks;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.SystemRows;
@@ -25,6 +26,18 @@ public final class Marks {
   private final Map<Integer, Stamp> known = new HashMap<>(0);
 
   private int unsavedSource = -1;
+  private boolean noneIsPutOff;
+
+  /** Whether a message may have to queue behind another. No call makes that true by itself. */
+  public boolean isAnyPutOff(SystemRows store) {
+    noneIsPutOff = noneIsPutOff || Setbacks.in(store).putOff() == 0;
+    return !noneIsPutOff;
+  }
+
+  /** A group has been changed outside a call. */
+  public void onAmended(byte[] group) {
+    noneIsPutOff &= !Arrays.equals(group, Setbacks.group());
+  }
 
   /**
    * Raises a source's mark to a message, or returns false if that has been taken before or the one
