@@ -118,7 +118,7 @@ public class OwnRowsTest {
     for (SystemCommand command :
         List.<SystemCommand>of(
             new Upgrade(),
-            new ListDue(0, 0),
+            new ListDue(0, 0, 1),
             new Fire(
                 new byte[0],
                 new byte[0],

@@ -33,6 +33,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -203,6 +204,23 @@ class TimersTest {
       rig.nodes.forEach(node -> node.drive().holdBallast(0));
       rig.run(7);
       assertTrue(rung(rig).contains("grow"));
+    }
+  }
+
+  @Test
+  void thoseOfAThousandPartitionsFireTogetherBesideOnesBacklog() {
+    try (HeapRig rig = new HeapRig(STORED, STORED, 3000, 1)) {
+      rig.run(10);
+      long at = (Long) rig.call("now", "ann") + 10_000;
+      IntStream.range(0, 6000)
+          .mapToObj(key -> rig.send("setMany", "k" + key, 1, Instant.ofEpochMilli(at)))
+          .toList()
+          .forEach(rig::await);
+      long now = (Long) rig.call("setMany", "ann", 500, Instant.ofEpochMilli(at));
+      rig.call("set", "ann", "last", at - now + 1);
+      rig.run(12);
+      long late = rings(rig).get(0).millis() - at;
+      assertTrue(late < 100, late + " ms");
     }
   }
 

@@ -27,6 +27,11 @@ public final class EventFinder {
 
   public static List<EventPage> answer(EventQuery query, SystemRows groups) {
     EventFinder finder = new EventFinder(groups);
+    for (EventQuery.Part part : query.parts()) {
+      if (part.key() != null) {
+        groups.expect(EventRows.groupOf(part.key().getBytes(UTF_8)), HEAD);
+      }
+    }
     List<EventPage> pages = new ArrayList<>();
     for (EventQuery.Part part : query.parts()) {
       if (finder.bytes < ENOUGH_BYTES) {
@@ -100,6 +105,7 @@ public final class EventFinder {
         EventRows.nameAfter(after),
         EventRows.END,
         (name, key) -> listed.add(new Listed(name, key)) && listed.size() < limit);
+    listed.forEach(each -> groups.expect(EventRows.groupOf(each.key), each.name));
     Cursor passed = null;
     for (Listed each : listed) {
       passed = EventRows.cursorIn(each.name);

@@ -5,13 +5,13 @@ import dev.understudy.env.Timer;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.LaterCalls;
+import dev.understudy.service.DueIndex;
 import dev.understudy.service.Setbacks;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -26,11 +26,11 @@ public final class DueQueue {
       "put off a timer or a message that would take more space, until its disks have room";
 
   private static final long NANOS_PER_MILLI = 1_000_000;
-  private static final int STARTS_IN_A_TURN = 4;
 
-  /** While callers queue for the worker, fewer start, and each command makes the next ones wait. */
-  private static final int CROWDED_STARTS = 2;
-
+  /**
+   * While callers queue for the worker, half as many start, and each command makes the next ones
+   * wait.
+   */
   private static final long CROWDED_COMMAND_NANOS = 50_000;
 
   /** The wall clock may be put right meanwhile. */
@@ -40,9 +40,9 @@ public final class DueQueue {
 
   private final Environment env;
   private final NodeClock clock;
-  private final TreeSet<DueWork> waiting =
-      new TreeSet<>(
-          Comparator.comparingLong(DueWork::dueMillis).thenComparingInt(DueWork::partition));
+  // Thousands of partitions may each have one timer due, and a few of them thousands.
+  private final Line punctual = new Line(32, 4);
+  private final Line behind = new Line(4, 32);
   private final Map<String, Long> alarmedNanos = new HashMap<>(0);
   private final Map<Integer, Setbacks> setbacks = new HashMap<>(0);
   private final Set<Integer> paused = new HashSet<>(0);
@@ -51,27 +51,61 @@ public final class DueQueue {
   private long restsUntilNanos;
   private long owedNanos;
 
+  /** Partitions by their time. So many start in a turn, each with at most so many commands. */
+  private static final class Line {
+    final TreeSet<DueWork> waiting =
+        new TreeSet<>(
+            Comparator.comparingLong(DueWork::dueMillis).thenComparingInt(DueWork::partition));
+    private final int starts;
+    private final int commands;
+
+    Line(int starts, int commands) {
+      this.starts = starts;
+      this.commands = commands;
+    }
+
+    long firstMillis() {
+      return waiting.isEmpty() ? DueIndex.NEVER : waiting.first().dueMillis();
+    }
+
+    void start(long nowMillis) {
+      for (int left = starts; left > 0 && firstMillis() <= nowMillis; ) {
+        DueWork next = Objects.requireNonNull(waiting.pollFirst());
+        left -= next.isCrowded() ? 2 : 1;
+        next.start(nowMillis, commands);
+      }
+    }
+  }
+
   DueQueue(NodeParts parts) {
     env = parts.env();
     clock = parts.clock();
     restsUntilNanos = env.nanos();
   }
 
-  /** Its time must not change until it has been removed or started. */
+  /** Its time and its line must not change until it has been removed or started. */
   void add(DueWork work) {
-    waiting.add(work);
+    lineOf(work).waiting.add(work);
     setTimer();
   }
 
   void remove(DueWork work) {
-    waiting.remove(work);
+    lineOf(work).waiting.remove(work);
+  }
+
+  private Line lineOf(DueWork work) {
+    return work.isBehind() ? behind : punctual;
+  }
+
+  private long firstMillis() {
+    return Math.min(punctual.firstMillis(), behind.firstMillis());
   }
 
   private void setTimer() {
-    if (waiting.isEmpty()) {
+    if (firstMillis() == DueIndex.NEVER) {
       return;
     }
-    long leftMillis = waiting.first().dueMillis() - clock.steadyMillis();
+    long leftMillis = firstMillis() - clock.steadyMillis();
     long sleepNanos = Math.max(0, Math.min(leftMillis, LONGEST_SLEEP_MILLIS)) * NANOS_PER_MILLI;
     long atNanos = Math.max(restsUntilNanos, clock.turnNanos() + sleepNanos);
     if (timer != null && wakeNanos <= atNanos) {
@@ -86,18 +120,14 @@ public final class DueQueue {
   private void onTimer() {
     timer = null;
     long nowMillis = clock.steadyMillis();
-    List<DueWork> due = new ArrayList<>();
-    boolean isCrowded = false;
-    while (due.size() < (isCrowded ? CROWDED_STARTS : STARTS_IN_A_TURN)
-        && !waiting.isEmpty()
-        && waiting.first().dueMillis() <= nowMillis) {
-      isCrowded = waiting.first().isCrowded();
-      due.add(waiting.pollFirst());
-    }
+
     restsUntilNanos = clock.turnNanos() + NANOS_PER_MILLI + owedNanos;
     owedNanos = 0;
-    due.forEach(work -> work.start(nowMillis));
-    if (!waiting.isEmpty() && clock.steady.jumpedMillis() > 0 && mayRaise(JUMP_ALARM)) {
+    punctual.start(nowMillis);
+    behind.start(nowMillis);
+    if (firstMillis() != DueIndex.NEVER
+        && clock.steady.jumpedMillis() > 0
+        && mayRaise(JUMP_ALARM)) {
       env.log(
           Environment.Level.ALARM,
           "%s by %d ms, and timers keep to the old time. If the new one is right, restart this node."

@@ -17,12 +17,15 @@ import java.util.Objects;
 
 /**
  * Does what a partition's {@link DueIndex} calls for, in one term. It lists a few commands, logs
- * them, and looks again once they are committed. All that it keeps is when to look next.
+ * them, and looks again once they have run. All that it keeps is when to look next.
  */
 final class DueWork implements SystemWork {
   private static final byte[] INDEX = DueIndex.group();
   private static final byte[] SETBACKS = Setbacks.group();
-  private static final long PAUSE_MILLIS = 100;
+  private static final long LONGEST_PAUSE_MILLIS = 100;
+
+  /** With more entries than this that are not committed, the next round waits. */
+  private static final int MOST_AHEAD = 128;
 
   private final Primary primary;
   private final Lead lead;
@@ -41,8 +44,15 @@ final class DueWork implements SystemWork {
   /** The round's commands come after this entry. */
   private long roundStart;
 
-  /** A round ends once this index is applied. The term's opening counts as one. */
+  /** The round's last entry. The term's opening counts as a round. */
   private long roundIndex;
+
+  private boolean hasRoundRun = true;
+
+  /** Whether the last round left work that was due. */
+  private boolean isBehind;
+
+  private long pauseMillis;
 
   private boolean isInRound = true;
   private boolean wasRefused;
@@ -67,17 +77,21 @@ final class DueWork implements SystemWork {
     return lead.isCrowded();
   }
 
-  void start(long nowMillis) {
+  boolean isBehind() {
+    return isBehind;
+  }
+
+  void start(long nowMillis, int mostCommands) {
     isInRound = true;
+    hasRoundRun = false;
+    isBehind = false;
     roundStart = Long.MAX_VALUE;
     roundIndex = Long.MAX_VALUE;
     dueMillis = DueIndex.NEVER;
     if (canRun()) {
-      long fromMillis = floorMillis;
+      ListDue asked = new ListDue(floorMillis, nowMillis, mostCommands);
       floorMillis = DueIndex.NEVER;
-      lead.read(
-          new ListDue(fromMillis, nowMillis),
-          (status, result) -> onListed(fromMillis, status, result));
+      lead.read(asked, (status, result) -> onListed(asked, status, result));
     } else {
       onRefused();
     }
@@ -88,9 +102,9 @@ final class DueWork implements SystemWork {
         && (clock.steady.hasHeardAPeer() || replica.config().members().size() == 1);
   }
 
-  private void onListed(long fromMillis, Status status, byte[] result) {
+  private void onListed(ListDue asked, Status status, byte[] result) {
     if (status != Status.OK || !canRun()) {
-      floorMillis = Math.min(floorMillis, fromMillis);
+      floorMillis = Math.min(floorMillis, asked.fromMillis());
       onRefused();
       return;
     }
@@ -98,6 +112,7 @@ final class DueWork implements SystemWork {
     floorMillis = Math.min(floorMillis, found.firstMillis());
     queue.onListed(replica.partition, found.setbacks(), found.isPaused());
     lower(found.nextMillis());
+    isBehind = found.nextMillis() <= asked.throughMillis();
     if (found.commands().isEmpty()) {
       endRound();
     }
@@ -130,6 +145,7 @@ final class DueWork implements SystemWork {
             }
           });
     }
+    onApplied(lead.commitIndex());
   }
 
   private void onItem(long atMillis) {
@@ -139,6 +155,7 @@ final class DueWork implements SystemWork {
 
   @Override
   public void onSystemOutcome(Entry entry, long index) {
+    hasRoundRun |= entry.index() == roundIndex;
     Effect effect = Objects.requireNonNull(entry.effect());
     if (effect.kind() == Effect.Kind.REFUSED) {
       wasRefused |= isInRound && entry.index() > roundStart && entry.index() <= roundIndex;
@@ -154,7 +171,7 @@ final class DueWork implements SystemWork {
 
   @Override
   public void onApplied(long index) {
-    if (isInRound && index >= roundIndex) {
+    if (isInRound && hasRoundRun && index >= roundIndex - MOST_AHEAD) {
       endRound();
     }
   }
@@ -163,7 +180,9 @@ final class DueWork implements SystemWork {
   private void endRound() {
     if (primary.isServing()) {
       long nowMillis = clock.steadyMillis();
-      long nextMillis = wasRefused ? nowMillis + PAUSE_MILLIS : Math.max(nowMillis, dueMillis);
+      // Most refusals are over at once, as when two clocks differ by a millisecond.
+      pauseMillis = wasRefused ? Math.min(2 * pauseMillis + 1, LONGEST_PAUSE_MILLIS) : 0;
+      long nextMillis = wasRefused ? nowMillis + pauseMillis : Math.max(nowMillis, dueMillis);
       isInRound = false;
       wasRefused = false;
       dueMillis = DueIndex.NEVER;
@@ -186,5 +205,6 @@ final class DueWork implements SystemWork {
     queue.onListed(replica.partition, Setbacks.NONE, false);
     queue.remove(this);
     isInRound = true;
+    hasRoundRun = false;
   }
 }

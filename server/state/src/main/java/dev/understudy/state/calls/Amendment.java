@@ -32,7 +32,7 @@ final class Amendment implements SystemRows {
     Amendment amendment = new Amendment(by, machine);
     byte[] result = work.apply(amendment);
     amendment.changedGroups.forEach(by::onChangedOutsideCall);
- amendment.changedGroups.forEach(by.instance(machine).marks()::onAmended);
+    amendment.changedGroups.forEach(by.instance(machine).marks()::onAmended);
     return amendment.changes.toEffect(result);
   }
 

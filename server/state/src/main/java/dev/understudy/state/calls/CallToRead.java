@@ -37,7 +37,7 @@ final class CallToRead extends CallJob {
   void onOutcome(Effect effect) {
     status = effect.status();
     result = effect.result();
-    sawIndex = by.lastPendingIndex();
+    sawIndex = request.handler() instanceof ListDueHandler ? 0 : by.lastPendingIndex();
     by.open(result.length);
   }
 

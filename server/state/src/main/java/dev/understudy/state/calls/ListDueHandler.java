@@ -19,26 +19,28 @@ import java.util.Objects;
 
 /** Turns the first items of the due index into commands. */
 record ListDueHandler(ListDue asked) implements RowsHandler {
-  /** Callers' writes wait behind so many. */
-  private static final int MOST_COMMANDS = 32;
 
   private static final int ENOUGH_BYTES = 256 << 10;
 
   @Override
   public Effect run(Runner by, PartitionMachine machine, Request request) {
-    SystemRows rows = group -> by.latestRows(machine, group);
+    Schema own = by.instance(machine).schema();
+    return Reading.of(by, machine, rows -> ListDue.Found.CODEC.toBytes(list(rows, own)));
+  }
+
+  private ListDue.Found list(SystemRows rows, Schema own) {
     boolean isPaused = Setbacks.isPaused(rows);
     List<DueIndex.Item> items = new ArrayList<>();
     new DueIndex(rows.system(DueIndex.group()))
         .visitFrom(
             asked.fromMillis(),
-            item -> items.add(item) && isDue(item) && items.size() <= MOST_COMMANDS);
-    Schema own = by.instance(machine).schema();
+            item -> items.add(item) && isDue(item) && items.size() <= asked.most());
+    items.stream().filter(this::isDue).forEach(item -> rows.expect(item.group(), item.row()));
     List<byte[]> commands = new ArrayList<>();
     long nextMillis = DueIndex.NEVER;
     int bytes = 0;
     for (DueIndex.Item item : isPaused ? List.<DueIndex.Item>of() : items) {
-      if (!isDue(item) || commands.size() == MOST_COMMANDS || bytes >= ENOUGH_BYTES) {
+      if (!isDue(item) || commands.size() == asked.most() || bytes >= ENOUGH_BYTES) {
         nextMillis = item.atMillis();
         break;
       }
@@ -50,9 +52,7 @@ record ListDueHandler(ListDue asked) implements RowsHandler {
       bytes += command.length;
     }
     long firstMillis = items.isEmpty() ? DueIndex.NEVER : items.get(0).atMillis();
-    ListDue.Found found =
-        new ListDue.Found(commands, firstMillis, nextMillis, Setbacks.in(rows), isPaused);
-    return new Effect(Effect.Kind.RAN, ListDue.Found.CODEC.toBytes(found));
+    return new ListDue.Found(commands, firstMillis, nextMillis, Setbacks.in(rows), isPaused);
   }
 
   private boolean isDue(DueIndex.Item item) {

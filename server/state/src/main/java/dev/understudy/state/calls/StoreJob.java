@@ -73,7 +73,8 @@ public abstract class StoreJob implements WorkQueue.Task {
   /** A guess at the first group that it will use, or an empty name. */
   public byte[] likelyGroup() {
     Request request = request();
-    return request == null || request.length() == 0 ? NOTHING
+    return request == null || request.length() == 0
+        ? NOTHING
         : calls
             .shared
             .host

@@ -2,7 +2,6 @@ package dev.understudy.state.machine;
 
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.service.KeyedStore;
-import dev.understudy.service.Setbacks;
 import dev.understudy.service.SystemRows;
 import dev.understudy.service.TimerTable;
 import dev.understudy.state.mail.Marks;

@@ -6,11 +6,12 @@ import dev.understudy.service.Setbacks;
 import java.util.List;
 
 /**
- * Reads the first of the work that is due through a time. The result is a {@link Found}.
+ * Reads at most so many items of the work that is due through a time. The result is a {@link
+ * Found}. It does not wait for a commit, since the commands are logged behind all that it has seen.
  *
  * @param fromMillis the index has nothing earlier. A store may be slow to pass deleted rows.
  */
-public record ListDue(long fromMillis, long throughMillis) implements SystemCommand {
+public record ListDue(long fromMillis, long throughMillis, int most) implements SystemCommand {
   /**
    * What to log now.
    *

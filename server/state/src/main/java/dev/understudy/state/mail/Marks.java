@@ -1,7 +1,7 @@
 package dev.understudy.state.mail;
 
-import dev.understudy.service.Setbacks;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.Setbacks;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.SystemRows;
 import java.nio.ByteBuffer;

@@ -11,6 +11,9 @@ public abstract class Miss extends Error {
     super("needs rows from the disk, and will run again", null, false, false);
   }
 
+  /** Has the read also bring that row of its partition. */
+  public abstract void expect(byte[] group, byte[] key);
+
   /** Starts the read, and calls back however it ends. Both happen on the loop. */
   public abstract void fetch(Runnable done);
 

@@ -45,6 +45,11 @@ final class Fetch extends Miss {
     covered.add(descends ? ~group.hash : group.hash);
   }
 
+  @Override
+  public void expect(byte[] name, byte[] key) {
+    expect(name, key, false);
+  }
+
   /** Also reads that row of one of the partition's groups, and perhaps its highest rows. */
   void expect(byte[] name, byte @Nullable [] key, boolean highest) {
     GroupRows other = new GroupRows(group.layers, name);
