@@ -173,7 +173,7 @@
           **/cli/**, **/gateway/**, **/runtime/**, **/rocks/**, **/*$*,
           **/*Fuzz*, **/Many*, **/*ScenariosTest, **/ModelTest, **/RandomFaultTest, **/ExplorationTest,
           **/OwnServiceTest, **/InboxJudgeTest, **/SaturationTest, **/LoadBalanceTest,
-          **/SecondFaultTest
+          **/SecondFaultTest, **/TwoRegionsTest
         </surefire.excludes>
       </properties>
     </profile>

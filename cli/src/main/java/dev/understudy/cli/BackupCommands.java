@@ -45,9 +45,17 @@ final class BackupCommands {
       return connect(Duration.ofMinutes(1));
     }
 
+    Partitions connectTo(String address) {
+      return connect(options.at(address), Duration.ofMinutes(1));
+    }
+
     Partitions connect(Duration byDefault) {
+      return connect(options, byDefault);
+    }
+
+    private Partitions connect(ClusterOptions cluster, Duration byDefault) {
       return new Partitions(
-          options,
+          cluster,
           timeoutSeconds == null
               ? byDefault
               : Duration.ofSeconds(Ranges.require("--timeout", timeoutSeconds, 1, 86_400)));

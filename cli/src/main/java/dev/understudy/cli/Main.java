@@ -74,6 +74,8 @@ public final class Main {
     commands.put("backup", BackupCommands.Backup.class);
     commands.put("restore", BackupCommands.Restore.class);
     commands.put("export", BackupCommands.Export.class);
+    commands.put("standby", StandbyCommands.Follow.class);
+    commands.put("promote", StandbyCommands.Promote.class);
     commands.put("for-each", ForEachCommand.class);
     commands.put("failed", LaterCallCommands.Failed.class);
     commands.put("resume-timers", LaterCallCommands.ResumeTimers.class);

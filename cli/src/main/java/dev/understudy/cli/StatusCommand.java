@@ -4,7 +4,6 @@ import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
-import dev.understudy.env.ClusterAddress;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.NodeIds;
@@ -106,11 +105,14 @@ final class StatusCommand implements Callable<Integer> {
       fields.put("note", partition.note());
     }
     fields.put("cluster", "%016x".formatted(status.cluster()));
-    fields.put("cluster_address", addressOf(status));
+    fields.put("cluster_address", Operations.addressOf(status));
     fields.put("feature_level", status.featureLevel());
     fields.put("unavailable", status.unavailable());
     fields.put("awaited", status.awaitedMachines().stream().map(id -> "node:" + id).toList());
     fields.put("restoring", status.restoring());
+    fields.put(
+        "standby_lag_ms", status.standby().following() == 0 ? null : status.standby().lagMillis());
+    fields.put("standby", status.standby());
     fields.put("messages_waiting", status.laterCalls().waitingMessages());
     fields.put("calls_put_off", status.laterCalls().putOff());
     fields.put("calls_failed", status.laterCalls().failed());
@@ -134,12 +136,6 @@ final class StatusCommand implements Callable<Integer> {
     return fields;
   }
 
-  private static String addressOf(Status status) {
-    return new ClusterAddress(
-            status.cluster(), status.managers().stream().map(ManagerStatus::address).toList())
-        .toString();
-  }
-
   private static void print(Status status, @Nullable PartitionStatus partition) {
     System.out.printf(
         "Cluster %016x, led by manager:%d, at feature level %d%n",
@@ -147,7 +143,10 @@ final class StatusCommand implements Callable<Integer> {
     System.out.println(
         Operations.summary(status) + ", " + status.requestsPerSecond() + " requests/s");
     System.out.println("Disks: " + space(status.disk()));
-    System.out.println("Address: " + addressOf(status));
+    System.out.println("Address: " + Operations.addressOf(status));
+    if (status.standby().following() > 0) {
+      System.out.printf("A standby, %,d ms behind its source%n", status.standby().lagMillis());
+    }
     status.warnings().forEach(warning -> System.out.println("WARNING: " + warning));
     for (ManagerStatus manager : status.managers()) {
       if (!manager.reachable() || !manager.voter()) {

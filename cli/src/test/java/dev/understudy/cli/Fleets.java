@@ -3,6 +3,7 @@ package dev.understudy.cli;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.operations.OperatorMessage.CopyStatus;
 import dev.understudy.protocol.operations.OperatorMessage.DiskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
@@ -71,7 +72,8 @@ public final class Fleets {
         1,
         LaterCalls.NONE,
         new DiskStatus(nodes * 4_000_000_000L, nodes * 6_000_000_000L, nodes * 256_000_000L),
-        0);
+        0,
+        Standby.NONE);
   }
 
   private static NodeStatus node(int id, int racks, String state) {

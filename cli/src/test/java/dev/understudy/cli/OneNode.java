@@ -34,6 +34,10 @@ final class OneNode {
     return this;
   }
 
+  String address() {
+    return address;
+  }
+
   Cluster connect() {
     return Cluster.connect(address);
   }

@@ -5,8 +5,11 @@ import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.env.Address;
 import dev.understudy.process.support.Blocks;
 import dev.understudy.process.support.Waiting;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.runtime.DurableFiles;
 import dev.understudy.runtime.Halt;
@@ -15,6 +18,9 @@ import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.Station;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
 import dev.understudy.state.reach.Whereabouts;
 import java.io.ByteArrayOutputStream;
 import java.io.FileOutputStream;
@@ -265,13 +271,8 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
 
   @Override
   public void locate(int partition, Consumer<List<Address>> then) {
-    boolean again = located[partition];
+    whereabouts.lookUp(partition, located[partition], then);
     located[partition] = true;
-    if (again) {
-      whereabouts.lookUp(partition, then);
-    } else {
-      whereabouts.whenLoaded(() -> then.accept(whereabouts.known(partition)));
-    }
   }
 
   @Override
@@ -283,6 +284,19 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     append(
         Archive.block(
             new Archive.Run(partition, run), arrival(partition, env.wallMillis(), covering)));
+    if (failure == null && LogMessage.entriesOf(run).stream().anyMatch(Archiver::handsOver)) {
+      failure = new Failure("the cluster has handed over to a standby");
+    }
+  }
+
+  private static boolean handsOver(Entry entry) {
+    Write write = entry.write();
+    Effect effect = entry.effect();
+    return write != null
+        && effect != null
+        && effect.kind() == Effect.Kind.RAN
+        && SystemCommand.isIn(write, Transition.Seal.class)
+        && !Station.CODEC.fromBytes(effect.result()).successor().isEmpty();
   }
 
   private Archive.Arrival arrival(int partition, long byMillis, byte[] covering) {

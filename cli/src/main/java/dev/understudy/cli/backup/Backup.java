@@ -3,6 +3,7 @@ package dev.understudy.cli.backup;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.Entry;
 import dev.understudy.runtime.DurableFiles;
+import dev.understudy.service.Admissions;
 import dev.understudy.state.archive.Sequel;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
@@ -100,7 +101,7 @@ public final class Backup implements AutoCloseable {
   /** What a service must be able to run, to read a partition as it was saved. */
   byte[] savedSchema(int partition) {
     Archive.Arrival gap = leg(partition).gap;
-    return gap == null ? manifest.schema() : Manifest.newerSchema(manifest.schema(), gap.schema());
+    return gap == null ? manifest.schema() : Admissions.newer(manifest.schema(), gap.schema());
   }
 
   private static Object identityOf(Path file) throws IOException {

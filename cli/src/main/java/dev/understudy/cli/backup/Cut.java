@@ -3,6 +3,7 @@ package dev.understudy.cli.backup;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
+import dev.understudy.service.Admissions;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.SystemCommand;
 import java.io.IOException;
@@ -100,7 +101,7 @@ final class Cut {
       throughMillis = Math.min(throughMillis, entry.wallMillis());
     } else if (entry.index() > savedIndex) {
       index = entry.index();
-      schema = Manifest.newerSchema(schema, arrival.schema());
+      schema = Admissions.newer(schema, arrival.schema());
       isWithinRestore =
           write != null && SystemCommand.in(write) instanceof RestoreStep step && !step.last();
     }

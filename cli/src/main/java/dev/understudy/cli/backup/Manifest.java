@@ -2,13 +2,10 @@ package dev.understudy.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.understudy.process.support.Json;
-import dev.understudy.service.Admissions;
-import dev.understudy.service.Schemas;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 
@@ -55,19 +52,6 @@ record Manifest(
   /** Tells this backup from others, and is never 0. */
   long id() {
     return HexFormat.fromHexDigitsToLong(checksum(), 0, 16) | 1;
-  }
-
-  /**
-   * The first, unless the second has something that it lacks, with the lineage of both. An empty
-   * one has nothing.
-   */
-  static byte[] newerSchema(byte[] known, byte[] other) {
-    if (Arrays.equals(known, other)) {
-      return known;
-    }
-    return Schemas.objectionToData(known, other) == null
-        ? Admissions.inheriting(known, other)
-        : Admissions.inheriting(other, known);
   }
 
   boolean archived() {

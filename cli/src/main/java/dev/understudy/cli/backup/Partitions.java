@@ -49,6 +49,9 @@ public final class Partitions implements AutoCloseable {
   final Security security;
   final List<Address> managers;
 
+  /** With its id, and all its managers. */
+  final String address;
+
   /** How long a partition may make no progress. */
   final Duration patience;
 
@@ -79,6 +82,7 @@ public final class Partitions implements AutoCloseable {
       throw new Failure("the cluster has no partitions yet: " + Operations.summary(status));
     }
     cluster = status.cluster();
+    address = Operations.addressOf(status);
     count = status.partitions();
     nodes = status.nodes();
     ClientSettings settings = ClientSettings.DEFAULTS.withCluster(clusterId());
@@ -136,7 +140,8 @@ public final class Partitions implements AutoCloseable {
   }
 
   static Failure beingRestored(int partition) {
-    return new Failure("partition " + partition + " is being restored: finish that first");
+    return new Failure(
+        "partition " + partition + " is being restored, or is a standby's: finish that first");
   }
 
   /** Asks the primary whether its history still passes through a position that was committed. */

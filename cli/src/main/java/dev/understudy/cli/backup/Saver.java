@@ -2,9 +2,12 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.runtime.DurableFiles;
+import dev.understudy.service.Admissions;
 import dev.understudy.service.Schema;
 import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.Station;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -85,6 +88,12 @@ public final class Saver {
   }
 
   private Report goOnArchiving(Manifest backup, Archiver archiver, Duration lasting) {
+    String successor =
+        Station.CODEC.fromBytes(partitions.read(0, new AskStation(false))).successor();
+    if (!successor.isEmpty() && !lasting.isZero()) {
+      throw new Failure(
+          "the backup is saved, but the cluster takes no more writes. Archive " + successor);
+    }
     ending = () -> report(backup, archiver.stop().toString());
     System.err.println("The archive goes on.");
     return report(backup, archiver.follow(lasting).toString());
@@ -226,7 +235,7 @@ public final class Saver {
       throw forked("partition " + partition);
     }
     synchronized (this) {
-      schema = Manifest.newerSchema(schema, traced.schema());
+      schema = Admissions.newer(schema, traced.schema());
     }
     return traced;
   }

@@ -3,6 +3,7 @@ package dev.understudy.cli.backup;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.archive.Sequel;
 import dev.understudy.state.ids.RequestIds;
+import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.Frames;
 import dev.understudy.state.snapshot.Identity;
@@ -25,7 +26,8 @@ record SnapshotFile(Path path, int partition, Position position) {
   record Contents(Manifest.Part part, byte[] ids) {
     /** Whether the rows are only a part of another backup. */
     boolean isHalfRestored() {
-      return ids.length > 0 && RequestIds.decode(ids, 1).isRestoring();
+      return ids.length > 0
+          && RequestIds.decode(ids, 1).restoration().stage() == Restoration.Stage.LOADING;
     }
   }
 

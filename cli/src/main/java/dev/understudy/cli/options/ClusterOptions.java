@@ -31,6 +31,14 @@ public final class ClusterOptions {
 
   @Mixin private SecurityOptions security = new SecurityOptions();
 
+  /** For another cluster, with the same keys. */
+  public ClusterOptions at(String otherAddress) {
+    ClusterOptions other = new ClusterOptions();
+    other.address = otherAddress;
+    other.security = security;
+    return other;
+  }
+
   /** The address without its id. */
   public ClusterAddress bareAddress() {
     return new ClusterAddress(0, managers());

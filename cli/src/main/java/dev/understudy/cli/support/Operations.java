@@ -1,6 +1,7 @@
 package dev.understudy.cli.support;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.manager.Operator;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Waiting;
@@ -137,6 +138,13 @@ public final class Operations implements AutoCloseable {
 
   public static boolean isWhole(Status status) {
     return isUp(status) && status.underReplicated() == 0;
+  }
+
+  public static String addressOf(Status status) {
+    return new ClusterAddress(
+            status.cluster(),
+            status.managers().stream().map(OperatorMessage.ManagerStatus::address).toList())
+        .toString();
   }
 
   public static String summary(Status status) {

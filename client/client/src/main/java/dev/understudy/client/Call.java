@@ -11,17 +11,20 @@ final class Call {
   /** Counts this client's calls. It is also the sequence of an id that the client chose. */
   final long serial;
 
-  final Lane lane;
+  Lane lane;
   final byte[] command;
   final Callback callback;
 
   /** When its caller made it, which may be well before it reached the loop and started. */
   final long madeNanos;
 
-  final long startedNanos;
+  long startedNanos;
 
   /** After this it is not sent, and no node begins it. */
   long deadlineNanos;
+
+  /** Null for a read of a whole partition. */
+  @Nullable String key;
 
   int keyHash;
 

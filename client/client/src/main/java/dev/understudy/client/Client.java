@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class Client {
   private final Environment env;
   private final ClientSettings settings;
-  private final Routes routes = new Routes();
+
   private final ClusterClock clock = new ClusterClock();
-  private final Directory directory;
-  private final Dispatcher dispatcher;
+
   private final List<Runnable> awaitingSchema = new ArrayList<>();
   private final long identity;
 
@@ -42,6 +42,14 @@ public final class Client {
   private byte[] schema = new byte[0];
   private final Watches watches;
   private @Nullable Runnable whenReady;
+
+  // These are replaced together when the cluster has handed over to a standby.
+  private Routes routes;
+  private Directory directory;
+  private Dispatcher dispatcher;
+
+  /** That standby, until its routes are known. */
+  private @Nullable Contact successor;
 
   /**
    * Starts a client, which keeps trying the managers until one answers.
@@ -64,11 +72,11 @@ public final class Client {
     whenReady = ready;
     identity = env.random().nextLong();
     explicitIdentity = env.random().nextLong();
-    Switchboard switchboard =
-        new Switchboard(env, ClusterAddress.idOf(managers, settings.cluster()), Member.NOBODY);
-    directory = new Directory(env, switchboard, managers, routes, new News());
-    dispatcher = new Dispatcher(env, switchboard, settings, routes, directory, clock);
-    watches = new Watches(env, switchboard, routes, this::readIn);
+    Contact first = new Contact(managers, settings.cluster());
+    routes = first.routes;
+    directory = first.directory;
+    dispatcher = first.dispatcher;
+    watches = new Watches(env, first.switchboard, routes, this::readIn);
   }
 
   public boolean isReady() {
@@ -181,7 +189,7 @@ public final class Client {
 
   private void readIn(int partition, byte[] command, Callback callback) {
     long now = env.nanos();
-    submit(null, false, null, partition, 0, command, callback, now, now);
+    submit(null, false, null, partition, null, command, callback, now, now);
   }
 
   public Chain newChain() {
@@ -210,6 +218,10 @@ public final class Client {
 
   /** Ends the open calls, whose callbacks run before this returns, and closes the connections. */
   public void close() {
+    if (successor != null) {
+      successor.directory.close();
+      successor = null;
+    }
     watches.close();
     directory.close();
     dispatcher.close();
@@ -227,7 +239,7 @@ public final class Client {
       long now) {
     checkReady();
     int partition = Partitioning.partitionOf(key, routes.partitions());
-    submit(id, explicit, chained, partition, key.hashCode(), command, callback, madeNanos, now);
+    submit(id, explicit, chained, partition, key, command, callback, madeNanos, now);
   }
 
   private void submit(
@@ -235,12 +247,13 @@ public final class Client {
       boolean explicit,
       Chain.@Nullable Member chained,
       int partition,
-      int keyHash,
+      @Nullable String key,
       byte[] command,
       Callback callback,
       long madeNanos,
       long now) {
     long serial = nextSerial++;
+    int keyHash = Objects.hashCode(key);
     String objection = dispatcher.objection(command.length, chained, madeNanos, now);
     if (objection == null && dispatcher.shedder.refuses(partition, keyHash, now)) {
       objection = Shedder.REASON;
@@ -254,6 +267,7 @@ public final class Client {
     }
     Lane lane = dispatcher.lane(partition);
     Call call = new Call(serial, lane, command, callback, madeNanos, now);
+    call.key = key;
     call.keyHash = keyHash;
     call.id = id;
     call.explicit = explicit;
@@ -267,7 +281,46 @@ public final class Client {
     }
   }
 
-  private final class News implements Directory.Listener {
+  private void onMoved(String address) {
+    if (successor == null) {
+      successor = new Contact(Address.parseAll(address), 0);
+      successor.directory.wantOverview();
+    }
+  }
+
+  /** Calls keep their ids, which the successor knows, and their deadlines. */
+  private void moveTo(Contact next) {
+    if (next.equals(successor)) {
+      env.reached("a client moves to a standby");
+      successor = null;
+      directory.close();
+      Dispatcher old = dispatcher;
+      routes = next.routes;
+      directory = next.directory;
+      dispatcher = next.dispatcher;
+      if (!awaitingSchema.isEmpty()) {
+        refreshSchema();
+      }
+      old.handOver(dispatcher);
+      watches.moveTo(next.switchboard, routes);
+      dispatcher.survey.start(() -> {});
+    }
+  }
+
+  /** The way to one cluster. */
+  private final class Contact implements Directory.Listener {
+    final Routes routes = new Routes();
+    final Switchboard switchboard;
+    final Directory directory;
+    final Dispatcher dispatcher;
+
+    Contact(List<Address> managers, long cluster) {
+      switchboard = new Switchboard(env, ClusterAddress.idOf(managers, cluster), Member.NOBODY);
+      directory = new Directory(env, switchboard, managers, routes, this);
+      dispatcher = new Dispatcher(env, switchboard, settings, routes, directory, clock);
+      dispatcher.moveListener = Client.this::onMoved;
+    }
+
     @Override
     public void onOverview(RouteMessage.Overview overview) {
       clock.onManagerTime(overview.wallMillis(), env.nanos());
@@ -291,7 +344,11 @@ public final class Client {
 
     @Override
     public void onPagesLoaded() {
-      dispatcher.survey.start(this::onTimeKnown);
+      if (equals(successor)) {
+        env.atEndOfTurn(() -> moveTo(this));
+      } else {
+        dispatcher.survey.start(this::onTimeKnown);
+      }
     }
 
     private void onTimeKnown() {

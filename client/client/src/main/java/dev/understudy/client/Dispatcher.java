@@ -2,6 +2,7 @@ package dev.understudy.client;
 
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.routes.Directory;
 import dev.understudy.protocol.routes.RoutePage;
@@ -10,8 +11,10 @@ import dev.understudy.protocol.wire.Switchboard;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +44,7 @@ final class Dispatcher implements NodeConnection.Listener {
   final Endings endings;
   final Shedder shedder;
   LongConsumer overloadListener = nanos -> {};
+  Consumer<String> moveListener = address -> {};
 
   private final Environment env;
   private final ClientSettings settings;
@@ -275,6 +279,9 @@ final class Dispatcher implements NodeConnection.Listener {
         overloadListener.accept(env.nanos() - call.sentNanos);
         if (response.isCrowded()) {
           onCrowded(call, link);
+        } else if (response.movedTo() != null) {
+          moveListener.accept(response.movedTo());
+          retry(call, false, "it has moved to " + response.movedTo());
         } else {
           retry(call, true, "it is overloaded");
         }
@@ -467,6 +474,32 @@ final class Dispatcher implements NodeConnection.Listener {
     }
     if (call.chained != null) {
       call.chained.onDone(outcome);
+    }
+  }
+
+  /**
+   * Gives its open calls to the dispatcher of the cluster that has taken over, and ends. An attempt
+   * without an answer stays in doubt. Reads of a whole partition end without a word.
+   */
+  void handOver(Dispatcher next) {
+    List<Call> open = new ArrayList<>();
+    for (Lane lane : lanes.values()) {
+      while (!lane.isEmpty()) {
+        open.add(lane.oldest());
+        lane.remove(lane.oldest());
+      }
+    }
+    lanes.clear();
+    close();
+    next.overloadListener = overloadListener;
+    next.shedder.takeRulesOf(shedder);
+    open.sort(Comparator.comparingLong(call -> call.serial));
+    for (Call call : open) {
+      if (call.key != null) {
+        call.lane = next.lane(Partitioning.partitionOf(call.key, next.routes.partitions()));
+        call.startedNanos = env.nanos();
+        next.start(call);
+      }
     }
   }
 

@@ -27,6 +27,8 @@ final class EventQueries {
   private List<Runnable> probes = new ArrayList<>(0);
 
   private boolean isAtWork;
+  private List<Wait> sent = List.of();
+  private boolean hasLeft;
 
   EventQueries(Watches all, int partition) {
     this.all = all;
@@ -95,11 +97,15 @@ final class EventQueries {
     probes = new ArrayList<>(0);
     isAtWork = !batch.isEmpty() || !probing.isEmpty();
     if (isAtWork) {
+      sent = batch;
       all.reads.start(
           partition,
           new EventQuery(batch.stream().map(Wait::beginRead).toList()).encode(),
           (outcome, body) -> {
-            if (outcome == Outcome.OK) {
+            sent = List.of();
+            if (hasLeft) {
+              return;
+            } else if (outcome == Outcome.OK) {
               onAnswer(batch, EventPage.ANSWER.fromBytes(body));
             } else {
               onFailure(batch, new String(body, StandardCharsets.UTF_8));
@@ -133,6 +139,17 @@ final class EventQueries {
     queued.removeIf(wait -> wait.topic == null || wait.isOver());
     failed.forEach(wait -> wait.fail(reason));
     all.env.schedule(PAUSE_NANOS, this::send);
+  }
+
+  /** Reads nothing more, and gives the waits that it has. */
+  Set<Wait> leave() {
+    Set<Wait> open = new LinkedHashSet<>(sent);
+    open.addAll(queued);
+    hasLeft = true;
+    queued.clear();
+    known.clear();
+    probes.clear();
+    return open;
   }
 
   void close(String reason) {

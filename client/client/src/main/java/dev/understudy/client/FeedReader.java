@@ -25,8 +25,8 @@ public final class FeedReader {
   private final Watches watches;
   private final boolean waits;
   private final int limit;
-  private final Cursor[] cursors;
-  private final Watches.Request[] requests;
+  private Cursor[] cursors;
+  private Watches.Request[] requests = {};
   private final ArrayDeque<Ready> ready = new ArrayDeque<>();
   private @Nullable Reader waiting;
   private @Nullable Consumer<Reader> ending;
@@ -63,16 +63,30 @@ public final class FeedReader {
     List<Cursor> given = after.partitions();
     requireFits(after, count);
     this.waits = waits;
-    followed = count;
+
     this.watches = watches;
     limit =
         watches.env.rarely("a feed reads in tiny pages")
             ? 2
             : Math.max(LEAST_PAGE_EVENTS, Math.min(EventQuery.MOST_EVENTS, HELD_EVENTS / count));
+    cursors = (given.isEmpty() ? List.of(Cursor.OLDEST) : given).toArray(Cursor[]::new);
+    watches.feeds.add(this);
+    followAll();
+  }
+
+  /** Drops all that its reader has not got yet. */
+  void leave() {
+    Arrays.stream(requests).forEach(Watches.Request::cancel);
+    ready.clear();
+  }
+
+  void followAll() {
+    int count = watches.partitions();
+    Cursor[] given = cursors;
     cursors = new Cursor[count];
     // A partition that was divided has left its whole feed to each of the new ones.
-    Arrays.setAll(
-        cursors, at -> given.isEmpty() ? Cursor.OLDEST : given.get(at / (count / given.size())));
+    Arrays.setAll(cursors, at -> given[at / (count / given.length)]);
+    followed = count;
     requests = new Watches.Request[count];
     for (int partition = 0; partition < count; partition++) {
       follow(partition);
@@ -119,8 +133,8 @@ public final class FeedReader {
   private void end(Consumer<Reader> how) {
     if (ending == null) {
       ending = how;
-      Arrays.stream(requests).forEach(Watches.Request::cancel);
-      ready.clear();
+      watches.feeds.remove(this);
+      leave();
       deliverSoon();
     }
   }

@@ -53,6 +53,11 @@ final class Shedder {
     overload = new Overload(nanos);
   }
 
+  void takeRulesOf(Shedder earlier) {
+    setTimeoutNanos(earlier.timeoutNanos);
+    stopped = earlier.stopped;
+  }
+
   /** From now on a call ends only when its time is up. */
   void stop() {
     stopped = true;

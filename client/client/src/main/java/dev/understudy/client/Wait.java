@@ -121,6 +121,15 @@ public final class Wait implements Watches.Request {
     return !isReading && !isOver();
   }
 
+  /** Forgets its partition, and returns whether it had a topic there. */
+  boolean leave() {
+    boolean hadTopic = topic != null;
+    topic = null;
+    isQueued = false;
+    isReading = false;
+    return hadTopic;
+  }
+
   /** Its read has ended without a page for it. */
   void onUnread() {
     isReading = false;

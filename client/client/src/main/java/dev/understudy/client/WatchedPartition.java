@@ -5,6 +5,7 @@ import dev.understudy.service.events.WatchMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -216,6 +217,17 @@ final class WatchedPartition {
     }
     followRoute();
     return true;
+  }
+
+  /** Does nothing more, and gives the waits that are open. */
+  Set<Wait> leave() {
+    leaveLink();
+    unasked.clear();
+    Set<Wait> open = queries.leave();
+    topics.values().forEach(topic -> open.addAll(topic.waits));
+    topics.clear();
+    open.removeIf(Wait::isOver);
+    return open;
   }
 
   void close(String reason) {

@@ -9,8 +9,10 @@ import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +28,10 @@ public final class Watches {
   private static final long LINGER_NANOS = 5_000_000_000L;
 
   final Environment env;
-  final Switchboard switchboard;
-  final Routes routes;
+  Switchboard switchboard;
+  Routes routes;
   final Reads reads;
+  final Set<FeedReader> feeds = new LinkedHashSet<>();
   final Map<Integer, WatchLink> links = new LinkedHashMap<>();
 
   private final Map<Integer, WatchedPartition> partitions = new LinkedHashMap<>();
@@ -97,7 +100,10 @@ public final class Watches {
   }
 
   private Wait start(int partition, EventQuery.Part part, boolean waits, Reader reader) {
-    Wait wait = new Wait(part, reader);
+    return place(partition, new Wait(part, reader), waits);
+  }
+
+  private Wait place(int partition, Wait wait, boolean waits) {
     if (closed) {
       env.atEndOfTurn(() -> wait.fail("the client is closed"));
       return wait;
@@ -148,6 +154,30 @@ public final class Watches {
     ticking = !partitions.isEmpty();
     if (ticking) {
       env.schedule(TICK_NANOS, this::onTick);
+    }
+  }
+
+  /** Goes on in the cluster that has taken over, which may have a multiple of the partitions. */
+  void moveTo(Switchboard newSwitchboard, Routes newRoutes) {
+    boolean isDivided = newRoutes.partitions() != routes.partitions();
+    feeds.forEach(FeedReader::leave);
+    Map<Integer, Set<Wait>> open = new LinkedHashMap<>();
+    partitions.forEach((number, partition) -> open.put(number, partition.leave()));
+    partitions.clear();
+    idle.clear();
+    List.copyOf(links.values()).forEach(WatchLink::close);
+    switchboard = newSwitchboard;
+    routes = newRoutes;
+    open.forEach((number, waits) -> waits.forEach(wait -> placeAgain(number, wait, isDivided)));
+    feeds.forEach(FeedReader::followAll);
+  }
+
+  private void placeAgain(int oldPartition, Wait wait, boolean isDivided) {
+    boolean waits = wait.leave();
+    if (wait.key == null && isDivided) {
+      env.atEndOfTurn(() -> wait.fail("the cluster has just got more partitions"));
+    } else {
+      place(wait.key == null ? oldPartition : partitionOf(wait.key), wait, waits);
     }
   }
 

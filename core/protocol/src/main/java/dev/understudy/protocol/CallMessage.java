@@ -6,6 +6,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Records;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +105,14 @@ public sealed interface CallMessage {
     }
 
     public boolean isCrowded() {
-      return status == Status.OVERLOADED && body.length > 0;
+      return status == Status.OVERLOADED && body.length == 1;
+    }
+
+    /** The address of the cluster that serves the partition from now on, if it has moved. */
+    public @Nullable String movedTo() {
+      return status == Status.OVERLOADED && body.length > 1
+          ? new String(body, StandardCharsets.UTF_8)
+          : null;
     }
 
     @Override

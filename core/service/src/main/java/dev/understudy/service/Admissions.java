@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +122,19 @@ public final class Admissions {
     return otherSchema.length == 0
         ? enabledSchema
         : extended(enabledSchema, Schema.decode(otherSchema).lineage());
+  }
+
+  /**
+   * The first, unless the second has something that it lacks, with the lineage of both. An empty
+   * one has nothing.
+   */
+  public static byte[] newer(byte[] known, byte[] other) {
+    if (Arrays.equals(known, other)) {
+      return known;
+    }
+    return Schemas.objectionToData(known, other) == null
+        ? inheriting(known, other)
+        : inheriting(other, known);
   }
 
   private static byte[] extended(byte[] enabledSchema, Lineage more) {

@@ -42,7 +42,13 @@ public final class SystemGroups {
     /** The events of all of the partition's keys. */
     FEED,
     /** How far each job over all keys has come. */
-    JOBS
+    JOBS,
+    /** What a standby follows, and how far it has come. */
+    MIRRORED,
+    /** The outbox of the partition that a standby follows, until it is promoted. */
+    MIRRORED_OUTBOX,
+    /** The parcels that have lately left that. */
+    MIRRORED_SETTLED
   }
 
   /** What the name of a key's group says. The table is empty outside its space. */

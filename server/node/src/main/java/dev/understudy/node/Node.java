@@ -17,12 +17,14 @@ import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
 import dev.understudy.node.session.StartNotice;
 import dev.understudy.node.session.StoredLevel;
+import dev.understudy.node.standby.Mirrors;
 import dev.understudy.node.watch.Watchers;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
@@ -177,6 +179,11 @@ public final class Node {
     return running == null ? null : running.state.space().use();
   }
 
+  /** Of the partitions that it leads. */
+  public Standby standby() {
+    return running == null ? Standby.NONE : running.standby();
+  }
+
   public NodeStats stats() {
     return running == null || running.replicas == null ? NodeStats.NONE : running.replicas.stats();
   }
@@ -189,7 +196,8 @@ public final class Node {
     private final Runnable tick = this::onTick;
     private byte[] schema = service.schema();
     private int partitions;
-    private int restoring;
+    private long modeChanges;
+    private @Nullable Mirrors mirrors;
     private @Nullable Replicas replicas;
     private @Nullable Calls calls;
 
@@ -348,6 +356,7 @@ public final class Node {
               command -> own.methodOf(command).key(command));
       LogCalls.accept(parts, replicas, service, description, () -> schema);
       RestoreCalls.accept(parts.switchboard(), calls);
+      mirrors = new Mirrors(parts, replicas, own, partitions);
       if (own.hasEvents()) {
         Watchers.accept(parts, replicas);
       }
@@ -393,6 +402,11 @@ public final class Node {
     }
 
     @Override
+    public Standby standby() {
+      return mirrors == null ? Standby.NONE : mirrors.report();
+    }
+
+    @Override
     public LaterCalls laterCalls() {
       return due == null
           ? LaterCalls.NONE
@@ -410,8 +424,9 @@ public final class Node {
       if (mail != null) {
         mail.onTick();
       }
-      if (state.restoring().size() != restoring) {
-        restoring = state.restoring().size();
+      Objects.requireNonNull(mirrors).onTick(parts.clock().turnNanos());
+      if (state.modeChanges() != modeChanges) {
+        modeChanges = state.modeChanges();
         parts.managers().reportSoon();
       }
     }

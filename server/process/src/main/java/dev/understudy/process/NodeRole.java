@@ -11,6 +11,7 @@ import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
@@ -132,6 +133,15 @@ public final class NodeRole implements Role, Observer {
         .counter("node_copies", "Full copies received.", copies)
         .counter("node_copied_bytes", "Size of the full copies received.", copiedBytes);
     measureLaterCalls(metrics);
+    Standby standby = node.standby();
+    if (standby.following() > 0) {
+      metrics
+          .labelled("loop", loop)
+          .gauge(
+              "node_standby_lag_seconds",
+              "How far the partitions led are behind the cluster that they follow.",
+              standby.lagMillis() / 1e3);
+    }
     DiskUse disk = node.diskUse();
     if (disk != null) {
       metrics

@@ -1,8 +1,10 @@
 package dev.understudy.state;
 
 import dev.understudy.protocol.CopyProgress;
+import dev.understudy.state.ids.Mode;
 import dev.understudy.state.work.Ailment;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,12 @@ public interface NodeState {
 
   /** The partitions that refuse calls until a restore has ended. */
   List<Integer> restoring();
+
+  /** Those of the partitions that are not simply open, in ascending order. */
+  Map<Integer, Mode> modes();
+
+  /** Rises whenever those change. */
+  long modeChanges();
 
   /** How many full copies this boot has completed. */
   long copiesReceived();

@@ -15,12 +15,14 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.Owner;
+import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.memory.MemoryEngine;
 import dev.understudy.state.released.Converter;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.work.Ailment;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +48,8 @@ public final class NodeStates implements NodeState {
   private final long mostIdBytes;
   private final AtomicLong idBytes = new AtomicLong();
   private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
-  private final TreeSet<Integer> restoring = new TreeSet<>();
+  private final TreeMap<Integer, Mode> modes = new TreeMap<>();
+  private long modeChanges;
   private final List<Listener> listeners = new ArrayList<>(1);
 
   /** The cluster that the states found at the start name, or 0. */
@@ -234,7 +237,20 @@ public final class NodeStates implements NodeState {
 
   @Override
   public List<Integer> restoring() {
-    return List.copyOf(restoring);
+    return modes.entrySet().stream()
+        .filter(each -> each.getValue().isClosed)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  @Override
+  public Map<Integer, Mode> modes() {
+    return Collections.unmodifiableMap(modes);
+  }
+
+  @Override
+  public long modeChanges() {
+    return modeChanges;
   }
 
   @Override
@@ -298,11 +314,12 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
-    public void onRestoring(int partition, boolean isClosed) {
-      if (isClosed) {
-        restoring.add(partition);
+    public void onMode(int partition, Mode mode) {
+      modeChanges++;
+      if (mode == Mode.OPEN) {
+        modes.remove(partition);
       } else {
-        restoring.remove(partition);
+        modes.put(partition, mode);
       }
     }
 

@@ -5,6 +5,7 @@ import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
+import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.LiveState;
@@ -406,7 +407,8 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
     }
   }
 
-  void export(long minIndex, Consumer<Snapshots.@Nullable Export> then) {
+  @Override
+  public void export(long minIndex, Consumer<Snapshots.@Nullable Export> then) {
     if (exists() && appliedIndex() >= minIndex) {
       live().export(then);
     } else {

@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import java.util.List;
 import java.util.function.Consumer;
@@ -93,6 +94,9 @@ public interface PartitionState {
 
   /** Makes the state durable soon, and then tells the log. */
   void checkpoint();
+
+  /** As {@link Snapshots#export}. */
+  void export(long minIndex, Consumer<Snapshots.@Nullable Export> then);
 
   /**
    * Replaces the state, which stops existing at once, with a copy at or after an index. It keeps

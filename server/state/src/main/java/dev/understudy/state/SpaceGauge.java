@@ -109,7 +109,7 @@ public final class SpaceGauge {
     return room;
   }
 
-  boolean hasRoomToLearn(long bytes) {
+  public boolean hasRoomToLearn(long bytes) {
     return space == null || DiskUse.allowsLearning(space.freeBytes() - bytes, reserveBytes);
   }
 

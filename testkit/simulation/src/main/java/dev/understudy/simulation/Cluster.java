@@ -68,6 +68,11 @@ final class Cluster implements Targets.View {
   private int lastLeader = -1;
 
   Cluster(World world, Scenario scenario, Watch watch) {
+    this(world, scenario, watch, "");
+  }
+
+  /** The prefix tells its machines from those of another cluster in the same world. */
+  Cluster(World world, Scenario scenario, Watch watch, String prefix) {
     this.world = world;
     this.scenario = scenario;
     this.watch = watch;
@@ -77,7 +82,7 @@ final class Cluster implements Targets.View {
       int manager = id;
       managers.add(
           host(
-              "manager:" + id,
+              prefix + "manager:" + id,
               Machine.NO_RACK,
               1,
               (loop, machine, env) -> startManager(manager, machine, env)));
@@ -104,7 +109,7 @@ final class Cluster implements Targets.View {
                       ownStateSettings.getOrDefault(node, state)),
                   machine,
                   env);
-      nodes.add(host("node:" + node, fleet.rackOf(node), fleet.loops(), program));
+      nodes.add(host(prefix + "node:" + node, fleet.rackOf(node), fleet.loops(), program));
       placeInZone(nodes.get(node), fleet.zoneOfNode(node));
     }
     Targets targets = new Targets(scenario, this, new SeededRandom(0));

@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
 import java.util.List;
@@ -133,7 +134,7 @@ public sealed interface OperatorMessage {
    * @param underReplicated partitions with fewer members than they should have
    * @param unavailable partitions with no live primary, or one that waits for absent nodes
    * @param alone partitions that take writes on one disk although they should have more
-   * @param restoring partitions that would serve, but that a restore has closed
+   * @param restoring partitions that would serve, but that a restore or a standby has closed
    * @param minCopies as the cluster was created, like {@code copysets}
    * @param leader the leading manager's id
    * @param reconfigurations changes to partitions since the cluster was laid out
@@ -180,7 +181,8 @@ public sealed interface OperatorMessage {
       int featureLevel,
       LaterCalls laterCalls,
       DiskStatus disk,
-      int nearlyFull)
+      int nearlyFull,
+      Standby standby)
       implements Reply {}
 
   record ManagerStatus(int id, Address address, boolean voter, boolean reachable, int zone) {}

@@ -15,6 +15,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Span;
@@ -197,7 +198,8 @@ public sealed interface ReportMessage {
       long bytesReceived,
       List<Integer> damaged,
       LaterCalls laterCalls,
-      @Nullable DiskUse disk)
+      @Nullable DiskUse disk,
+      @Nullable Standby standby)
       implements ReportMessage {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */

@@ -136,8 +136,8 @@ public record Hello(
       return rights == Rights.ALL
           || switch (this) {
             case CALLS, WATCHES, ROUTES -> true;
-            case OPERATIONS, BACKUPS, LOGS -> rights == Rights.OPERATOR;
-            case COPY -> isServedBy(rights) || rights == Rights.OPERATOR;
+            case OPERATIONS, BACKUPS -> rights == Rights.OPERATOR;
+            case COPY, LOGS -> isServedBy(rights) || rights == Rights.OPERATOR;
             case REPLICATION, RAFT, MAIL -> isServedBy(rights);
             case REPORTS -> rights.isServer();
           };

@@ -16,6 +16,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -123,7 +124,17 @@ public final class StatusView {
         state.level(),
         laterCalls(),
         disks.total(),
-        disks.nearlyFull());
+        disks.nearlyFull(),
+        standby());
+  }
+
+  private Standby standby() {
+    return state.entries().stream()
+        .map(entry -> reportOf(entry.record().node()))
+        .filter(Objects::nonNull)
+        .map(ReportMessage.Report::standby)
+        .filter(Objects::nonNull)
+        .reduce(Standby.NONE, Standby::plus);
   }
 
   private LaterCalls laterCalls() {
@@ -250,7 +261,9 @@ public final class StatusView {
     if (isUnavailable(config)) {
       return waitOf(config).describe();
     } else if (isClosed(config)) {
-      return "a restore has closed it";
+      return standby().equals(Standby.NONE)
+          ? "a restore has closed it"
+          : "another cluster serves it";
     } else if (missing <= 0) {
       return "";
     }
@@ -410,7 +423,9 @@ public final class StatusView {
               + " partitions take no writes until a second machine is up, as min_copies is 2");
     }
     int restoring = restoring();
-    if (restoring > 0) {
+    Standby standby = standby();
+    warnings.addAll(standby.warnings());
+    if (restoring > 0 && standby.following() + standby.sealed() == 0) {
       warnings.add(
           restoring
               + " partitions are closed by a restore. If it has stopped, run `restore` again, or"

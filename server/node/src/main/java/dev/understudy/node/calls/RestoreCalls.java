@@ -9,6 +9,7 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.EndJob;
 import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ReadJob;
@@ -16,6 +17,7 @@ import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
 import dev.understudy.state.machine.Visit;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -66,7 +68,10 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
                   || asked instanceof ResumeTimers
                   || asked instanceof Visit
                   || asked instanceof EndJob
-              : asked instanceof ListFailed || asked instanceof ReadJob;
+                  || asked instanceof Transition
+              : asked instanceof ListFailed
+                  || asked instanceof ReadJob
+                  || asked instanceof AskStation;
       if (!isAllowed && !(asked instanceof RestoreStep)) {
         return "this is not a step of a restore, nor another command for operators";
       } else if (command.length > Write.MAX_COMMAND_BYTES) {

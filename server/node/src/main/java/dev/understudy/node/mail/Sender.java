@@ -3,12 +3,14 @@ package dev.understudy.node.mail;
 import dev.understudy.env.Timer;
 import dev.understudy.node.replica.Lead;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.machine.ListBacklogs;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
 import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
@@ -57,13 +59,33 @@ final class Sender implements OutboxTable.Watcher {
 
   void onRan(Entry entry) {
     Write write = entry.write();
-    if (write != null && SystemCommand.isIn(write, RestoreStep.class)) {
-      // Its rows come in parts, and must wait until the restore ends.
+    if (write != null
+        && (SystemCommand.isIn(write, RestoreStep.class)
+            || SystemCommand.isIn(write, Transition.Promote.class))) {
+      // Its rows come in parts or out of order, and must wait until the partition opens.
+
       survey = new Survey();
+    } else if (write != null
+        && isRefused(entry)
+        && SystemCommand.in(write) instanceof Settle refused) {
+      // The partition was closed for a moment, as by a switch to a standby that was given up.
+      refused
+          .targets()
+          .forEach(
+              taken ->
+                  taken
+                      .parcels()
+                      .forEach(
+                          parcel ->
+                              settleSoon(new Taken(taken.target(), parcel, taken.targetIndex()))));
     } else if (entry.effect() != null) {
       runningIndex = entry.index();
       OutboxTable.watch(entry, this);
     }
+  }
+
+  private static boolean isRefused(Entry entry) {
+    return entry.effect() != null && entry.effect().kind() == Effect.Kind.REFUSED;
   }
 
   @Override
@@ -104,7 +126,11 @@ final class Sender implements OutboxTable.Watcher {
   }
 
   void onTaken(int target, Parcel parcel, long targetIndex) {
-    unsettled.add(new Taken(target, parcel.stamp(), targetIndex));
+    settleSoon(new Taken(target, parcel.stamp(), targetIndex));
+  }
+
+  private void settleSoon(Taken taken) {
+    unsettled.add(taken);
     if (settling == null) {
       settling = office.env.schedule(SETTLE_NANOS, this::settle);
     }

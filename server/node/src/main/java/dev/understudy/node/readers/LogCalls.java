@@ -3,18 +3,19 @@ package dev.understudy.node.readers;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.NodeParts;
-import dev.understudy.node.replica.Caller;
 import dev.understudy.node.replica.Replicas;
-import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Schemas;
 import dev.understudy.service.Service;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.Station;
+import dev.understudy.state.machine.Transition;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
@@ -23,8 +24,6 @@ import java.util.function.Supplier;
 
 /** Answers questions about committed entries, for an archive, a standby or an incident. */
 public final class LogCalls {
-  private static final byte[] EMPTY_READ = RestoreStep.bare(0, 0, false).encode();
-
   final NodeParts parts;
   final Replicas replicas;
   final Holds holds;
@@ -68,16 +67,34 @@ public final class LogCalls {
    * partition's primary is here and may read. That may be more than is known to be committed.
    */
   void asPrimary(int partition, LongConsumer then) {
-    Caller caller =
-        Caller.of(
-            (status, body) ->
-                then.accept(
-                    status == Status.OK
-                        ? RestoreStep.Standing.CODEC.fromBytes(body).position().index()
-                        : -1));
-    if (!replicas.offer(caller, new CallMessage.ReadRequest(0, partition, false, EMPTY_READ))) {
-      then.accept(-1);
+    replicas.run(
+        partition,
+        RestoreStep.bare(0, 0, false),
+        false,
+        (status, body) ->
+            then.accept(
+                status == Status.OK
+                    ? RestoreStep.Standing.CODEC.fromBytes(body).position().index()
+                    : -1));
+  }
+
+  void yieldTo(LogMessage.Succeeded news, Consumer<LogMessage> then) {
+    Transition evict;
+    try {
+      evict = new Transition.Seal(Transition.Seal.Kind.EVICT, 0, news.successor());
+    } catch (MalformedException noAddress) {
+      then.accept(new LogMessage.NotNow(news.tag()));
+      return;
     }
+    replicas.run(
+        news.partition(),
+        evict,
+        true,
+        (status, body) ->
+            then.accept(
+                status == Status.OK && !Station.CODEC.fromBytes(body).successor().isEmpty()
+                    ? new LogMessage.Yielded(news.tag())
+                    : new LogMessage.NotNow(news.tag())));
   }
 
   LogMessage trace(LogMessage.Trace trace, long readIndex) {
@@ -86,7 +103,8 @@ public final class LogCalls {
       return new LogMessage.NotNow(trace.tag());
     }
     boolean holds = trace.position().precedesEndOf(logs.partition(trace.partition()), config);
-    return new LogMessage.Traced(trace.tag(), holds, writtenSchema(), parts.clock().wallMillis());
+    return new LogMessage.Traced(
+        trace.tag(), holds, writtenSchema(), parts.clock().wallMillis(), readIndex);
   }
 
   /**

@@ -61,6 +61,8 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
       onFollow(follow);
     } else if (message instanceof LogMessage.Poll) {
       onPoll(message.tag());
+    } else if (message instanceof LogMessage.Succeeded news) {
+      calls.yieldTo(news, this::send);
     } else if (message instanceof LogMessage.Describe) {
       send(new LogMessage.Description(message.tag(), calls.description));
     } else if (message instanceof LogMessage.Trace trace) {

@@ -20,11 +20,13 @@ import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Versions;
+import dev.understudy.state.machine.SystemCommand;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -210,6 +212,22 @@ public final class Replicas {
     }
     primary.onRequest(caller, request);
     return true;
+  }
+
+  /** Runs a system command of the node's own as a request. Its answer may come at once. */
+  public void run(
+      int partition,
+      SystemCommand command,
+      boolean isWrite,
+      BiConsumer<CallMessage.Status, byte[]> then) {
+    CallMessage.Request request =
+        isWrite
+            ? new CallMessage.WriteRequest(
+                0, partition, false, command.toWrite(parts.env().random()))
+            : new CallMessage.ReadRequest(0, partition, false, command.encode());
+    if (!offer(Caller.of(then), request)) {
+      then.accept(CallMessage.Status.NOT_PRIMARY, new byte[0]);
+    }
   }
 
   /** A partition's commit point, if it is led here and no successor can have gone on. Else -1. */

@@ -8,6 +8,7 @@ import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.operations.Span;
@@ -171,6 +172,10 @@ public interface Managers {
     /** Those of the partitions that it leads. */
     default LaterCalls laterCalls() {
       return LaterCalls.NONE;
+    }
+
+    default Standby standby() {
+      return Standby.NONE;
     }
   }
 

@@ -3,6 +3,7 @@ package dev.understudy.node.session;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.log.NodeLog;
+import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.state.NodeState;
 import java.util.List;
@@ -140,6 +141,7 @@ final class Reporter {
 
   private void report() {
     Managers.Vitals vitals = node.vitals();
+    Standby standby = node.standby();
     unsettledReports = vitals.notServing().isEmpty() ? 0 : unsettledReports + 1;
     ReportMessage.Report report =
         new ReportMessage.Report(
@@ -162,7 +164,8 @@ final class Reporter {
             state.bytesReceived(),
             List.copyOf(damaged.keySet()),
             node.laterCalls(),
-            state.space().use());
+            state.space().use(),
+            standby.equals(Standby.NONE) ? null : standby);
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

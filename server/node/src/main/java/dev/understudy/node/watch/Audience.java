@@ -8,6 +8,8 @@ import dev.understudy.service.SystemGroups;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.events.WatchMessage;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
 import dev.understudy.state.rows.Changes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
 
@@ -94,7 +97,12 @@ final class Audience implements SystemWork {
   }
 
   @Override
-  public void onSystemOutcome(Entry own, long index) {}
+  public void onSystemOutcome(Entry own, long index) {
+    // Only a read tells a watcher where a partition has moved.
+    if (SystemCommand.isIn(Objects.requireNonNull(own.write()), Transition.Seal.class)) {
+      dropAll();
+    }
+  }
 
   private boolean hasCommitted(long index) {
     return !uncommitted.isEmpty() && uncommitted.element().index() <= index;
@@ -156,8 +164,15 @@ final class Audience implements SystemWork {
   @Override
   public void abandon() {
     all.audiences.remove(partition, this);
+    dropAll();
+  }
+
+  private void dropAll() {
     count(-watches);
     uncommitted.clear();
     members.forEach(watcher -> watcher.onTermEnded(this));
+    members.clear();
+    firsts.clear();
+    others.clear();
   }
 }

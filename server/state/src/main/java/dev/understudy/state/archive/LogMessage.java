@@ -84,13 +84,22 @@ public sealed interface LogMessage {
    * @param holds false also where writes were given up since, and the log no longer shows which
    * @param schema as in {@link Found}, for every entry so far
    * @param wallMillis the time that the node would log now
+   * @param latestIndex no write that was acknowledged before the question has a higher one
    */
-  record Traced(long tag, boolean holds, byte[] schema, long wallMillis) implements LogMessage {
+  record Traced(long tag, boolean holds, byte[] schema, long wallMillis, long latestIndex)
+      implements LogMessage {
     @Override
     public String toString() {
       return "Traced[tag=" + tag + ", holds=" + holds + "]";
     }
   }
+
+  /** A standby has been promoted by force, so the partition must send its callers there. */
+  record Succeeded(long tag, int partition, String successor)
+      implements LogMessage, AboutPartition {}
+
+  /** The answer to that, once it is committed. */
+  record Yielded(long tag) implements LogMessage {}
 
   /** Asks how the node was started. */
   record Describe(long tag) implements LogMessage {}
@@ -116,5 +125,7 @@ public sealed interface LogMessage {
           .with(8, Traced.class)
           .with(9, Follow.class)
           .with(10, Poll.class)
-          .with(11, Polled.class);
+          .with(11, Polled.class)
+          .with(12, Succeeded.class)
+          .with(13, Yielded.class);
 }

@@ -3,6 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.events.EventQuery;
+import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.SystemCommand;
 import java.util.Arrays;
 import java.util.Objects;
@@ -40,7 +41,9 @@ public record Request(
       return new Request(draft, bytes, offset, length, null, true);
     }
     byte[] call = Objects.requireNonNullElse(command.call(), new byte[0]);
-    return new Request(draft, call, 0, call.length, SystemHandler.of(command), true);
+    Entry logged =
+        draft != null && command instanceof MirrorStep step ? step.lighten(draft) : draft;
+    return new Request(logged, call, 0, call.length, SystemHandler.of(command), true);
   }
 
   Request growingIf(boolean may) {

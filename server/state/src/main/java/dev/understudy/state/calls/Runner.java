@@ -43,7 +43,7 @@ final class Runner {
   private @Nullable Instance instance;
   private volatile boolean abandoned;
 
-  /** Whether the one pending write is a step of a restore. */
+  /** Whether the last pending write may change what the partition is open for. */
   private boolean stepIsPending;
 
   Runner(CallHost shared, int partition, Track track) {
@@ -84,7 +84,7 @@ final class Runner {
           : isClosedByRestore(machine) ? NO_ROOM : screenForRoom(request);
     }
     if (isClosedByRestore(machine)) {
-      return NO_ROOM;
+      return refusalOf(machine);
     }
     if (request.isWrite()) {
       Place place = request.write().place();
@@ -124,7 +124,12 @@ final class Runner {
   }
 
   boolean isClosedByRestore(PartitionMachine machine) {
-    return stepIsPending || machine.isRestoring();
+    return stepIsPending || machine.mode().isClosed;
+  }
+
+  /** What a closed partition tells a caller. One that has moved says where to. */
+  static Effect refusalOf(PartitionMachine machine) {
+    return new Effect(Effect.Kind.REFUSED, machine.restoration().successor());
   }
 
   /** A step of a restore has run, and is about to be kept. */
@@ -276,7 +281,7 @@ final class Runner {
     Entry oldest = pending.entry(0);
     int bytes = pending.bytes(0);
     pending.removeOldest();
-    stepIsPending = false;
+    stepIsPending = stepIsPending && !pending.isEmpty();
     close(bytes);
     countUncommitted(-bytes);
     if (instance != null) {

@@ -9,6 +9,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Miss;
@@ -16,6 +17,7 @@ import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
 import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +42,7 @@ public final class StoreCalls {
   private long runnerTerm;
 
   private long appliedIndex;
-  private boolean isRestoring;
+  private Mode mode = Mode.OPEN;
   private volatile boolean closed;
 
   /** The one that the worker used last. */
@@ -212,15 +214,15 @@ public final class StoreCalls {
 
   /** Work that has not begun is left undone. */
   public void close() {
-    setRestoring(false);
+    setMode(Mode.OPEN);
     closed = true;
     endTerm();
   }
 
-  private void setRestoring(boolean now) {
-    if (now != isRestoring && !closed) {
-      isRestoring = now;
-      shared.host.events().onRestoring(partition, now);
+  private void setMode(Mode now) {
+    if (now != mode && !closed) {
+      mode = now;
+      shared.host.events().onMode(partition, now);
     }
   }
 
@@ -268,7 +270,7 @@ public final class StoreCalls {
     private final @Nullable Runner ranBy = runner;
     private @Nullable Status status;
     private byte[] result = NOTHING;
-    private boolean leftRestoring;
+    private Mode leftMode = Mode.OPEN;
 
     Apply(Entry entry, @Nullable Answer answer) {
       super(StoreCalls.this);
@@ -292,13 +294,13 @@ public final class StoreCalls {
       }
       afterApplying(entry, ranBy);
       status = machine.status();
-      leftRestoring = machine.isRestoring();
+      leftMode = machine.mode();
       return null;
     }
 
     @Override
     void report() {
-      setRestoring(leftRestoring);
+      setMode(leftMode);
       Status outcome = closed ? null : status;
       if (outcome != null && entry.write() != null && entry.effect() == null) {
         shared.host.observer().onApplied(partition, entry, outcome, result);
@@ -321,8 +323,8 @@ public final class StoreCalls {
     private final int weightBytes;
     private final @Nullable Runner ranBy = runner;
     private Entry @Nullable [] decoded;
-    private boolean foundRestoring;
-    private boolean leftRestoring;
+    private Mode foundMode = Mode.OPEN;
+    private Mode leftMode = Mode.OPEN;
 
     ApplyRun(Entries run) {
       super(StoreCalls.this);
@@ -355,7 +357,7 @@ public final class StoreCalls {
 
     @Override
     @Nullable Invocation begin(PartitionMachine machine) {
-      foundRestoring = machine.isRestoring();
+      foundMode = machine.mode();
       for (Entry entry : decoded == null ? run.decode() : decoded) {
         if (entry.write() != null && entry.effect() == null) {
           throw new IllegalStateException("entry " + entry.index() + " lacks its effect");
@@ -363,15 +365,15 @@ public final class StoreCalls {
         machine.apply(entry);
         afterApplying(entry, ranBy);
       }
-      leftRestoring = machine.isRestoring();
+      leftMode = machine.mode();
       return null;
     }
 
     @Override
     void report() {
       // Otherwise the partition need not be fetched into the processor's cache again.
-      if (foundRestoring || leftRestoring) {
-        setRestoring(leftRestoring);
+      if (foundMode != Mode.OPEN || leftMode != Mode.OPEN) {
+        setMode(leftMode);
       }
     }
 

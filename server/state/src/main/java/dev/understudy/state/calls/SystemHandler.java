@@ -3,6 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.SystemRows;
+import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.machine.EndJob;
 import dev.understudy.state.machine.ExpireEvents;
@@ -11,6 +12,7 @@ import dev.understudy.state.machine.ListBacklogs;
 import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListParcels;
+import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.PutOff;
 import dev.understudy.state.machine.ReadJob;
@@ -19,6 +21,7 @@ import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
 import dev.understudy.state.machine.Visit;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -75,6 +78,12 @@ interface SystemHandler {
       return onRows(resume::runOn);
     } else if (command instanceof ResolveFailed resolve) {
       return onRowsAt(resolve::runOn);
+    } else if (command instanceof MirrorStep step) {
+      return new MirrorHandler(step);
+    } else if (command instanceof Transition transition) {
+      return new TransitionHandler(transition);
+    } else if (command instanceof AskStation ask) {
+      return (by, machine, request) -> ask.runOn(machine);
     } else if (command instanceof Visit visit) {
       return new VisitHandler(visit);
     } else if (command instanceof ReadJob read) {

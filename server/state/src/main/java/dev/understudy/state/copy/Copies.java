@@ -47,6 +47,7 @@ public final class Copies {
   long admittedBytes;
 
   private final CopySettings settings;
+  private final String spoolPrefix;
   private final Observer observer;
   final Pace pace;
   private final Map<Integer, Transfer> transfers = new LinkedHashMap<>();
@@ -71,14 +72,24 @@ public final class Copies {
       CopySettings settings,
       long ballastBytes,
       Observer observer) {
-    this(env, switchboard, snapshots, settings, observer, ballastBytes);
+    this(env, switchboard, snapshots, settings, observer, ballastBytes, "");
     switchboard.accept(Hello.Purpose.COPY, CopyMessage.CODEC, () -> new Sender(this));
   }
 
   /** For a process that fetches copies and serves none. */
   public static Copies receiving(
       Environment env, Switchboard switchboard, Snapshots snapshots, CopySettings settings) {
-    return new Copies(env, switchboard, snapshots, settings, Observer.NONE, 0);
+    return receiving(env, switchboard, snapshots, settings, "");
+  }
+
+  /** The same beside others on one disk. The names of its files start with the prefix. */
+  public static Copies receiving(
+      Environment env,
+      Switchboard switchboard,
+      Snapshots snapshots,
+      CopySettings settings,
+      String prefix) {
+    return new Copies(env, switchboard, snapshots, settings, Observer.NONE, 0, prefix);
   }
 
   private Copies(
@@ -87,7 +98,9 @@ public final class Copies {
       Snapshots snapshots,
       CopySettings settings,
       Observer observer,
-      long ballastBytes) {
+      long ballastBytes,
+      String prefix) {
+    spoolPrefix = prefix + Spool.PREFIX;
     this.env = env;
     this.switchboard = switchboard;
     this.snapshots = snapshots;
@@ -98,7 +111,7 @@ public final class Copies {
     outbound = new Turnstile(env, pace, true);
     inbound = new Turnstile(env, pace, false);
     env.disk().filesAtStart().keySet().stream()
-        .filter(name -> name.startsWith(Spool.PREFIX))
+        .filter(name -> name.startsWith(spoolPrefix))
         .forEach(this::deleteLater);
   }
 
@@ -112,7 +125,7 @@ public final class Copies {
       Supplier<List<Address>> sources,
       boolean urgent,
       Runnable done) {
-    String name = Spool.PREFIX + partition;
+    String name = spoolPrefix + partition;
     Timer deletion = orphans.remove(name);
     if (deletion != null) {
       deletion.cancel();
@@ -131,7 +144,7 @@ public final class Copies {
       transfer.stop();
       urgentWaiting.remove(transfer);
       waiting.remove(transfer);
-      deleteLater(Spool.PREFIX + partition);
+      deleteLater(spoolPrefix + partition);
       startWaiting();
     }
   }

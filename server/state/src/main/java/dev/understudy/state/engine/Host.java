@@ -6,6 +6,7 @@ import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.ids.IdAccount;
+import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Groups;
@@ -36,8 +37,8 @@ public record Host(
     /** A state could not be stored, perhaps for lack of room. */
     default void onNotStored() {}
 
-    /** A restore has closed the partition, or it is no longer closed here. */
-    default void onRestoring(int partition, boolean isClosed) {}
+    /** A state that has ended counts as open. */
+    default void onMode(int partition, Mode mode) {}
 
     /** Request ids take so much more, or less. It is called on any thread. */
     default void onIdsChanged(long bytes) {}

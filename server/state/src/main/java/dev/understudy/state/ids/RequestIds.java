@@ -127,8 +127,8 @@ public final class RequestIds {
     restoration = latest;
   }
 
-  public boolean isRestoring() {
-    return restoration != null && restoration.stage() == Restoration.Stage.LOADING;
+  public Mode mode() {
+    return restoration == null ? Mode.OPEN : restoration.mode();
   }
 
   /** Takes the times of the next entry, and evicts what is old enough. */

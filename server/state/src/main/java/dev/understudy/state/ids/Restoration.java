@@ -10,10 +10,15 @@ import java.util.Arrays;
  *
  * @param backup identifies the backup
  * @param steps how many steps have taken effect
- * @param ids what has arrived of the backup's request ids, while the stage is {@code LOADING}
+ * @param ids what has arrived of the backup's request ids, while the stage is {@code LOADING}.
+ *     While it is {@code SEALED}, the successor's address in UTF-8, once there is no way back.
  */
 public record Restoration(Stage stage, long backup, long steps, byte[] ids) {
   static final Codec<Restoration> CODEC = Records.codec(Restoration.class);
+
+  // These stand in place of a backup, whose id is odd.
+  private static final long FOLLOWING = 4;
+  private static final long SUCCEEDING = 6;
 
   /** What a partition holds. It is stored by position. */
   public enum Stage {
@@ -24,12 +29,36 @@ public record Restoration(Stage stage, long backup, long steps, byte[] ids) {
     /** The backup's state, unchanged. */
     RESTORED,
     /** Writes have run. */
-    USED
+    USED,
+    /** It has stopped for a standby to take over, and calls are refused. */
+    SEALED
   }
 
   /** A partition that no restore has touched. */
   public static Restoration none(Stage stage) {
     return new Restoration(stage, 0, 0, new byte[0]);
+  }
+
+  /** It counts as a restore that has loaded rows, so that it can be given up as one. */
+  public static Restoration following(byte[] idsSoFar) {
+    return new Restoration(Stage.LOADING, FOLLOWING, 2, idsSoFar);
+  }
+
+  public static Restoration promoted(boolean owesNotice) {
+    return new Restoration(Stage.USED, owesNotice ? SUCCEEDING : 0, 0, new byte[0]);
+  }
+
+  public Mode mode() {
+    return switch (stage) {
+      case LOADING -> backup == FOLLOWING ? Mode.STANDBY : Mode.RESTORING;
+      case SEALED -> Mode.SEALED;
+      case EMPTY, RESTORED, USED -> backup == SUCCEEDING ? Mode.SUCCEEDING : Mode.OPEN;
+    };
+  }
+
+  /** The address of the cluster that has taken over for good, in UTF-8. Otherwise it is empty. */
+  public byte[] successor() {
+    return stage == Stage.SEALED ? ids : new byte[0];
   }
 
   public Restoration loaded(long from, byte[] moreIds) {

@@ -8,6 +8,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.ids.IdAccount;
+import dev.understudy.state.ids.Mode;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.rows.Changes;
@@ -176,16 +177,24 @@ public final class PartitionMachine {
       SystemCommand command =
           SystemCommand.isIn(write, Deliver.class) ? null : SystemCommand.in(write);
       if (command instanceof RestoreStep step) {
-        ids = Restoring.apply(step, restoration(), idWindowMillis);
-        if (secondIdRules) {
-          ids.useSecondRules();
-        }
+        replaceIds(Restoring.apply(step, restoration(), idWindowMillis));
+      } else if (command instanceof MirrorStep step) {
+        replaceIds(step.applyTo(known, idWindowMillis, entry.wallMillis()));
+      } else if (command instanceof Transition) {
+        known.setRestoration(Station.CODEC.fromBytes(effect.result()).restoration());
       } else if (command == null || command.call() != null) {
         // It leaves no id, yet a restore must not take the partition for unused.
         known.setRestoration(known.restoration().used());
       }
     }
     return effect.result();
+  }
+
+  private void replaceIds(RequestIds next) {
+    ids = next;
+    if (secondIdRules) {
+      next.useSecondRules();
+    }
   }
 
   /**
@@ -212,13 +221,12 @@ public final class PartitionMachine {
     return ByteBuffer.allocate(Long.BYTES).putLong(ids.horizonFor(write, wallMillis)).array();
   }
 
-  Restoration restoration() {
+  public Restoration restoration() {
     return ids == null ? Restoration.none(Restoration.Stage.EMPTY) : ids.restoration();
   }
 
-  /** Whether the state is a part of a backup, which no call may see. */
-  public boolean isRestoring() {
-    return ids != null && ids.isRestoring();
+  public Mode mode() {
+    return ids == null ? Mode.OPEN : ids.mode();
   }
 
   /** The rows as of the entry applied last. */

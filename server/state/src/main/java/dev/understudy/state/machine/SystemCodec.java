@@ -28,7 +28,12 @@ final class SystemCodec {
           kind("RSM1", ResumeTimers.class),
           kind("VIS1", Visit.class),
           kind("JOB1", ReadJob.class),
-          kind("END1", EndJob.class));
+          kind("END1", EndJob.class),
+          kind("MIR1", MirrorStep.class),
+          kind("STA1", AskStation.class),
+          kind("ENL1", Transition.Enlist.class),
+          kind("PRO1", Transition.Promote.class),
+          kind("SEA1", Transition.Seal.class));
 
   private record Kind<T extends SystemCommand>(long mark, Class<T> type, Codec<T> codec) {
     byte[] encode(SystemCommand command) {

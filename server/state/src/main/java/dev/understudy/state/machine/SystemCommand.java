@@ -6,6 +6,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.KeyedStore;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +32,10 @@ public sealed interface SystemCommand
         ResumeTimers,
         Visit,
         ReadJob,
-        EndJob {
+        EndJob,
+        MirrorStep,
+        Transition,
+        AskStation {
   /** The service's call that it runs, if it runs one. */
   default byte @Nullable [] call() {
     return null;
@@ -47,6 +51,11 @@ public sealed interface SystemCommand
 
   default byte[] encode() {
     return SystemCodec.encode(this);
+  }
+
+  /** For a request. A slow primary would take it for a retry of any other with the same id. */
+  default Write toWrite(RandomGenerator random) {
+    return new Write(random.nextLong(), 0, 0, 0, encode());
   }
 
   /**

@@ -109,11 +109,15 @@ public final class OutboxTable {
   }
 
   /**
-   * Adds a parcel that was addressed among fewer partitions, or as many. Each message keeps its
-   * stamp, by which its target knows whether it has been taken.
+   * Adds a parcel that was addressed among fewer partitions, or as many, if a key of this partition
+   * has sent it. Each message keeps its stamp, by which its target knows whether it has been taken.
    */
-  public void readdress(Parcel parcel, int partitions) {
+  public void inherit(Parcel parcel, int partition, int partitions) {
     List<Parcel.Message> messages = parcel.messages();
+    byte[] sender = messages.get(0).from();
+    if (Partitioning.partitionOf(sender, 0, sender.length, partitions) != partition) {
+      return;
+    }
     int[] targets =
         messages.stream()
             .mapToInt(each -> Partitioning.partitionOf(each.to(), 0, each.to().length, partitions))

@@ -76,9 +76,6 @@ public final class Share {
    * Puts a parcel of the parent into the child's outbox, if one of the child's keys has sent it.
    */
   public void takeParcel(Parcel parcel, SystemRows rows) {
-    byte[] sender = parcel.messages().get(0).from();
-    if (Partitioning.partitionOf(sender, 0, sender.length, children) == child) {
-      new OutboxTable(rows).readdress(parcel, children);
-    }
+    new OutboxTable(rows).inherit(parcel, child, children);
   }
 }

@@ -57,8 +57,7 @@ public final class Primaries {
   /** As {@link #read}. The command may run more than once, also after a failure. */
   public void write(
       int partition, SystemCommand command, Consumer<byte[]> then, Consumer<String> failed) {
-    // A slow primary takes a write for a retry of any other that has its id.
-    Write write = new Write(env.random().nextLong(), 0, 0, 0, command.encode());
+    Write write = command.toWrite(env.random());
     new Errand(
             partition,
             tag -> new CallMessage.WriteRequest(tag, partition, false, write),
@@ -123,6 +122,8 @@ public final class Primaries {
       String text = new String(response.body(), StandardCharsets.UTF_8);
       if (response.status() == Status.INVALID) {
         failed.accept("partition " + partition + " refused: " + text);
+      } else if (response.movedTo() != null) {
+        failed.accept("the cluster has handed over to " + text);
       } else if (env.nanos() - beganNanos > patience.toNanos()) {
         failed.accept(stalled(partition, response.status() == Status.UNCERTAIN ? text : ""));
       } else {

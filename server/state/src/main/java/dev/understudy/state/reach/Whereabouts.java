@@ -58,9 +58,9 @@ public final class Whereabouts implements Directory.Listener {
     }
   }
 
-  /** The same, and gives the members once a manager has answered. */
-  public void lookUp(int partition, Consumer<List<Address>> then) {
-    if (hasPages) {
+  /** Gives the members once they are known. If they are in doubt, a manager is asked first. */
+  public void lookUp(int partition, boolean isInDoubt, Consumer<List<Address>> then) {
+    if (hasPages && isInDoubt) {
       waiting.computeIfAbsent(partition, absent -> new ArrayList<>(1)).add(then);
       doubt(partition);
     } else {

@@ -87,6 +87,14 @@ public final class Changes {
     apply(Objects.requireNonNullElse(entry.write(), NO_WRITE), in, new byte[0], target);
   }
 
+  public int length() {
+    return out.length();
+  }
+
+  public byte[] toBytes() {
+    return out.toBytes();
+  }
+
   /** The {@link Slot} that an entry's write left in one row, or null if it did not change that. */
   public static byte @Nullable [] lastSlot(Entry entry, byte[] name, byte[] key) {
     Effect effect = Objects.requireNonNull(entry.effect());

@@ -1,0 +1,173 @@
+package dev.understudy.cli;
+
+import dev.understudy.cli.backup.Partitions;
+import dev.understudy.cli.backup.Regions;
+import dev.understudy.process.support.Json;
+import dev.understudy.state.standby.Stakes;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** The commands that keep a second cluster ready, and put it into service. */
+final class StandbyCommands {
+  private StandbyCommands() {}
+
+  @Command(
+      name = "standby",
+      description = {
+        "Makes an empty cluster follow another, and returns once it has caught up.",
+        "It needs as many partitions, or a multiple, and refuses calls until it is promoted."
+      })
+  static final class Follow extends BackupCommands.Transfer {
+    @Option(
+        names = "--of",
+        required = true,
+        paramLabel = "ADDRESS",
+        description = "The cluster to follow.")
+    private String source = "";
+
+    @Option(
+        names = "--accept-loss",
+        description =
+            "Drop the writes that the source has lost, as after `recover`, and follow it again.")
+    private boolean acceptsLoss;
+
+    @Option(names = "--json", description = "Print the outcome as JSON.")
+    private boolean json;
+
+    private record Following(String source, int partitions) {}
+
+    @Override
+    public Integer call() throws IOException {
+      try (Partitions standby = connect();
+          Partitions followed = connectTo(source)) {
+        new Regions(standby)
+            .follow(followed, acceptsLoss, BackupCommands.scratch(), copiesAtOnce(followed));
+        System.out.println(
+            json
+                ? Json.line(new Following(source, standby.count))
+                : "All %d partitions follow %s.".formatted(standby.count, source));
+        return 0;
+      }
+    }
+  }
+
+  @Command(
+      name = "promote",
+      description = {
+        "Makes a standby serve in place of its source, whose clients move over by themselves.",
+        "Without --yes it only says what is at stake. After an interruption, run it again."
+      })
+  static final class Promote extends BackupCommands.OnPartitions {
+    @Option(
+        names = "--force",
+        description = "Do not wait for the source, and lose its last writes.")
+    private boolean force;
+
+    @Option(names = "--yes", description = "Do it.")
+    private boolean yes;
+
+    @Option(
+        names = "--give-up",
+        description =
+            "Instead, with the source as --cluster: let it serve again after an interrupted promotion.")
+    private boolean giveUp;
+
+    @Option(names = "--json", description = "Print the outcome as JSON.")
+    private boolean json;
+
+    /**
+     * What has happened, or would.
+     *
+     * @param losesWritesAfter null if it loses none
+     * @param unusable the partitions that stay closed
+     */
+    private record Report(
+        boolean done, String source, @Nullable String losesWritesAfter, List<Integer> unusable) {}
+
+    @Override
+    public Integer call() {
+      if (giveUp && force) {
+        throw new IllegalArgumentException("give either --force or --give-up");
+      }
+      try (Partitions cluster = connect()) {
+        Regions regions = new Regions(cluster);
+        if (giveUp) {
+          regions.giveUp();
+          System.out.println(
+              json ? Json.line(Map.of("done", true)) : "No partition is stopped for a standby.");
+          return 0;
+        }
+        return promote(regions, regions.stakes(), cluster.schema.hasOutbox());
+      }
+    }
+
+    private int promote(Regions regions, Stakes stakes, boolean hasOutbox) {
+      boolean loses = force && stakes.closed() > stakes.unusable().size();
+      String through = loses ? Instant.ofEpochMilli(stakes.throughMillis()).toString() : null;
+      PrintStream words = json ? System.err : System.out;
+      words.println(describe(stakes, through, hasOutbox));
+      List<Integer> unusable = force ? stakes.unusable() : List.of();
+      if (stakes.closed() > 0 && yes) {
+        if (force) {
+          unusable = regions.force(stakes);
+        } else {
+          regions.switchOver(stakes);
+        }
+        words.println(
+            unusable.isEmpty()
+                ? "Done. This cluster serves."
+                : "This cluster serves, except partitions " + unusable + ".");
+      } else if (stakes.closed() > 0) {
+        words.println("Nothing was changed. To go ahead, add --yes.");
+      }
+      if (json) {
+        System.out.println(
+            Json.line(
+                new Report(
+                    stakes.closed() == 0 || (yes && unusable.isEmpty()),
+                    stakes.source(),
+                    through,
+                    unusable)));
+      }
+      return yes && !unusable.isEmpty() ? 1 : 0;
+    }
+
+    private String describe(Stakes stakes, @Nullable String through, boolean hasOutbox) {
+      if (stakes.closed() == 0) {
+        return "This cluster has been promoted already.";
+      } else if (!force) {
+        return "No write is lost. %s stops for good, and its clients move here."
+            .formatted(stakes.source());
+      }
+      List<String> lines = new ArrayList<>();
+      if (through != null) {
+        lines.add(
+            "Writes that %s has acknowledged since %s may be lost."
+                .formatted(stakes.source(), through));
+      }
+      if (hasOutbox) {
+        lines.add(
+            "A message may stay though the write that sent it is lost, and so arrive twice if that runs again.");
+      }
+      if (hasOutbox && stakes.losesMessages()) {
+        lines.add(
+            "A message that was delivered since then may be lost, as its sender no longer has it.");
+      }
+      if (!stakes.unusable().isEmpty()) {
+        lines.add(
+            "Partitions %s have no whole copy, and stay closed. Run this again if the source returns, or open them empty with `restore --give-up`."
+                .formatted(stakes.unusable()));
+      }
+      lines.add(
+          "The source stops for good once this cluster reaches it. Until then, keep clients away from it.");
+      return String.join("\n", lines);
+    }
+  }
+}

@@ -1,0 +1,53 @@
+package dev.understudy.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The partitions that stand between two clusters, among some.
+ *
+ * @param following those of a standby
+ * @param lagMillis each of those has every write that its source acknowledged this long ago
+ * @param copying those of them that need a full copy
+ * @param forked those of them that hold writes which the source has given up
+ * @param sealed those that are handing over to a standby, or have done so
+ * @param succeeding those that were promoted by force, and have yet to tell the old cluster
+ */
+public record Standby(
+    int following, long lagMillis, int copying, int forked, int sealed, int succeeding) {
+  public static final Standby NONE = new Standby(0, 0, 0, 0, 0, 0);
+
+  public Standby plus(Standby other) {
+    return new Standby(
+        following + other.following,
+        Math.max(lagMillis, other.lagMillis),
+        copying + other.copying,
+        forked + other.forked,
+        sealed + other.sealed,
+        succeeding + other.succeeding);
+  }
+
+  /** What an operator should know. */
+  public List<String> warnings() {
+    List<String> warnings = new ArrayList<>();
+    if (copying > 0) {
+      warnings.add(copying + " partitions of this standby wait for a full copy");
+    }
+    if (forked > 0) {
+      warnings.add(
+          forked
+              + " partitions of this standby may hold writes that its source has lost, and no longer follow it. Keep them with `promote --force`, or drop them with `standby --accept-loss`");
+    }
+    if (sealed > 0) {
+      warnings.add(
+          sealed
+              + " partitions have stopped for a standby to take over. If `promote` was interrupted, run it again, or run `promote --give-up` here");
+    }
+    if (succeeding > 0) {
+      warnings.add(
+          "the old cluster has yet to hear that %d partitions were promoted, and may still serve them"
+              .formatted(succeeding));
+    }
+    return warnings;
+  }
+}

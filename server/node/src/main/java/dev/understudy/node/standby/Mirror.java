@@ -1,0 +1,259 @@
+package dev.understudy.node.standby;
+
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.Admissions;
+import dev.understudy.state.PartitionState;
+import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.ids.Mode;
+import dev.understudy.state.machine.AskStation;
+import dev.understudy.state.machine.MirrorStep;
+import dev.understudy.state.machine.Mirrored;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.Station;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
+import dev.understudy.state.owners.Share;
+import dev.understudy.state.snapshot.SnapshotReader;
+import dev.understudy.state.standby.Transcript;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one partition's primary does for its part between two clusters. Whatever goes wrong, it
+ * stops, and another starts from what the partition has stored.
+ */
+final class Mirror {
+  private static final long PAUSE_NANOS = 20_000_000;
+  private static final long LONG_PAUSE_NANOS = 1_000_000_000;
+
+  final int partition;
+  final long term;
+  final Mode mode;
+  final Environment env;
+  private final Mirrors all;
+  private @Nullable Mirrored stored;
+  private @Nullable Source source;
+  private byte[] storedSchema = {};
+  private byte[] schema = {};
+  private byte[] lastNeeded = {};
+  private Runnable stopTask = () -> {};
+  private @Nullable Pursuit pursuit;
+  private boolean isStopped;
+
+  Mirror(Mirrors all, int partition, long term, Mode mode) {
+    this.mode = mode;
+    this.all = all;
+    this.partition = partition;
+    this.term = term;
+    env = all.parts.env();
+  }
+
+  void start() {
+    run(
+        new AskStation(true),
+        false,
+        body -> {
+          Station station = Station.CODEC.fromBytes(body);
+          stored = station.mirrored();
+          storedSchema = station.schema();
+          schema = storedSchema;
+          if (stored != null) {
+            source = all.sourceAt(stored.source());
+            onReached(stored.throughMillis() == 0 ? stored.sinceMillis() : stored.throughMillis());
+          }
+          begin(station.mode());
+        });
+  }
+
+  private void begin(Mode found) {
+    if (stored == null || found != mode) {
+      stopLater();
+    } else if (mode == Mode.SUCCEEDING) {
+      tellParent();
+    } else if (stored.phase() == Mirrored.Phase.PROMOTED) {
+      stopLater();
+    } else if (stored.phase() == Mirrored.Phase.COPYING) {
+      copy();
+    } else {
+      follow();
+    }
+  }
+
+  void follow() {
+    stopTask.run();
+    all.setTrouble(partition, null);
+    pursuit = new Pursuit(this);
+    stopTask = pursuit::stop;
+  }
+
+  void copy() {
+    stopTask.run();
+    pursuit = null;
+    stopTask = new Refill(this)::stop;
+  }
+
+  private void tellParent() {
+    source()
+        .askPrimary(
+            parent(),
+            tag -> new LogMessage.Succeeded(tag, parent(), stored().ownAddress()),
+            answer -> {
+              if (answer instanceof LogMessage.Yielded) {
+                env.reached("an old cluster hears of a forced promotion");
+                run(Transition.Promote.agreed(), true, body -> stop());
+              } else if (!isStopped) {
+                env.schedule(LONG_PAUSE_NANOS, () -> ifRunning(this::tellParent));
+              }
+            });
+  }
+
+  Mirrored stored() {
+    return Objects.requireNonNull(stored);
+  }
+
+  Source source() {
+    return Objects.requireNonNull(source);
+  }
+
+  @Nullable String sourceAddress() {
+    return stored == null ? null : stored.source();
+  }
+
+  PartitionState state() {
+    return all.parts.state().partition(partition);
+  }
+
+  int parent() {
+    return (int) ((long) partition * stored().sourcePartitions() / all.partitions);
+  }
+
+  /** Names it to the source's nodes, the same on each of its replicas. */
+  long readerId() {
+    return all.parts.log().cluster() + partition;
+  }
+
+  /** The log will not do. One that was found forked stays so until it is known not to be. */
+  void onBehind() {
+    all.onBehind(partition);
+  }
+
+  void setTrouble(Mirrors.Trouble trouble) {
+    all.setTrouble(partition, trouble);
+  }
+
+  /** Every write that the parent acknowledged before that time is committed here. */
+  void onReached(long millis) {
+    all.onReached(partition, millis);
+  }
+
+  /** The next step's rows need that. */
+  void needSchema(byte[] needed) {
+    if (!Arrays.equals(needed, lastNeeded)) {
+      lastNeeded = needed;
+      schema = schema.length == 0 ? needed : Admissions.newer(schema, needed);
+    }
+  }
+
+  /** Returns null if some row cannot be given to a key, and it then stops. */
+  @Nullable Transcript transcribe(Consumer<Transcript> filling) {
+    try {
+      Transcript transcript =
+          new Transcript(
+              new Share(all.service, stored().sourcePartitions(), all.partitions, partition));
+      filling.accept(transcript);
+      return transcript;
+    } catch (IllegalArgumentException | MalformedException | SnapshotReader.Unsupported unfit) {
+      all.alarm("partition " + partition + " cannot follow its source: " + unfit.getMessage());
+      stopLater();
+      return null;
+    }
+  }
+
+  /** Logs a step, and runs the task once it is committed. */
+  void commit(
+      Transcript transcript,
+      MirrorStep.Kind kind,
+      Position position,
+      long throughMillis,
+      Runnable then) {
+    byte[] sent = schema;
+    MirrorStep step =
+        transcript.toStep(
+            stored().steps(),
+            kind,
+            position,
+            throughMillis,
+            Arrays.equals(sent, storedSchema) ? new byte[0] : sent);
+    Mirrored next = step.after(stored());
+    run(
+        step,
+        true,
+        refusal -> {
+          if (refusal.length > 0) {
+            stop();
+          } else {
+            stored = next;
+            storedSchema = sent;
+            onReached(throughMillis);
+            then.run();
+          }
+        });
+  }
+
+  /** An answer comes from within the primary, which must not be called again from there. */
+  private void run(SystemCommand command, boolean isWrite, Consumer<byte[]> then) {
+    ifRunning(
+        () ->
+            all.replicas.run(
+                partition,
+                command,
+                isWrite,
+                (status, body) -> {
+                  if (status == Status.OK) {
+                    env.atEndOfTurn(() -> ifRunning(() -> then.accept(body)));
+                  } else if (status == Status.OVERLOADED) {
+                    env.schedule(PAUSE_NANOS, () -> run(command, isWrite, then));
+                  } else {
+                    env.atEndOfTurn(this::stop);
+                  }
+                }));
+  }
+
+  void ifRunning(Runnable task) {
+    if (!isStopped) {
+      task.run();
+    }
+  }
+
+  void onTick() {
+    if (pursuit != null) {
+      pursuit.advance();
+    }
+  }
+
+  /** Counts bytes that wait for their step, and returns whether the node has room for more. */
+  boolean hold(long bytes) {
+    return all.hold(bytes);
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  /** For trouble that the next one would meet too. */
+  void stopLater() {
+    stopTask.run();
+    pursuit = null;
+    env.schedule(LONG_PAUSE_NANOS, this::stop);
+  }
+
+  void stop() {
+    isStopped = true;
+    pursuit = null;
+    stopTask.run();
+  }
+}

@@ -1,0 +1,168 @@
+package dev.understudy.node.standby;
+
+import dev.understudy.env.Address;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.machine.MirrorStep;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.standby.Transcript;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes a parent's entries as they are committed, and logs them in steps, one at a time. */
+final class Pursuit implements LogTail.Listener {
+  private static final long MOST_WAITING_BYTES = 12 << 20;
+
+  /** An idle partition stores how far it is this often, and when its source falls silent. */
+  private static final long IDLE_STEP_MILLIS = 60_000;
+
+  private static final long SILENCE_MILLIS = 1000;
+
+  private final Mirror mirror;
+  private final ArrayDeque<Entries> waiting = new ArrayDeque<>(0);
+  private final ArrayDeque<Claim> claims = new ArrayDeque<>(0);
+  private LogTail.@Nullable Cursor cursor;
+  private Position received;
+  private Position transcribed;
+  private long throughMillis;
+  private long waitingBytes;
+  private boolean wasLocated;
+  private boolean needsCopy;
+  private boolean isBusy;
+  private boolean isStopped;
+
+  /** The entries through an index have every write from before a time. */
+  private record Claim(long index, long millis) {}
+
+  Pursuit(Mirror mirror) {
+    this.mirror = mirror;
+    received = mirror.stored().position();
+    transcribed = received;
+    throughMillis = mirror.stored().throughMillis();
+    advanceSoon();
+  }
+
+  @Override
+  public void locate(int partition, Consumer<List<Address>> then) {
+    mirror.source().whereabouts.lookUp(partition, wasLocated, then);
+    wasLocated = true;
+  }
+
+  @Override
+  public void onEntries(int partition, Entries run, byte[] schema) {
+    mirror.needSchema(schema);
+    waiting.add(run);
+    received = new Position(run.lastIndex(), run.term());
+    if (!hold(run.weightBytes())
+        || waitingBytes > MOST_WAITING_BYTES
+        || mirror.env.rarely("a standby has no room for entries")) {
+      pause();
+    }
+    advanceSoon();
+  }
+
+  private boolean hold(long bytes) {
+    waitingBytes += bytes;
+    return mirror.hold(bytes);
+  }
+
+  @Override
+  public void onCaughtUp(int partition, long wallMillis) {
+    if (received.equals(mirror.stored().position())) {
+      throughMillis = wallMillis;
+      mirror.onReached(wallMillis);
+      return;
+    } else if (!claims.isEmpty() && claims.getLast().index == received.index()) {
+      claims.removeLast();
+    }
+    claims.add(new Claim(received.index(), wallMillis));
+  }
+
+  @Override
+  public void onBroken(int partition, LogTail.Break cause) {
+    needsCopy = true;
+    advanceSoon();
+  }
+
+  private void advanceSoon() {
+    if (!isBusy) {
+      isBusy = true;
+      mirror.env.atEndOfTurn(this::goOn);
+    }
+  }
+
+  private void goOn() {
+    isBusy = false;
+    advance();
+  }
+
+  void advance() {
+    if (isBusy || isStopped) {
+      return;
+    } else if (!waiting.isEmpty() || isTimeWorthStoring()) {
+      step();
+    } else if (needsCopy) {
+      mirror.copy();
+    } else if (cursor == null) {
+      cursor = mirror.source().tail.follow(mirror.parent(), received, mirror.readerId(), this);
+    }
+  }
+
+  private boolean isTimeWorthStoring() {
+    long gainMillis = throughMillis - mirror.stored().throughMillis();
+    return gainMillis > IDLE_STEP_MILLIS
+        || (gainMillis > 0 && mirror.env.wallMillis() - throughMillis > SILENCE_MILLIS);
+  }
+
+  private void step() {
+    Transcript transcript = mirror.transcribe(this::fill);
+    if (transcript != null) {
+      while (!claims.isEmpty() && claims.element().index <= transcribed.index()) {
+        throughMillis = claims.remove().millis;
+      }
+      isBusy = true;
+      mirror.commit(transcript, MirrorStep.Kind.ENTRIES, transcribed, throughMillis, this::goOn);
+    }
+  }
+
+  private void fill(Transcript transcript) {
+    while (!waiting.isEmpty()) {
+      Decoder in = waiting.element().at(transcribed.index() + 1);
+      while (in.remaining() > 0) {
+        Entry entry = Entry.view(in);
+        if (transcript.isFull()) {
+          return;
+        } else if (!Transcript.canTake(entry)) {
+          needsCopy = true;
+          dropWaiting();
+          return;
+        }
+        transcript.add(entry);
+        transcribed = new Position(entry.index(), entry.term());
+      }
+      hold(-waiting.remove().weightBytes());
+    }
+  }
+
+  private void pause() {
+    if (cursor != null) {
+      cursor.stop();
+      cursor = null;
+    }
+  }
+
+  private void dropWaiting() {
+    pause();
+    waiting.clear();
+    hold(-waitingBytes);
+  }
+
+  void stop() {
+    isStopped = true;
+    dropWaiting();
+  }
+}

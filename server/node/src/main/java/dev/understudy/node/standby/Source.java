@@ -1,0 +1,59 @@
+package dev.understudy.node.standby;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.archive.LogLinks;
+import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.machine.Mirrored;
+import dev.understudy.state.reach.Whereabouts;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongFunction;
+
+/** A node's way to the cluster that its partitions follow. They all share its connections. */
+final class Source {
+  /** The lag reaches this and two round trips. A shorter pause makes more and smaller steps. */
+  private static final long POLL_PAUSE_NANOS = 100_000_000;
+
+  final Whereabouts whereabouts;
+  final LogTail tail;
+  final Downloads downloads;
+  private final LogLinks links;
+
+  Source(NodeParts parts, String address) {
+    Environment env = parts.env();
+    Switchboard switchboard = new Switchboard(env, Mirrored.clusterOf(address), parts.log().self());
+    whereabouts = new Whereabouts(env, switchboard, Address.parseAll(address));
+    links = new LogLinks(env, switchboard);
+    tail = new LogTail(env, links, POLL_PAUSE_NANOS);
+    downloads = new Downloads(env, switchboard, whereabouts, parts.state().space());
+  }
+
+  /** One attempt, whose answer is NotNow if there was none. */
+  void askPrimary(int partition, LongFunction<LogMessage> question, Consumer<LogMessage> then) {
+    Consumer<LogMessage> answered =
+        answer -> {
+          if (answer instanceof LogMessage.NotNow) {
+            whereabouts.doubt(partition);
+          }
+          then.accept(answer);
+        };
+    whereabouts.whenLoaded(
+        () -> {
+          List<Address> members = whereabouts.known(partition);
+          if (members.isEmpty()) {
+            answered.accept(new LogMessage.NotNow(0));
+          } else {
+            links.ask(members.get(0), question, LogLinks.PATIENCE_NANOS, answered);
+          }
+        });
+  }
+
+  void close() {
+    whereabouts.close();
+    links.close();
+  }
+}

@@ -1,0 +1,94 @@
+package dev.understudy.state.calls;
+
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.service.Setbacks;
+import dev.understudy.service.SystemGroups;
+import dev.understudy.service.SystemRows;
+import dev.understudy.service.TimerRow;
+import dev.understudy.state.archive.ChangedRows;
+import dev.understudy.state.ids.Mode;
+import dev.understudy.state.machine.MirrorStep;
+import dev.understudy.state.machine.Mirrored;
+import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.mail.MirroredOutbox;
+import dev.understudy.state.rows.Changes;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Runs a step of a standby, with no other write under way before it or behind it. */
+record MirrorHandler(MirrorStep step) implements SystemHandler {
+  private static final byte[] NOTHING = {};
+  private static final Effect NOT_NEXT = new Effect(Effect.Kind.REPEATED, new byte[1]);
+
+  @Override
+  public Effect screen(Runner by, PartitionMachine machine, Request request) {
+    if (by.lastPendingIndex() != 0 || !request.mayGrow()) {
+      return Runner.NO_ROOM;
+    }
+    Mirrored before = machine.mode() == Mode.STANDBY ? Mirrored.in(machine.rows()::rows) : null;
+    if (before == null
+        || before.steps() != step.number()
+        || before.phase() == Mirrored.Phase.PROMOTED) {
+      return NOT_NEXT;
+    }
+    Effect own =
+        Amendment.of(
+            by,
+            machine,
+            rows -> {
+              Entry mirrored = request.entry().withEffect(effectOf(step.changes()));
+              step.after(before).keepingSince(keepSettled(mirrored, before, rows)).saveIn(rows);
+              if (step.schema().length > 0) {
+                Mirrored.saveSchema(step.schema(), rows);
+              }
+              if (step.countsSetbacks()) {
+                countSetbacks(mirrored, rows);
+              }
+              return NOTHING;
+            });
+    by.onRestoreStep();
+    return effectOf(
+        ByteBuffer.allocate(step.changes().length + own.length())
+            .put(step.changes())
+            .put(own.bytes(), own.offset(), own.length())
+            .array());
+  }
+
+  /** Returns the next {@link Mirrored#keptSinceMillis}. */
+  private long keepSettled(Entry mirrored, Mirrored before, SystemRows rows) {
+    if (step.kind() != MirrorStep.Kind.ENTRIES) {
+      return mirrored.wallMillis();
+    }
+    return step.settles()
+        ? new MirroredOutbox(rows).keepSettledBy(mirrored, before.keptSinceMillis())
+        : before.keptSinceMillis();
+  }
+
+  private static Effect effectOf(byte[] changes) {
+    return new Effect(Effect.Kind.RAN, NOTHING, changes, 0, changes.length);
+  }
+
+  private static void countSetbacks(Entry mirrored, SystemRows rows) {
+    Map<byte[], ChangedRows> changed = new TreeMap<>(Arrays::compare);
+    Changes.forEachRow(
+        mirrored,
+        (group, key, value) -> {
+          if (SystemGroups.spaceOf(group) == SystemGroups.Space.TIMERS) {
+            ChangedRows timers = changed.computeIfAbsent(group, absent -> new ChangedRows());
+            byte[] old = timers.covers(key) ? timers.get(key) : rows.system(group).get(key);
+            Setbacks.onReplaced(
+                rows,
+                old == null ? null : TimerRow.decode(old),
+                value == null ? null : TimerRow.decode(value.toBytes()));
+            if (value == null) {
+              timers.delete(key);
+            } else {
+              timers.put(key, value.toBytes());
+            }
+          }
+        });
+  }
+}

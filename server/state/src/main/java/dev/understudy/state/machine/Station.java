@@ -1,0 +1,27 @@
+package dev.understudy.state.machine;
+
+import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Records;
+import dev.understudy.state.ids.Mode;
+import dev.understudy.state.ids.Restoration;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where a partition stands between two clusters, as of a position.
+ *
+ * @param schema as {@link Mirrored#schemaIn}, if it was asked for
+ */
+public record Station(
+    Restoration restoration, Position position, @Nullable Mirrored mirrored, byte[] schema) {
+  public static final Codec<Station> CODEC = Records.growing(Station.class);
+
+  public Mode mode() {
+    return restoration.mode();
+  }
+
+  /** As {@link Restoration#successor}. */
+  public String successor() {
+    return new String(restoration.successor(), StandardCharsets.UTF_8);
+  }
+}

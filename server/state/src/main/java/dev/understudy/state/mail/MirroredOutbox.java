@@ -1,0 +1,122 @@
+package dev.understudy.state.mail;
+
+import dev.understudy.api.Rows;
+import dev.understudy.api.Text;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.SystemGroups;
+import dev.understudy.service.SystemRows;
+import dev.understudy.state.rows.Changes;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+
+/**
+ * The outbox of the partition that a standby follows. It stays as the parent has it, since the
+ * removal of a parcel does not say into which it would have been divided. Settled parcels are kept
+ * for a while, because the standby may not yet have their delivery.
+ */
+public final class MirroredOutbox {
+  private static final byte[] PARCELS =
+      SystemGroups.ofPartition(SystemGroups.Space.MIRRORED_OUTBOX);
+  private static final byte[] SETTLED =
+      SystemGroups.ofPartition(SystemGroups.Space.MIRRORED_SETTLED);
+  private static final byte[] FIRST = {};
+  private static final byte[] LAST = {-1};
+  private static final long KEPT_MILLIS = 60_000;
+  private static final int MOST_KEPT_BYTES_OF_A_STEP = 1 << 20;
+  private static final int ENOUGH_BYTES = 128 << 10;
+
+  private final SystemRows rows;
+  private final Rows parcels;
+  private final Rows settled;
+
+  public MirroredOutbox(SystemRows rows) {
+    this.rows = rows;
+    parcels = rows.system(PARCELS);
+    settled = rows.system(SETTLED);
+  }
+
+  /**
+   * Keeps the parcels that a step is about to remove. It takes the time since which all that were
+   * removed are kept, and returns that time for the next step.
+   */
+  public long keepSettledBy(Entry step, long keptSinceMillis) {
+    Map<byte[], Text> added = new TreeMap<>(Arrays::compare);
+    Encoder kept = new Encoder(256);
+    Changes.forEachRow(
+        step,
+        (group, key, value) -> {
+          if (value != null && Arrays.equals(group, PARCELS)) {
+            added.put(key, value);
+          } else if (Arrays.equals(group, PARCELS) && kept.length() <= MOST_KEPT_BYTES_OF_A_STEP) {
+            Text recent = added.remove(key);
+            kept.putBytes(key)
+                .putBytes(
+                    recent == null ? Objects.requireNonNull(parcels.get(key)) : recent.toBytes());
+          }
+        });
+    long nowMillis = Math.max(keptSinceMillis, step.wallMillis());
+    long sinceMillis =
+        nowMillis - keptSinceMillis > KEPT_MILLIS * 5 / 4
+            ? nowMillis - KEPT_MILLIS
+            : keptSinceMillis;
+    if (kept.length() > MOST_KEPT_BYTES_OF_A_STEP) {
+      sinceMillis = nowMillis + 1;
+    } else {
+      settled.put(
+          ByteBuffer.allocate(2 * Long.BYTES).putLong(nowMillis).putLong(step.index()).array(),
+          kept.toBytes());
+    }
+    if (sinceMillis > keptSinceMillis) {
+      settled.deleteRange(FIRST, Rows.key(sinceMillis));
+    }
+    return sinceMillis;
+  }
+
+  /**
+   * Moves some of it into the partition's own outbox, with the parcels that were settled since that
+   * time. Returns whether that was all.
+   */
+  public boolean takeOver(int partition, int partitions, long sinceMillis) {
+    OutboxTable outbox = new OutboxTable(rows);
+    BiConsumer<byte[], byte[]> inherit =
+        (key, value) -> outbox.inherit(OutboxTable.parcelOf(key, value), partition, partitions);
+    BiConsumer<byte[], byte[]> inheritAll =
+        (step, kept) -> {
+          for (Decoder in = new Decoder(kept); in.remaining() > 0; ) {
+            inherit.accept(in.getBytes(), in.getBytes());
+          }
+        };
+    boolean isAll =
+        drain(parcels, FIRST, inherit)
+            && drain(settled, Rows.key(Math.max(0, sinceMillis)), inheritAll);
+    if (isAll) {
+      settled.deleteRange(FIRST, LAST);
+    }
+    return isAll;
+  }
+
+  private static boolean drain(Rows source, byte[] from, BiConsumer<byte[], byte[]> taker) {
+    List<Map.Entry<byte[], byte[]>> first = new ArrayList<>();
+    int[] bytes = {0};
+    source.ascend(
+        from,
+        LAST,
+        (key, value) -> {
+          bytes[0] += key.length + value.length;
+          return first.add(Map.entry(key, value)) && bytes[0] < ENOUGH_BYTES;
+        });
+    for (Map.Entry<byte[], byte[]> row : first) {
+      source.delete(row.getKey());
+      taker.accept(row.getKey(), row.getValue());
+    }
+    return bytes[0] < ENOUGH_BYTES;
+  }
+}

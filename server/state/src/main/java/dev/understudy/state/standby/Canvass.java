@@ -1,0 +1,111 @@
+package dev.understudy.state.standby;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.machine.Mirrored;
+import dev.understudy.state.machine.Station;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
+import dev.understudy.state.reach.Primaries;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Puts a command to all partitions of a cluster at once, and gathers their {@link Station}s. */
+public final class Canvass {
+  private static final long PAUSE_NANOS = 20_000_000;
+  private static final long PAUSE_NANOS_PER_PARTITION = 100_000;
+
+  public final int partitions;
+  private final Environment env;
+  private final Primaries primaries;
+
+  /**
+   * The address has the cluster's id. It gives up on a partition that is silent for the patience.
+   */
+  public Canvass(Environment env, String address, int partitions, Duration patience) {
+    this.env = env;
+    this.partitions = partitions;
+    Switchboard switchboard = new Switchboard(env, Mirrored.clusterOf(address), Member.NOBODY);
+    primaries = new Primaries(env, switchboard, Address.parseAll(address), patience);
+  }
+
+  /**
+   * One command to each partition. Either all stations are given, or the first failure, or nothing.
+   */
+  public final class Round {
+    private final Station[] stations = new Station[partitions];
+    private final IntFunction<SystemCommand> commands;
+    private final BiPredicate<Integer, Station> isDone;
+    private final Consumer<List<Station>> then;
+    private final Consumer<String> failed;
+    private int open = partitions;
+    private boolean isOver;
+
+    private Round(
+        IntFunction<SystemCommand> commands,
+        BiPredicate<Integer, Station> isDone,
+        Consumer<List<Station>> then,
+        Consumer<String> failed) {
+      this.commands = commands;
+      this.isDone = isDone;
+      this.then = then;
+      this.failed = failed;
+    }
+
+    /** How many partitions it still waits for. */
+    public int open() {
+      return open;
+    }
+
+    public void fail(String reason) {
+      if (!isOver) {
+        isOver = true;
+        failed.accept(reason);
+      }
+    }
+
+    private void ask(int partition) {
+      SystemCommand command = commands.apply(partition);
+      Consumer<byte[]> answered = bytes -> onStation(partition, Station.CODEC.fromBytes(bytes));
+      if (isOver) {
+        return;
+      } else if (command instanceof Transition) {
+        primaries.write(partition, command, answered, this::fail);
+      } else {
+        primaries.read(partition, command, answered, this::fail);
+      }
+    }
+
+    private void onStation(int partition, Station station) {
+      stations[partition] = station;
+      if (!isDone.test(partition, station)) {
+        env.schedule(Math.max(PAUSE_NANOS, PAUSE_NANOS_PER_PARTITION * open), () -> ask(partition));
+      } else if (--open == 0 && !isOver) {
+        isOver = true;
+        then.accept(List.of(stations));
+      }
+    }
+  }
+
+  public Round once(
+      IntFunction<SystemCommand> commands, Consumer<List<Station>> then, Consumer<String> failed) {
+    return until(commands, (partition, station) -> true, then, failed);
+  }
+
+  /** Repeats each partition's command until its station is as wanted. */
+  public Round until(
+      IntFunction<SystemCommand> commands,
+      BiPredicate<Integer, Station> isDone,
+      Consumer<List<Station>> then,
+      Consumer<String> failed) {
+    Round round = new Round(commands, isDone, then, failed);
+    IntStream.range(0, partitions).forEach(round::ask);
+    return round;
+  }
+}

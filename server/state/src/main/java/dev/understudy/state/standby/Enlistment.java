@@ -1,0 +1,83 @@
+package dev.understudy.state.standby;
+
+import dev.understudy.state.ids.Mode;
+import dev.understudy.state.ids.Restoration;
+import dev.understudy.state.machine.AskStation;
+import dev.understudy.state.machine.Mirrored;
+import dev.understudy.state.machine.Station;
+import dev.understudy.state.machine.Transition;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Makes an empty cluster follow another. It can be run again at any point. */
+public final class Enlistment {
+  private static final AskStation ASK = new AskStation(false);
+
+  private final Canvass standby;
+  private final Transition.Enlist enlist;
+  private final Runnable done;
+  private final Consumer<String> failed;
+  private Canvass.@Nullable Round catchingUp;
+
+  /** It is done once every partition has caught up. */
+  public Enlistment(
+      Canvass standby, Transition.Enlist enlist, Runnable done, Consumer<String> failed) {
+    this.standby = standby;
+    this.enlist = enlist;
+    this.done = done;
+    this.failed = failed;
+  }
+
+  public void start() {
+    standby.once(
+        unused -> ASK, found -> ifAllFit(found, "Nothing was changed.", this::enlistAll), failed);
+  }
+
+  /** How many partitions have yet to catch up. */
+  public int open() {
+    return catchingUp == null ? standby.partitions : catchingUp.open();
+  }
+
+  private void enlistAll() {
+    standby.once(
+        unused -> enlist,
+        found -> ifAllFit(found, "`restore --give-up` opens the others again.", this::awaitAll),
+        failed);
+  }
+
+  private void awaitAll() {
+    catchingUp =
+        standby.until(
+            unused -> ASK,
+            (partition, station) -> !follows(station) || hasCaughtUp(station),
+            found -> ifAllFit(found, "That has changed just now.", done),
+            failed);
+  }
+
+  private static boolean hasCaughtUp(Station station) {
+    return Objects.requireNonNull(station.mirrored()).isUsable();
+  }
+
+  private boolean follows(Station station) {
+    Mirrored mirrored = station.mirrored();
+    return station.mode() == Mode.STANDBY
+        && mirrored != null
+        && mirrored.phase() != Mirrored.Phase.PROMOTED
+        && Mirrored.clusterOf(mirrored.source()) == Mirrored.clusterOf(enlist.source());
+  }
+
+  private void ifAllFit(List<Station> found, String consequence, Runnable then) {
+    for (int partition = 0; partition < found.size(); partition++) {
+      Station station = found.get(partition);
+      if (station.restoration().stage() != Restoration.Stage.EMPTY && !follows(station)) {
+        failed.accept(
+            "the cluster is not empty: partition %d holds other data. %s"
+                .formatted(partition, consequence));
+        return;
+      }
+    }
+    then.run();
+  }
+}

@@ -1,0 +1,220 @@
+package dev.understudy.state.standby;
+
+import dev.understudy.env.Environment;
+import dev.understudy.state.ids.Mode;
+import dev.understudy.state.machine.AskStation;
+import dev.understudy.state.machine.Mirrored;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.Station;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
+import dev.understudy.state.machine.Transition.Seal;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+
+/**
+ * A planned promotion. No partition of the standby opens before every one of the source has closed
+ * for good, and none closes for good before the standby has all that they hold. The partitions
+ * remember how far it has come, so it can be run again from anywhere.
+ */
+public final class Switchover {
+  /** Callers wait meanwhile. Then the source goes on serving. */
+  private static final Duration LONGEST_STOP = Duration.ofSeconds(10);
+
+  /** The source is closed only once the standby has caught up in less than this. */
+  private static final long CLOSE_BEHIND_NANOS = 3_000_000_000L;
+
+  private static final AskStation ASK = new AskStation(false);
+
+  private final Environment env;
+  private final Canvass source;
+  private final Canvass standby;
+  private final String successor;
+  private final Runnable done;
+  private final Consumer<String> failed;
+
+  /** The successor is the standby's address, with its id. */
+  public Switchover(
+      Environment env,
+      Canvass source,
+      Canvass standby,
+      String successor,
+      Runnable done,
+      Consumer<String> failed) {
+    this.env = env;
+    this.source = source;
+    this.standby = standby;
+    this.successor = successor;
+    this.done = done;
+    this.failed = failed;
+  }
+
+  /** It gives up if the standby has not caught up within the patience. */
+  public void start(Duration patience) {
+    catchUp(env.nanos() + patience.toNanos());
+  }
+
+  /** Opens the standby whatever it lacks. Its partitions tell the source as soon as they can. */
+  public static void force(
+      Canvass standby, String successor, Consumer<List<Station>> then, Consumer<String> failed) {
+    standby.once(
+        unused -> ASK,
+        found -> {
+          Transition promote = new Transition.Promote(successor, Stakes.deliveredMillis(found));
+          standby.until(
+              unused -> promote, (partition, station) -> !isPromotable(station), then, failed);
+        },
+        failed);
+  }
+
+  /** Lets a source serve again that an unfinished switch has stopped, if that is not yet final. */
+  public static void giveUp(Canvass source, Runnable done, Consumer<String> failed) {
+    source.once(
+        unused -> ASK,
+        found -> unlessFinal(found, () -> reopen(source, found, done, failed), failed),
+        failed);
+  }
+
+  private static void reopen(
+      Canvass source, List<Station> found, Runnable done, Consumer<String> failed) {
+    source.once(
+        seals(Seal.Kind.REOPEN, found, ""), after -> unlessFinal(after, done, failed), failed);
+  }
+
+  private static void unlessFinal(List<Station> found, Runnable then, Consumer<String> failed) {
+    successorsIn(found)
+        .findFirst()
+        .ifPresentOrElse(
+            address ->
+                failed.accept("this cluster has handed over for good. Run `promote` on " + address),
+            then);
+  }
+
+  private static Stream<String> successorsIn(List<Station> found) {
+    return found.stream().map(Station::successor).filter(address -> !address.isEmpty());
+  }
+
+  private static IntFunction<SystemCommand> seals(
+      Seal.Kind kind, List<Station> found, String address) {
+    return partition -> new Seal(kind, Seal.attemptAt(found.get(partition).restoration()), address);
+  }
+
+  private static boolean isPromotable(Station station) {
+    return station.mode() == Mode.STANDBY && Objects.requireNonNull(station.mirrored()).isUsable();
+  }
+
+  private boolean isOurs(String address) {
+    return !address.isEmpty() && Mirrored.clusterOf(address) == Mirrored.clusterOf(successor);
+  }
+
+  private void catchUp(long deadlineNanos) {
+    source.once(
+        unused -> ASK,
+        found -> {
+          long askedNanos = env.nanos();
+          if (!successorsIn(found).allMatch(this::isOurs)) {
+            failed.accept("the source has handed over to another standby");
+            return;
+          }
+          Runnable reached =
+              () -> {
+                if (env.nanos() - askedNanos < CLOSE_BEHIND_NANOS) {
+                  close(found);
+                } else {
+                  catchUp(deadlineNanos);
+                }
+              };
+          limit(
+              awaitStandby(found, reached, failed),
+              deadlineNanos,
+              "of the standby have not caught up");
+        },
+        reason -> failed.accept("in the source, " + reason + " If it is lost, use --force."));
+  }
+
+  private void close(List<Station> found) {
+    long deadlineNanos = env.nanos() + LONGEST_STOP.toNanos();
+    Consumer<String> abort = reason -> abort(found, reason);
+    Canvass.Round closing =
+        source.once(
+            seals(Seal.Kind.CLOSE, found, ""),
+            closed -> {
+              if (closed.stream().allMatch(each -> each.mode() == Mode.SEALED)) {
+                limit(
+                    awaitStandby(closed, () -> forward(closed), abort),
+                    deadlineNanos,
+                    "of the standby have not caught up");
+              } else {
+                abort.accept("another command has opened the source again.");
+              }
+            },
+            abort);
+    limit(closing, deadlineNanos, "of the source have not stopped");
+  }
+
+  private void abort(List<Station> found, String reason) {
+    env.reached("a switch to a standby is given up");
+    Consumer<String> stuck =
+        unused ->
+            failed.accept(
+                reason + " Some of the source may still be stopped, so run the command again.");
+    unlessFinal(
+        found,
+        () ->
+            reopen(source, found, () -> failed.accept(reason + " The source serves again."), stuck),
+        stuck);
+  }
+
+  private void limit(Canvass.Round round, long deadlineNanos, String complaint) {
+    env.schedule(
+        Math.max(0, deadlineNanos - env.nanos()),
+        () ->
+            round.fail(
+                "%d partitions %s in time. See `status`.".formatted(round.open(), complaint)));
+  }
+
+  private Canvass.Round awaitStandby(
+      List<Station> ofSource, Runnable then, Consumer<String> otherwise) {
+    int factor = standby.partitions / source.partitions;
+    return standby.until(
+        unused -> ASK,
+        (partition, station) -> hasReached(station, ofSource.get(partition / factor).position()),
+        unused -> then.run(),
+        otherwise);
+  }
+
+  private static boolean hasReached(Station station, Position goal) {
+    Mirrored mirrored = station.mirrored();
+    return mirrored != null
+        && (mirrored.phase() == Mirrored.Phase.PROMOTED
+            || (isPromotable(station)
+                && mirrored.position().index() >= goal.index()
+                && mirrored.position().term() >= goal.term()));
+  }
+
+  private void forward(List<Station> closed) {
+    source.once(
+        seals(Seal.Kind.FORWARD, closed, successor),
+        after -> {
+          if (after.stream().map(Station::successor).allMatch(this::isOurs)) {
+            open();
+          } else {
+            failed.accept(
+                "another command has opened a part of the source again. Run this one again.");
+          }
+        },
+        failed);
+  }
+
+  private void open() {
+    standby.until(
+        unused -> Transition.Promote.agreed(),
+        (partition, station) -> station.mode() != Mode.STANDBY,
+        unused -> done.run(),
+        failed);
+  }
+}

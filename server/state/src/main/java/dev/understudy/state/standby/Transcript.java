@@ -1,0 +1,168 @@
+package dev.understudy.state.standby;
+
+import dev.understudy.api.Rows;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.service.SystemGroups;
+import dev.understudy.state.ids.Closing;
+import dev.understudy.state.machine.MirrorStep;
+import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.mail.Marks;
+import dev.understudy.state.mail.OutboxTable;
+import dev.understudy.state.owners.Share;
+import dev.understudy.state.rows.Changes;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Gathers a child's share of its parent's entries or rows, for one {@link MirrorStep}. */
+public final class Transcript {
+  private static final int FULL_BYTES = 512 << 10;
+  private static final byte[] MIRRORED_OUTBOX =
+      SystemGroups.ofPartition(SystemGroups.Space.MIRRORED_OUTBOX);
+
+  private final Share share;
+  private final Changes changes = new Changes();
+  private final Encoder ids = new Encoder(256);
+  private boolean countsSetbacks;
+  private boolean settles;
+
+  public Transcript(Share share) {
+    this.share = share;
+  }
+
+  /**
+   * False for what only a full copy can bring: entries that replace the request ids, and those of
+   * earlier releases that do not hold their changes.
+   */
+  public static boolean canTake(Entry entry) {
+    Write write = entry.write();
+    Effect effect = entry.effect();
+    if (write == null || effect == null) {
+      return write == null && entry.note().length == 0;
+    }
+    return effect.kind() != Effect.Kind.RAN
+        || !(SystemCommand.isIn(write, RestoreStep.class)
+            || SystemCommand.isIn(write, MirrorStep.class));
+  }
+
+  public boolean isFull() {
+    return changes.length() + ids.length() >= FULL_BYTES;
+  }
+
+  public void add(Entry entry) {
+    if (entry.effect() != null) {
+      Changes.apply(entry, this::rows);
+    }
+    for (Entry each : entry.writes()) {
+      Write write = Objects.requireNonNull(each.write());
+      Effect effect = Objects.requireNonNull(each.effect());
+      if (effect.kind() == Effect.Kind.RAN
+          ? !SystemCommand.isIn(write)
+          : Closing.in(effect) != null) {
+        MirrorStep.addId(write, effect, ids);
+      }
+    }
+  }
+
+  /** Takes changes to one of the parent's groups. They cannot be read back. */
+  public Rows rows(byte[] group) {
+    return new Sieve(group);
+  }
+
+  /** Deletes a range of the child's own rows. */
+  public void erase(byte[] group, byte[] from, byte[] to) {
+    if (SystemGroups.spaceOf(group) != SystemGroups.Space.MIRRORED) {
+      changes.deleteRange(group, from, to);
+    }
+  }
+
+  /** Takes some bytes of a copy's request ids, and returns where the rest begins. */
+  public int addIds(byte[] all, int from) {
+    int length = Math.min(FULL_BYTES, all.length - from);
+    ids.putRaw(all, from, length);
+    return from + length;
+  }
+
+  public MirrorStep toStep(
+      long number, MirrorStep.Kind kind, Position position, long throughMillis, byte[] schema) {
+    return new MirrorStep(
+        number,
+        kind,
+        position,
+        throughMillis,
+        ids.toBytes(),
+        schema,
+        changes.toBytes(),
+        countsSetbacks,
+        settles);
+  }
+
+  private final class Sieve implements Rows {
+    private final byte[] group;
+    private final SystemGroups.@Nullable Space space;
+    private final boolean isTaken;
+
+    Sieve(byte[] group) {
+      this.group = group;
+      space = SystemGroups.spaceOf(group);
+      isTaken =
+          share.takesFrom(group)
+              && space != SystemGroups.Space.BACKLOGS
+              && space != SystemGroups.Space.MIRRORED
+              && space != SystemGroups.Space.MIRRORED_OUTBOX
+              && space != SystemGroups.Space.MIRRORED_SETTLED;
+      countsSetbacks |= isTaken && space == SystemGroups.Space.TIMERS && !share.isWhole();
+    }
+
+    @Override
+    public void put(byte[] key, byte[] value) {
+      if (space == SystemGroups.Space.OUTBOX) {
+        changes.put(MIRRORED_OUTBOX, OutboxTable.restoredKey(group, key), value);
+      } else if (space == SystemGroups.Space.RECEIVED) {
+        share
+            .marksFor(key)
+            .forEach(mark -> changes.put(group, mark, Marks.restoredValue(group, value)));
+      } else if (isTaken && share.takes(group, key)) {
+        changes.put(group, key, value);
+      }
+    }
+
+    @Override
+    public void delete(byte[] key) {
+      if (space == SystemGroups.Space.OUTBOX) {
+        settles = true;
+        changes.delete(MIRRORED_OUTBOX, OutboxTable.restoredKey(group, key));
+      } else if (isTaken && share.takes(group, key)) {
+        changes.delete(group, key);
+      }
+    }
+
+    @Override
+    public void deleteRange(byte[] from, byte[] to) {
+      if (space == SystemGroups.Space.OUTBOX) {
+        throw new IllegalArgumentException("parcels must be removed one by one, to be kept");
+      } else if (isTaken) {
+        changes.deleteRange(group, from, to);
+      }
+    }
+
+    @Override
+    public byte @Nullable [] get(byte[] key) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void ascend(byte[] from, byte[] to, Visitor visitor) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void descend(byte[] from, byte[] to, Visitor visitor) {
+      throw new UnsupportedOperationException();
+    }
+  }
+}

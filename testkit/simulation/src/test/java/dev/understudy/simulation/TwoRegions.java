@@ -1,0 +1,318 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
+import dev.understudy.emulator.Monitor.Harm;
+import dev.understudy.emulator.SeededRandom;
+import dev.understudy.emulator.World;
+import dev.understudy.env.ClusterAddress;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.Operator;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.wire.Channel;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import dev.understudy.state.machine.AskStation;
+import dev.understudy.state.machine.Station;
+import dev.understudy.state.machine.Transition;
+import dev.understudy.state.standby.Canvass;
+import dev.understudy.state.standby.Enlistment;
+import dev.understudy.state.standby.Stakes;
+import dev.understudy.state.standby.Switchover;
+import dev.understudy.workload.scenario.Scenario;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Two clusters of {@link Tokens}, 80 ms apart, and an operator beside the second. */
+final class TwoRegions implements Monitor, AutoCloseable {
+  static final BoundService SERVICE = Services.bind(Tokens.Stored.class);
+
+  private static final long ONE_WAY_NANOS = 40_000_000;
+  private static final Duration PATIENCE = ofSeconds(20);
+
+  final World world;
+  final Random random;
+  final Region source;
+  final Region standby;
+  final Machine operator;
+  private final List<String> mishaps = new ArrayList<>();
+  private boolean drawsFaults;
+  private int lastingFaults;
+
+  /** One cluster, with checkers of its own. */
+  final class Region {
+    final Cluster cluster;
+    final int partitions;
+    final List<Machine> machines = new ArrayList<>();
+    private final int zone;
+    private final Watch watch;
+    private final Harms harms;
+    private String address = "";
+
+    Region(int zone, int partitions) {
+      this.zone = zone;
+      this.partitions = partitions;
+      Scenario scenario =
+          scenario()
+              .with("fleet.partitions", partitions)
+              .with("fleet.nodes", 3 + random.nextInt(2))
+              .with("settings.store", random.nextBoolean() ? "memory" : "disk");
+      watch = new Watch(world, scenario, SERVICE, false, null, null);
+      cluster = new Cluster(world, scenario, watch, zone == 0 ? "" : "standby-");
+      harms = new Harms(world, cluster, watch.checkers, scenario.settings());
+      Stream.concat(cluster.managers.stream(), cluster.nodes.stream())
+          .forEach(host -> settle(host.loops.get(0)));
+      cluster.start();
+    }
+
+    Machine add(String name) {
+      return settle(world.add(name + ":" + world.machines().size()));
+    }
+
+    private Machine settle(Machine machine) {
+      machine.placeInZone(zone, ONE_WAY_NANOS);
+      machines.add(machine);
+      return machine;
+    }
+
+    <R> R ask(OperatorMessage.Request request, Class<R> expected) {
+      List<OperatorMessage.Reply> replies = new ArrayList<>();
+      operator.kill();
+      new Operator(operator.start(), cluster.managerAddresses)
+          .ask(request, PATIENCE.toNanos(), replies::add);
+      await("the managers answer", () -> !replies.isEmpty());
+      return expected.cast(replies.get(0));
+    }
+
+    OperatorMessage.Status status() {
+      return ask(new OperatorMessage.AskStatus(), OperatorMessage.Status.class);
+    }
+
+    void awaitStatus(String goal, Predicate<OperatorMessage.Status> isReached) {
+      for (int tries = 0; !isReached.test(status()); tries++) {
+        assertTrue(
+            tries < 120,
+            () -> "seed " + world.seed() + ": never " + goal + ": " + status().warnings());
+        run(ofMillis(500));
+      }
+    }
+
+    Canvass canvass(Environment env) {
+      return new Canvass(env, address, partitions, PATIENCE);
+    }
+  }
+
+  /** An operator's command, on a process of its own. */
+  @FunctionalInterface
+  interface Command {
+    void start(Environment env, Runnable done, Consumer<String> failed);
+  }
+
+  TwoRegions(long seed, int partitions, int factor) {
+    random = new Random(SeededRandom.mix(seed, 1));
+    world = new World(seed, ScenarioHardware.of(scenario()), 1);
+    world.monitor(this);
+    source = new Region(0, partitions);
+    standby = new Region(1, partitions * factor);
+    operator = standby.add("operator");
+    for (Region region : List.of(source, standby)) {
+      await("the partitions serve", region.watch.checkers::allHaveStarted);
+      region.address =
+          new ClusterAddress(region.status().cluster(), region.cluster.managerAddresses).toString();
+    }
+  }
+
+  /** Its logs last for about three seconds of {@link TokenUsers}. */
+  private static Scenario scenario() {
+    return Scenario.parse(
+        "[fleet]\nnodes = 3\n[settings]\nsegment_bytes = '32KB'\ncheckpoint_bytes = '128KB'\nlog_bytes = '512KB'");
+  }
+
+  Command enlist(boolean acceptsLoss) {
+    return (env, done, failed) ->
+        new Enlistment(
+                standby.canvass(env),
+                new Transition.Enlist(source.address, source.partitions, acceptsLoss),
+                done,
+                failed)
+            .start();
+  }
+
+  Command switchOver() {
+    return (env, done, failed) ->
+        new Switchover(
+                env, source.canvass(env), standby.canvass(env), standby.address, done, failed)
+            .start(PATIENCE);
+  }
+
+  Command force() {
+    return (env, done, failed) ->
+        Switchover.force(standby.canvass(env), standby.address, unused -> done.run(), failed);
+  }
+
+  Command giveUp() {
+    return (env, done, failed) -> Switchover.giveUp(source.canvass(env), done, failed);
+  }
+
+  List<Station> stations(Region region) {
+    List<Station> found = new ArrayList<>();
+    finish(
+        (env, done, failed) ->
+            region
+                .canvass(env)
+                .once(
+                    unused -> new AskStation(true),
+                    all -> {
+                      found.addAll(all);
+                      done.run();
+                    },
+                    failed));
+    return found;
+  }
+
+  Stakes stakes() {
+    return Stakes.of(stations(standby));
+  }
+
+  /** Ends the last command, and starts this. The list gets its failure, or an empty string. */
+  List<String> start(Command command) {
+    List<String> outcome = new ArrayList<>();
+    operator.kill();
+    command.start(operator.start(), () -> outcome.add(""), outcome::add);
+    return outcome;
+  }
+
+  /** Returns its failure, or an empty string. */
+  String attempt(Command command) {
+    List<String> outcome = start(command);
+    await("the command ends", () -> !outcome.isEmpty());
+    return outcome.get(0);
+  }
+
+  void finish(Command command) {
+    assertEquals("", attempt(command), "seed " + world.seed());
+  }
+
+  /** Has machines of both regions fail, and cuts the two apart for longer than the logs last. */
+  void startFaults() {
+    drawsFaults = true;
+    drawFault();
+  }
+
+  void endFaults() {
+    drawsFaults = false;
+    await("the faults end", () -> lastingFaults == 0);
+  }
+
+  private void drawFault() {
+    if (!drawsFaults) {
+      return;
+    }
+    world.after(ofMillis(300 + random.nextInt(3000)), this::drawFault);
+    Cluster cluster = (random.nextBoolean() ? source : standby).cluster;
+    List<Host> hosts = random.nextInt(5) == 0 ? cluster.managers : cluster.nodes;
+    Host host = hosts.get(random.nextInt(hosts.size()));
+    Machine machine = host.loops.get(0);
+    int kind = random.nextInt(8);
+    if (kind < 4) {
+      host.hold(kind < 2 ? Machine::kill : Machine::powerLoss);
+      undoWithin(4000, host::release);
+    } else if (kind == 4 && machine.isRunning()) {
+      machine.pause();
+      undoWithin(3000, machine::resume);
+    } else if (kind == 5) {
+      undoWithin(
+          3000,
+          world.cut(
+              List.of(machine),
+              world.machines().stream().filter(other -> !other.equals(machine)).toList()));
+    } else if (kind == 6) {
+      undoWithin(10_000, cutRegions());
+    }
+  }
+
+  Runnable cutRegions() {
+    return world.cut(source.machines, standby.machines);
+  }
+
+  private void undoWithin(int millis, Runnable undo) {
+    lastingFaults++;
+    world.after(
+        ofMillis(1 + random.nextInt(millis)),
+        () -> {
+          undo.run();
+          lastingFaults--;
+        });
+  }
+
+  void run(Duration time) {
+    world.runFor(time);
+    assertSound();
+  }
+
+  void await(String goal, BooleanSupplier condition) {
+    boolean isMet =
+        world.runUntil(() -> condition.getAsBoolean() || !mishaps.isEmpty(), ofSeconds(90));
+    assertSound();
+    assertTrue(isMet, "seed " + world.seed() + ": still waiting until " + goal);
+  }
+
+  private void assertSound() {
+    assertEquals(List.of(), mishaps, "seed " + world.seed());
+    assertEquals(List.of(), source.watch.verdicts.violations(), "seed " + world.seed());
+    assertEquals(List.of(), standby.watch.verdicts.violations(), "seed " + world.seed());
+  }
+
+  /** Tells the source's checkers that an operator may make it lose that much. */
+  void allowLoss(OperatorMessage.Recovery offer) {
+    source.watch.checkers.expectRecoveries();
+    source.watch.checkers.onLossAccepted(offer.partition(), offer.lastIndex());
+  }
+
+  long count(String branch) {
+    return world.coverage().counts().getOrDefault(branch, 0L);
+  }
+
+  @Override
+  public void onHarm(Machine machine, Harm harm) {
+    (source.machines.contains(machine) ? source : standby).harms.onHarm(machine, harm);
+  }
+
+  @Override
+  public void onBootMemoryLost(Machine machine) {
+    (source.machines.contains(machine) ? source : standby).harms.onBootMemoryLost(machine);
+  }
+
+  @Override
+  public void onLog(long nanos, Machine machine, Environment.Level level, String message) {
+    if (message.contains(Channel.REFUSED_VALUE) || message.contains("cannot follow")) {
+      mishaps.add(machine + ": " + message);
+    }
+  }
+
+  @Override
+  public void onHalt(long nanos, Machine machine, String reason) {
+    mishaps.add(machine + ": " + reason);
+  }
+
+  @Override
+  public void onCrash(long nanos, Machine machine, Throwable thrown) {
+    mishaps.add(machine + ": " + Mishaps.describe(thrown));
+  }
+
+  @Override
+  public void close() {
+    world.close();
+  }
+}

@@ -1,0 +1,194 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.state.standby.Stakes;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Two clusters under faults. {@code -Dstandby.seeds=N} searches further. */
+class TwoRegionsTest {
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("standby.seeds", 24));
+  }
+
+  private static TwoRegions drawn(long seed) {
+    TwoRegions regions = new TwoRegions(seed, 1 + (int) (seed % 4), 1 + (int) (seed % 3));
+    regions.world.takeRareBranches(regions.random.nextBoolean());
+    return regions;
+  }
+
+  /** The command's process is killed a few times, and the faults end before its last try. */
+  private static void finishAfterInterruptions(TwoRegions regions, TwoRegions.Command command) {
+    for (int left = regions.random.nextInt(4); left > 0; left--) {
+      regions.start(command);
+      regions.run(ofMillis(regions.random.nextInt(regions.random.nextInt(4) == 0 ? 15_000 : 1500)));
+    }
+    regions.endFaults();
+    if (!regions.attempt(command).isEmpty()) {
+      regions.finish(command);
+    }
+  }
+
+  private static void followUnderFaults(TwoRegions regions) {
+    regions.run(ofMillis(regions.random.nextInt(6000)));
+    regions.startFaults();
+    finishAfterInterruptions(regions, regions.enlist(false));
+    regions.startFaults();
+    regions.run(ofSeconds(15));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aPlannedSwitchLosesNothing(long seed) {
+    try (TwoRegions regions = drawn(seed)) {
+      TokenUsers users = new TokenUsers(regions);
+      LongSupplier copied = users.repeatableWrite(0);
+      assertEquals(1, copied.getAsLong());
+      followUnderFaults(regions);
+      LongSupplier logged = users.repeatableWrite(1);
+      assertEquals(1, logged.getAsLong());
+      finishAfterInterruptions(regions, regions.switchOver());
+      regions.run(ofSeconds(2));
+      assertEquals(List.of(1L, 1L), List.of(copied.getAsLong(), logged.getAsLong()));
+      users.assertNothingLost();
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aForcedOneLosesOnlyWhatItSays(long seed) {
+    try (TwoRegions regions = drawn(seed)) {
+      TokenUsers users = new TokenUsers(regions);
+      followUnderFaults(regions);
+      Runnable heal = regions.cutRegions();
+      regions.endFaults();
+      regions.run(ofSeconds(2));
+      Stakes stakes = regions.stakes();
+      regions.startFaults();
+      finishAfterInterruptions(regions, regions.force());
+      regions.standby.awaitStatus(
+          "it serves",
+          status -> status.serving() >= status.partitions() - stakes.unusable().size());
+      heal.run();
+      regions.standby.awaitStatus(
+          "the source hears of it",
+          status -> status.standby().succeeding() + status.standby().copying() == 0);
+      regions.run(ofSeconds(5));
+      regions.finish(regions.force());
+      regions.source.awaitStatus(
+          "the source stops", status -> status.standby().sealed() == status.partitions());
+      long toldMillis = users.wallMillis();
+      regions.source.cluster.nodes.forEach(node -> node.hold(Machine::kill));
+      regions.source.cluster.nodes.forEach(Host::release);
+      regions.run(ofSeconds(5));
+      assertTrue(regions.attempt(regions.giveUp()).contains("for good"));
+      users.assertLostOnly(stakes, toldMillis);
+    }
+  }
+
+  @Test
+  void aCutThatOutlastsTheLogCostsACopyAndShowsAsLag() {
+    try (TwoRegions regions = new TwoRegions(1, 3, 2)) {
+      regions.finish(regions.enlist(false));
+      TokenUsers users = new TokenUsers(regions);
+      regions.run(ofSeconds(5));
+      assertTrue(regions.standby.status().standby().lagMillis() < 500);
+      Runnable heal = regions.cutRegions();
+      regions.run(ofSeconds(15));
+      assertTrue(regions.standby.status().standby().lagMillis() > 10_000);
+      assertEquals(0, regions.count("a standby takes a full copy"));
+      heal.run();
+      regions.standby.awaitStatus("it catches up", status -> status.standby().lagMillis() < 500);
+      assertTrue(regions.count("a standby takes a full copy") > 0);
+      regions.finish(regions.switchOver());
+      regions.run(ofSeconds(2));
+      users.assertNothingLost();
+      assertTrue(users.longestWaitNanos < ofSeconds(2).toNanos(), users.longestWaitNanos + " ns");
+    }
+  }
+
+  @Test
+  void aForcedOneSendsAgainWhatWasSettledThoughItsDeliveryIsLost() {
+    try (TwoRegions regions = new TwoRegions(1, 4, 2)) {
+      regions.finish(regions.enlist(false));
+      TokenUsers users = new TokenUsers(regions);
+      regions.run(ofSeconds(3));
+      Machine unheard = regions.source.cluster.nodes.get(0).loops.get(0);
+      regions.world.cut(List.of(unheard), regions.standby.machines);
+      regions.run(ofSeconds(1));
+      regions.cutRegions();
+      regions.run(ofSeconds(2));
+      Stakes stakes = regions.stakes();
+      assertFalse(stakes.losesMessages());
+      regions.finish(regions.force());
+      regions.world.heal();
+      regions.source.awaitStatus(
+          "the source stops", status -> status.standby().sealed() == status.partitions());
+      users.assertLostOnly(stakes, users.wallMillis());
+    }
+  }
+
+  @Test
+  void theSourceServesAgainIfTheStandbyFailsBeforeItHasEverything() {
+    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+      TokenUsers users = new TokenUsers(regions);
+      regions.finish(regions.enlist(false));
+      List<String> outcome = regions.start(regions.switchOver());
+      regions.await("the source closes", () -> regions.count("a partition is sealed") > 0);
+      regions.standby.cluster.nodes.forEach(node -> node.hold(Machine::kill));
+      regions.await("the command ends", () -> !outcome.isEmpty());
+      assertTrue(outcome.get(0).contains("The source serves again"), outcome.get(0));
+      assertEquals(1, users.repeatableWrite(0).getAsLong());
+
+      regions.standby.cluster.nodes.forEach(Host::release);
+      long seals = regions.count("a partition is sealed");
+      regions.start(regions.switchOver());
+      regions.await(
+          "the source closes again", () -> regions.count("a partition is sealed") > seals);
+      regions.finish(regions.giveUp());
+      assertEquals(2, users.repeatableWrite(0).getAsLong());
+      regions.finish(regions.switchOver());
+      users.assertNothingLost();
+    }
+  }
+
+  @Test
+  void itKeepsWritesThatARecoveredSourceHasLostUntilThatIsAccepted() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      TokenUsers users = new TokenUsers(regions);
+      users.stop();
+      regions.finish(regions.enlist(false));
+      assertEquals(1, users.repeatableWrite(0).getAsLong());
+      regions.run(ofSeconds(5));
+      regions.source.cluster.nodes.forEach(node -> node.hold(Machine::wipe));
+      regions.source.cluster.nodes.forEach(Host::release);
+      regions.run(ofSeconds(15));
+      OperatorMessage.Recovery offer =
+          regions.source.ask(new OperatorMessage.Recover(0, 0), OperatorMessage.Recovery.class);
+      regions.allowLoss(offer);
+      assertTrue(
+          regions
+              .source
+              .ask(new OperatorMessage.Recover(0, offer.version()), OperatorMessage.Recovery.class)
+              .done());
+
+      regions.standby.awaitStatus("it notices", status -> status.standby().forked() == 1);
+      assertTrue(regions.attempt(regions.switchOver()).contains("have not caught up"));
+      assertEquals(0, regions.count("a standby takes a full copy"));
+      regions.finish(regions.enlist(true));
+      regions.finish(regions.switchOver());
+      assertEquals(1, users.repeatableWrite(0).getAsLong());
+    }
+  }
+}
