@@ -27,6 +27,19 @@ What each change gained by itself, at 100,000 accounts:
 The guess that the `TreeMap` was most of the cost was half right: it was the comparisons, whatever makes them. A profile now shows mostly the reads of keys, once to sort and once to write.
 Writing a hash table unsorted would only move the sort, since `load` is promised sorted maps. Sorted bytes also stay as they are when a table grows.
 
+**A radix sort lost** (4970b1d4). It wrote a table as it came, so that each object was visited once, sorted the keys' bytes, and moved the encoded entries. I expected three times.
+One encoding, in ms of processor time, side by side on a busy machine:
+
+| Keys | Kept | Radix | With keys and values in separate passes |
+|---|---|---|---|
+| 100,000 numbered | 22 | 20 | 19 |
+| 100,000 random | 31 | 33 | 39 |
+| 100,000 with long common beginnings | 73 | 46 | 50 |
+| 400,000 numbered | 165 | 109 | 121 |
+| 4,000 random | 0.4 | 0.8 | 0.9 |
+
+The first visit to each key and boxed value is what misses the cache, and no order of work avoids it. The collector, which copies the live state, takes a further third of a save and load.
+
 ## Order
 
 A linked set or map comes back linked. Any other comes back sorted, as released: a service may keep a tree, save `Map.copyOf` of it, and adopt what it is given.
