@@ -1,6 +1,7 @@
 package dev.understudy.cli;
 
 import dev.understudy.env.Address;
+import dev.understudy.protocol.CommitWaits;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Standby;
@@ -73,7 +74,8 @@ public final class Fleets {
         LaterCalls.NONE,
         new DiskStatus(nodes * 4_000_000_000L, nodes * 6_000_000_000L, nodes * 256_000_000L),
         0,
-        Standby.NONE);
+        Standby.NONE,
+        new CommitWaits(1000, 4_200_000, 310_000));
   }
 
   private static NodeStatus node(int id, int racks, String state) {

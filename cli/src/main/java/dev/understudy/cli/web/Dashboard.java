@@ -35,9 +35,14 @@ public final class Dashboard implements WebServer.Site {
   private final Function<Request, CompletableFuture<Reply>> managers;
   private final Map<String, Response> files =
       Map.of(
-          "/", file("index.html", "text/html"),
-          "/page.js", file("page.js", "text/javascript"),
-          "/page.css", file("page.css", "text/css"));
+          "/",
+          file("index.html", "text/html"),
+          "/page.js",
+          file("page.js", "text/javascript"),
+          "/plot.js",
+          file("plot.js", "text/javascript"),
+          "/page.css",
+          file("page.css", "text/css"));
 
   public Dashboard(Function<Request, CompletableFuture<Reply>> managers) {
     this.managers = managers;
@@ -50,7 +55,6 @@ public final class Dashboard implements WebServer.Site {
       case "/api/history" -> ask(new AskHistory(Long.MAX_VALUE, EVENTS));
       case "/api/nodes" -> ask(new AskNodes(0, rack(query), OperatorMessage.MAX_PAGE));
       case "/api/failovers" -> ask(new AskTimeline());
-
       case "/api/key" -> ask(new AskKey(parameter(query, "key")));
       default ->
           CompletableFuture.completedFuture(

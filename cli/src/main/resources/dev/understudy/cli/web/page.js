@@ -1,5 +1,7 @@
 // Text from the cluster reaches the page only as text nodes, never as markup.
 
+import { plot, SPAN_MS } from "./plot.js";
+
 const REFRESH_MS = 2000;
 const byId = (id) => document.getElementById(id);
 const count = (number) => number.toLocaleString("en-US");
@@ -125,6 +127,27 @@ function showFigures(status) {
   );
 }
 
+const samples = [];
+
+/** Without a status, the sample is a gap. */
+function addSample(status) {
+  const waits = status?.commit_waits.commits ? status.commit_waits : null;
+  samples.push({
+    millis: Date.now(),
+    rate: status && status.requests_per_second,
+    mean: waits && waits.total_micros / waits.commits / 1000,
+    longest: waits && waits.longest_micros / 1000,
+  });
+  while (samples[0].millis < Date.now() - SPAN_MS) samples.shift();
+}
+
+function showPlot(id, title, names) {
+  const latest = (name) => samples.at(-1)[name]?.toLocaleString("en-US", { maximumFractionDigits: 1 }) ?? "unknown";
+  const legend = names.map((name, number) => element("small", `series-${number}`, ` ${name} ${latest(name)}`));
+  const lines = names.map((name) => (sample) => sample[name]);
+  byId(id).replaceChildren(element("h2", "", title, ...legend), plot(title, samples, lines));
+}
+
 // The links are changed in place, so that a refresh takes neither a click nor the focus away.
 function showRacks(racks, chosen) {
   const zoned = racks.some((rack) => rack.zone !== 0);
@@ -165,8 +188,10 @@ async function refresh() {
   const [rack, key] = [chosen.get("rack"), chosen.get("key")];
   const place = { zone: chosen.get("zone") ?? "0", rack };
   let trouble = "";
+  let status = null;
   try {
-    showStatus(await ask("status"), place);
+    status = await ask("status");
+    showStatus(status, place);
     showTable("failovers", "Recent failovers, in ms since a node was last heard", FAILOVER, await ask("failovers"));
     showTable("history", "Recent decisions", EVENT, (await ask("history")).events);
     if (rack === null) byId("nodes").hidden = true;
@@ -176,12 +201,16 @@ async function refresh() {
   } catch (failure) {
     trouble = `Not up to date: ${failure.message}`;
   }
+  addSample(status);
+  showPlot("rate", "Requests a second", ["rate"]);
+  showPlot("latency", "Time to commit, in ms", ["mean", "longest"]);
   Object.assign(byId("stale"), { textContent: trouble, hidden: !trouble });
   document.querySelector("main").className = trouble ? "stale" : "";
 }
 
 async function keepRefreshing() {
   if (!document.hidden || !byId("figures").firstChild) await refresh();
+  else addSample(null);
   setTimeout(keepRefreshing, REFRESH_MS);
 }
 

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -132,6 +133,20 @@ class DashboardTest {
     assertTrue(
         page.split("<[a-z]", -1).length < 3000,
         "the page has fewer elements than the fleet has nodes");
+  }
+
+  @Test
+  void rateAndLatencyArePlottedAtEachRefresh() throws Exception {
+    serve(Security.LOOPBACK, DashboardTest::fleetWithoutARack);
+    String page = render("plots", "");
+    assertTrue(page.contains(" mean 4.2<") && page.contains(" longest 310<"));
+    // On a scale of 500 ms over 122 points.
+    assertTrue(
+        Pattern.compile("series-1\" d=\"M6[0-3]\\d\\.\\d,54\\.4h0L638\\.0,54\\.4h0\"")
+            .matcher(page)
+            .find(),
+        page);
+    assertEquals(3, page.split("h0L638", -1).length - 1);
   }
 
   @Test

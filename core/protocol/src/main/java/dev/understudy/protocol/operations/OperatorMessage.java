@@ -1,6 +1,7 @@
 package dev.understudy.protocol.operations;
 
 import dev.understudy.env.Address;
+import dev.understudy.protocol.CommitWaits;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Rack;
@@ -182,7 +183,8 @@ public sealed interface OperatorMessage {
       LaterCalls laterCalls,
       DiskStatus disk,
       int nearlyFull,
-      Standby standby)
+      Standby standby,
+      CommitWaits commitWaits)
       implements Reply {}
 
   record ManagerStatus(int id, Address address, boolean voter, boolean reachable, int zone) {}

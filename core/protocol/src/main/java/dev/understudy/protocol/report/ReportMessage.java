@@ -3,6 +3,7 @@ package dev.understudy.protocol.report;
 import dev.understudy.env.Address;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
+import dev.understudy.protocol.CommitWaits;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Era;
@@ -199,7 +200,8 @@ public sealed interface ReportMessage {
       List<Integer> damaged,
       LaterCalls laterCalls,
       @Nullable DiskUse disk,
-      @Nullable Standby standby)
+      @Nullable Standby standby,
+      CommitWaits commitWaits)
       implements ReportMessage {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */

@@ -9,6 +9,7 @@ import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.state.NodeRecord;
+import dev.understudy.protocol.CommitWaits;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.LaterCalls;
@@ -125,7 +126,10 @@ public final class StatusView {
         laterCalls(),
         disks.total(),
         disks.nearlyFull(),
-        standby());
+        standby(),
+        liveReports()
+            .map(ReportMessage.Report::commitWaits)
+            .reduce(CommitWaits.NONE, CommitWaits::plus));
   }
 
   private Standby standby() {
@@ -138,12 +142,16 @@ public final class StatusView {
   }
 
   private LaterCalls laterCalls() {
+    return liveReports()
+        .map(ReportMessage.Report::laterCalls)
+        .reduce(LaterCalls.NONE, LaterCalls::plus);
+  }
+
+  private Stream<ReportMessage.Report> liveReports() {
     return state.entries().stream()
         .filter(entry -> entry.record().health().isAlive())
         .map(entry -> reportOf(entry.record().node()))
-        .filter(Objects::nonNull)
-        .map(ReportMessage.Report::laterCalls)
-        .reduce(LaterCalls.NONE, LaterCalls::plus);
+        .filter(Objects::nonNull);
   }
 
   private DiskView disks() {

@@ -466,6 +466,7 @@ final class Primary implements Role {
     if (oldestNanos != 0) {
       long waitedNanos = parts.clock().turnNanos() - oldestNanos;
       parts.state().observeWriteLatency(waitedNanos);
+      parts.managers().noteCommit(waitedNanos);
       if (waitedNanos >= Span.LATE_MILLIS * 1_000_000L) {
         parts.noteStep(Span.Step.LATE_COMMIT);
       }

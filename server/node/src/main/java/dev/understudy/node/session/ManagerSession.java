@@ -265,6 +265,11 @@ public final class ManagerSession implements Managers {
     steps.note(step, wallMillis);
   }
 
+  @Override
+  public void noteCommit(long waitedNanos) {
+    reporter.noteCommit(waitedNanos);
+  }
+
   private void tellSteps(ManagerLink leader) {
     List<Span> news = steps.take();
     if (!news.isEmpty()) {

@@ -81,6 +81,9 @@ public interface Managers {
   /** Notes a step of a failover, of which the leader hears after the next report. */
   void noteStep(Span.Step step, long wallMillis);
 
+  /** Notes for the reports how long the oldest write of a commit has waited. */
+  void noteCommit(long waitedNanos);
+
   /** Where a node listens, if the managers have said. They say so for all in a configuration. */
   @Nullable Address addressOf(int node);
 

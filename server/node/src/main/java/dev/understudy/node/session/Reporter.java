@@ -28,6 +28,7 @@ final class Reporter {
   private final LongSupplier syncedVersion;
   private final Supplier<ReportMessage.Ping> ping;
   private final Readiness readiness;
+  private final RecentCommits commits;
 
   /** Damaged partitions, each with the sequence of the first report that carries it. */
   private final Map<Integer, Long> damaged = new TreeMap<>();
@@ -61,6 +62,11 @@ final class Reporter {
     this.syncedVersion = syncedVersion;
     this.readiness = new Readiness(env.disk(), log.cluster() == 0);
     this.keptAliveNanos = env.nanos();
+    this.commits = new RecentCommits(keptAliveNanos);
+  }
+
+  void noteCommit(long waitedNanos) {
+    commits.add(waitedNanos);
   }
 
   Readiness readiness() {
@@ -165,7 +171,8 @@ final class Reporter {
             List.copyOf(damaged.keySet()),
             node.laterCalls(),
             state.space().use(),
-            standby.equals(Standby.NONE) ? null : standby);
+            standby.equals(Standby.NONE) ? null : standby,
+            commits.report(env.nanos()));
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;
