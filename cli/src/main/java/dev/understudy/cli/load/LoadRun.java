@@ -1,5 +1,7 @@
 package dev.understudy.cli.load;
 
+import dev.understudy.workload.load.Meter;
+import java.util.LinkedHashMap;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProgressLine;
@@ -48,6 +50,7 @@ public final class LoadRun implements AutoCloseable {
   private final List<RealEnvironment> loops = new ArrayList<>();
   private final List<Lane> lanes = new ArrayList<>();
   private final BoundService service;
+  private final Map<Meter, RealEnvironment> meters = new LinkedHashMap<>();
   private final Load load;
   private Traffic traffic;
   private @Nullable ClusterLog log;
@@ -102,6 +105,7 @@ public final class LoadRun implements AutoCloseable {
               seat.loop()
                   .call(() -> load.driver(index, seat.env(), seat.client(), System::nanoTime))
                   .join()));
+      meters.put(lanes.get(index).driver().meter(), seat.loop());
     }
   }
 
@@ -202,7 +206,7 @@ public final class LoadRun implements AutoCloseable {
   /** What the last round measured. It is not ok, since no answer has been checked. */
   public Report unchecked() {
     Measurements all = new Measurements();
-    lanes.forEach(lane -> lane.loop().call(() -> lane.driver().addMeasurementsTo(all)).join());
+    meters.forEach((meter, loop) -> loop.call(() -> meter.addTo(all)).join());
     return load.report(all, traffic)
         .withViolations(List.of("the answers have not been checked yet"));
   }
@@ -224,7 +228,7 @@ public final class LoadRun implements AutoCloseable {
 
   private void showProgress(long nanos, long writes, ClusterWatch watch) {
     long longestNanos =
-        lanes.stream().mapToLong(lane -> lane.driver().longestWriteNanos()).max().orElse(0);
+        meters.keySet().stream().mapToLong(Meter::longestWriteNanos).max().orElse(0);
     Histogram micros = recentWaits();
     System.err.printf(
         Locale.ROOT,
@@ -242,12 +246,12 @@ public final class LoadRun implements AutoCloseable {
 
   private Histogram recentWaits() {
     Histogram micros = new Histogram(2);
-    lanes.forEach(lane -> micros.add(lane.driver().takeRecentWriteMicros()));
+    meters.keySet().forEach(meter -> micros.add(meter.takeRecentWriteMicros()));
     return micros;
   }
 
   private long ackedWrites() {
-    return lanes.stream().mapToLong(lane -> lane.driver().ackedWrites()).sum();
+    return meters.keySet().stream().mapToLong(Meter::ackedWrites).sum();
   }
 
   private static CompletableFuture<Void> phase(

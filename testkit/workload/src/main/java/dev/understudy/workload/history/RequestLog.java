@@ -13,14 +13,10 @@ import java.util.function.Function;
  */
 public final class RequestLog {
   static final int SHARDS = 64;
-  private static final int FIRST_CHUNK_BYTES = 256;
   private static final long NOWHERE = -1;
 
   /** The room that an encoder wants for any number. */
   private static final int LINK_BYTES = 10;
-
-  /** With its header, a full chunk fills 4 MB, which G1 in a heap of up to 8 GB never copies. */
-  private static final int FULL_CHUNK_BYTES = (4 << 20) - 64;
 
   /** Turns a packed request back into plain values. */
   @FunctionalInterface
@@ -42,15 +38,15 @@ public final class RequestLog {
   }
 
   private final Unpacker unpacker;
-  private final List<Encoder> chunks = new ArrayList<>();
+  private final Chunks chunks;
 
   /** The address of each shard's last request. Each request holds that of the one before it. */
   private final long[] lastOfShard = new long[SHARDS];
 
-  private Encoder chunk = new Encoder(0);
   private long size;
 
-  public RequestLog(Unpacker unpacker) {
+  public RequestLog(Chunks chunks, Unpacker unpacker) {
+    this.chunks = chunks;
     this.unpacker = unpacker;
     Arrays.fill(lastOfShard, NOWHERE);
   }
@@ -69,19 +65,11 @@ public final class RequestLog {
         .putString(key);
   }
 
-  /**
-   * Adds a record that was {@linkplain #begin begun}, and the rest of it. All shards share one
-   * sequence of chunks, so that the place to write is in the processor's cache.
-   */
+  /** Adds a record that was {@linkplain #begin begun}, and the rest of it. */
   public void add(byte[] begun, Encoder rest, int requests) {
-    int needed = LINK_BYTES + begun.length + rest.length();
-    if (chunk.array().length - chunk.length() < needed) {
-      int grown = Math.min(FULL_CHUNK_BYTES, Math.max(FIRST_CHUNK_BYTES, 2 * chunk.array().length));
-      chunk = new Encoder(Math.max(grown, needed));
-      chunks.add(chunk);
-    }
+    Encoder chunk = chunks.withRoomFor(LINK_BYTES + begun.length + rest.length());
     int shard = begun[0];
-    long address = (chunks.size() - 1L) * FULL_CHUNK_BYTES + chunk.length();
+    long address = chunks.endAddress();
     chunk.putVar(address - lastOfShard[shard]);
     chunk.putRaw(begun, 1, begun.length - 1).putRaw(rest.array(), 0, rest.length());
     lastOfShard[shard] = address;
@@ -100,7 +88,7 @@ public final class RequestLog {
   /** Visits a shard's records, the last first. */
   void forEachRecord(int shard, RecordVisitor visitor) {
     for (long address = lastOfShard[shard]; address != NOWHERE; ) {
-      Decoder in = at(address);
+      Decoder in = chunks.at(address);
       long back = in.getVar();
       in.getVar();
       int hash = 0;
@@ -114,19 +102,12 @@ public final class RequestLog {
 
   /** Adds a record's requests to the list for its key. */
   void collect(long address, Function<String, List<Place>> listOfKey) {
-    Decoder in = at(address);
+    Decoder in = chunks.at(address);
     in.getVar();
     int requests = in.getVarInt();
     List<Place> places = listOfKey.apply(in.getString());
     for (int position = 0; position < requests; position++) {
       places.add(new Place(unpacker, in.array(), in.position(), position));
     }
-  }
-
-  /** A chunk that is larger than a full one holds one request, at its start. */
-  private Decoder at(long address) {
-    byte[] array = chunks.get((int) (address / FULL_CHUNK_BYTES)).array();
-    int offset = (int) (address % FULL_CHUNK_BYTES);
-    return new Decoder(array, offset, array.length - offset);
   }
 }

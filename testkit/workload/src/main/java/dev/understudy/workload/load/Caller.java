@@ -29,21 +29,14 @@ final class Caller {
   private static final Outcome[] OUTCOMES = Outcome.values();
   private static final byte[] NOTHING = {};
 
-  final RequestLog log = new RequestLog(this::unpack);
-  Measurements measurements = new Measurements();
+  final RequestLog log;
+  final Meter meter;
   final Draw draw;
 
   /** Null unless the workload is an application. */
   @Nullable Actors actors;
 
   long keysReadBack;
-
-  /** Other threads read these three for progress. */
-  final AtomicLong ackedWrites = new AtomicLong();
-
-  final AtomicLong longestWriteNanos = new AtomicLong();
-
-  final SingleWriterRecorder recentWriteMicros = new SingleWriterRecorder(2);
 
   private final Load load;
   private final int number;
@@ -54,8 +47,6 @@ final class Caller {
   private @Nullable RequestId firstId;
   private @Nullable Open newest;
   private ObjLongConsumer<Outcome> listener = (outcome, now) -> {};
-  private long windowStart = Long.MAX_VALUE;
-  private long windowEnd = Long.MAX_VALUE;
   private int open;
   private long openBytes;
 
@@ -115,29 +106,16 @@ final class Caller {
     }
   }
 
-  Caller(Load load, int number, Client client, LongSupplier clock, Draw draw) {
+  Caller(Load load, int number, Client client, LongSupplier clock, Draw draw, Load.OnLoop shared) {
+    log = new RequestLog(shared.chunks(), this::unpack);
+    meter = shared.meter();
     this.load = load;
     this.number = number;
     this.client = client;
     this.clock = clock;
     this.draw = draw;
     origin = clock.getAsLong();
-    client.onOverload(
-        nanos -> {
-          if (clock.getAsLong() >= windowStart) {
-            measurements.onOverload(nanos);
-          }
-        });
-  }
-
-  /** Requests that are due in this window are measured, in place of any earlier window's. */
-  void measure(long start, long end) {
-    if (windowStart != Long.MAX_VALUE) {
-      measurements = new Measurements();
-      longestWriteNanos.setOpaque(0);
-    }
-    windowStart = start;
-    windowEnd = end;
+    client.onOverload(nanos -> meter.onOverload(nanos, clock.getAsLong()));
   }
 
   /** Sets who hears of each request's end, and of its time. */
@@ -232,7 +210,7 @@ final class Caller {
 
   /** Counts a request that was due, but for which there never was room. */
   void skip(String operation, int user, long intended, long now) {
-    count(
+    meter.onEnded(
         actors != null || load.workload.call(operation, draw.of(user)).method.write(),
         Outcome.UNKNOWN,
         intended,
@@ -286,7 +264,7 @@ final class Caller {
     request.newer = null;
     open -= request.actor == null ? 1 : 0;
     openBytes -= request.commandBytes;
-    count(request.method.write(), outcome, request.intended, now);
+    meter.onEnded(request.method.write(), outcome, request.intended, now);
     if (request.fills && outcome == Outcome.OK) {
       draw.remember(request.user, request.method, body);
     }
@@ -302,35 +280,6 @@ final class Caller {
     packed.putByte(outcome.ordinal()).putVar(now - request.start);
     Bodies.pack(answer, packed);
     log.add(request.begun, packed, 1);
-  }
-
-  private void count(boolean write, Outcome outcome, long intended, long now) {
-    if (write && intended != Long.MIN_VALUE) {
-      recentWriteMicros.recordValue(Math.max(0, (now - intended) / 1000));
-    }
-    long timeoutNanos = load.scenario.workload().timeoutNanos();
-    // Quick refusals would make the percentiles the better, the worse an overload is.
-    boolean shed =
-        outcome == Outcome.REFUSED && timeoutNanos > 0 && now - intended < timeoutNanos / 2;
-    if (intended >= windowStart && intended < windowEnd && !shed) {
-      measurements.onWait(write, intended - windowStart, now - intended, outcome == Outcome.OK);
-      if (write && now - intended > longestWriteNanos.getPlain()) {
-        longestWriteNanos.setOpaque(now - intended);
-      }
-    }
-    switch (outcome) {
-      case OK -> {
-        ackedWrites.setOpaque(ackedWrites.getPlain() + (write ? 1 : 0));
-        if (now >= windowStart && now < windowEnd) {
-          measurements.onAnswerInWindow(write);
-          if (timeoutNanos == 0 || now - timeoutNanos <= intended) {
-            measurements.onTimely();
-          }
-        }
-      }
-      case REFUSED -> measurements.onRefused();
-      case UNKNOWN -> measurements.onUnanswered();
-    }
   }
 
   private byte[] packRequest(Call call, long start, @Nullable RequestId id) {

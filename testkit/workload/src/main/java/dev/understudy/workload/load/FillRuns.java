@@ -1,5 +1,6 @@
 package dev.understudy.workload.load;
 
+import dev.understudy.workload.history.Chunks;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.protocol.wire.Decoder;
@@ -21,14 +22,15 @@ final class FillRuns {
   static final int LONGEST_RUN = 16;
   private static final Outcome[] OUTCOMES = Outcome.values();
 
-  final RequestLog log = new RequestLog(this::unpack);
+  final RequestLog log;
 
   private final Load load;
   private final Caller caller;
   private final Signature append;
   private final Encoder packed = new Encoder(256);
 
-  FillRuns(Load load, Caller caller) {
+  FillRuns(Load load, Caller caller, Chunks chunks) {
+    log = new RequestLog(chunks, this::unpack);
     this.load = load;
     this.caller = caller;
     append = load.method(load.filler).signature();

@@ -1,5 +1,7 @@
 package dev.understudy.workload.load;
 
+import dev.understudy.workload.history.Chunks;
+import java.util.concurrent.ConcurrentHashMap;
 import dev.understudy.client.Client;
 import dev.understudy.env.Environment;
 import dev.understudy.service.BoundService;
@@ -63,11 +65,15 @@ public final class Load {
   /** By client, then by life, so that the order does not depend on threads. */
   private final Map<Long, LoadDriver> drivers = new ConcurrentSkipListMap<>();
 
+  private final Map<Environment, OnLoop> loops = new ConcurrentHashMap<>();
   private final AtomicLong generation = new AtomicLong();
   private @Nullable Verdict verdict;
   private @Nullable Hints hints;
   private Reruns reruns;
   private @Nullable UnaryOperator<Request> revision;
+
+  /** What the clients on one loop share. */
+  record OnLoop(Meter meter, Chunks chunks) {}
 
   /**
    * Throws {@link ScenarioException} if the scenario does not fit the workload or the part.
@@ -152,6 +158,11 @@ public final class Load {
     return driver;
   }
 
+  OnLoop sharedOn(Environment env) {
+    return loops.computeIfAbsent(
+        env, absent -> new OnLoop(new Meter(scenario.workload().timeoutNanos()), new Chunks()));
+  }
+
   /** Ends what is still open, which frees the threads of an application's actors. */
   public void abandon() {
     drivers.values().forEach(driver -> driver.caller.abandon());
@@ -206,7 +217,7 @@ public final class Load {
   public Report report(Predicate<String> judgedKeys) {
     Verdict checked = verdict().on(judgedKeys);
     Measurements all = new Measurements();
-    drivers.values().forEach(driver -> all.add(driver.caller.measurements));
+    drivers.values().stream().map(LoadDriver::meter).distinct().forEach(meter -> meter.addTo(all));
     return report(all, lastRound)
         .with("requests_checked", checked.requests())
         .with(ReportNumbers.UNDECIDED_KEYS, checked.undecidedKeys())

@@ -50,7 +50,7 @@ public final class LoadDriver {
     this.client = client;
     this.clock = clock;
     this.random = random;
-    caller = new Caller(load, load.part.global(index), client, clock, new Draw(load, random));
+    caller = new Caller(load, load.part.global(index), client, clock, new Draw(load, random), load.sharedOn(env));
     logs.add(caller.log);
     Application<Object> application = load.application();
     caller.actors = application == null ? null : new Actors(application, load, caller, env);
@@ -87,7 +87,7 @@ public final class LoadDriver {
   /** Preloads as fast as the cluster allows. */
   public void preloadInBulk(Runnable done) {
     if (load.workload instanceof InboxWorkload) {
-      FillRuns runs = new FillRuns(load, caller);
+      FillRuns runs = new FillRuns(load, caller, load.sharedOn(env).chunks());
       logs.add(runs.log);
       preload(
           index,
@@ -149,7 +149,7 @@ public final class LoadDriver {
     load.lastRound = round;
     // A client that starts again after a fault does not make up for the time that it was down.
     long from = Math.max(warmupStartNanos, clock.getAsLong());
-    caller.measure(zero, end);
+    caller.meter.measure(zero, end);
     if (caller.actors != null) {
       caller.actors.serve(index % load.users);
     }
@@ -242,24 +242,8 @@ public final class LoadDriver {
     }
   }
 
-  /** Adds what it has measured so far, and returns the sum. */
-  public Measurements addMeasurementsTo(Measurements sum) {
-    sum.add(caller.measurements);
-    return sum;
-  }
-
-  /** The waits of a round's writes that ended since the last call. Any thread may ask. */
-  public Histogram takeRecentWriteMicros() {
-    return caller.recentWriteMicros.getIntervalHistogram();
-  }
-
-  /** In all phases so far. Any thread may ask. */
-  public long ackedWrites() {
-    return caller.ackedWrites.getOpaque();
-  }
-
-  /** Among the measured writes that have ended. Any thread may ask. */
-  public long longestWriteNanos() {
-    return caller.longestWriteNanos.getOpaque();
+  /** It is that of all the clients on this one's loop. */
+  public Meter meter() {
+    return caller.meter;
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.workload.check;
 
+import dev.understudy.workload.history.Chunks;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -141,7 +142,7 @@ class InboxJudgeTest {
   /** It has too many requests for the history to keep them unpacked. */
   private static Verdict checkBusyKey(IntFunction<Request> requestAt) {
     int count = 120_000;
-    RequestLog log = new RequestLog((key, position, array, in) -> requestAt.apply(position));
+    RequestLog log = new RequestLog(new Chunks(), (key, position, array, in) -> requestAt.apply(position));
     log.add(RequestLog.beginSeveral("u", count, new Encoder(16)).toBytes(), new Encoder(0), count);
     return new Checker(Services.bind(StoredInbox.class, Map.of()), new Invariants() {})
         .check(new History(List.of(log), Map.of()));
