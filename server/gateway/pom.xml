@@ -17,6 +17,7 @@
   </properties>
 
   <dependencies>
+    <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-remote</artifactId></dependency>
     <dependency><groupId>io.netty</groupId><artifactId>netty-codec-redis</artifactId></dependency>
   </dependencies>

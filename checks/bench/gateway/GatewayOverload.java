@@ -59,6 +59,7 @@ final class GatewayOverload {
     int seconds = Integer.parseInt(parts[2]);
     good = errors = closes = waitedNanos = 0;
     long began = System.nanoTime();
+    long ranBefore = ran();
     long offeredEach = 0;
     for (long now = began; now - began < seconds * 1e9; now = System.nanoTime()) {
       long due = (long) ((now - began) / 1e9 * peak * amount / 100 / CONNECTIONS) - offeredEach;
@@ -70,9 +71,14 @@ final class GatewayOverload {
     }
     peak = closed ? (double) good / seconds : peak;
     System.out.printf(
-        "%s: goodput %d/s, %.0f%% of the peak; mean wait %d ms; %d errors, %d closes%n",
-        phase, good / seconds, 100.0 * good / seconds / peak,
+        "%s: goodput %d/s, %.0f%% of the peak; %d/s ran; mean wait %d ms; %d errors, %d closes%n",
+        phase, good / seconds, 100.0 * good / seconds / peak, (ran() - ranBefore) / seconds,
         waitedNanos / Math.max(1, good) / 1_000_000, errors, closes);
+  }
+
+  /** An answer shows how many appends its user has had, also those that nobody waited for. */
+  private long ran() {
+    return messageIds.stream().mapToLong(ids -> Math.max(0, ids.length() - 1)).sum();
   }
 
   private Append draw(long now) {

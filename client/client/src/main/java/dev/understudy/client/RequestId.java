@@ -2,6 +2,7 @@ package dev.understudy.client;
 
 import java.util.UUID;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Names one write, so that its retries take effect at most once.
@@ -10,14 +11,13 @@ import java.util.regex.Pattern;
  *     limited time, and refuses to apply one that it may have forgotten.
  */
 public record RequestId(long client, long sequence, long issuedMillis) {
-  private static final Pattern UUID_V7 =
-      Pattern.compile("(?i)[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}");
+  private static final int UUID_LENGTH = 36;
   private static final Pattern OWN = Pattern.compile("[0-9a-f]{1,16}-[0-9]{1,18}-[0-9]{1,18}");
 
   /** Reads what {@link #toString} wrote, or a UUID of version 7, which its maker's clock dates. */
   public static RequestId parse(String text) {
-    if (UUID_V7.matcher(text).matches()) {
-      UUID uuid = UUID.fromString(text);
+    UUID uuid = uuidIn(text);
+    if (uuid != null && uuid.version() == 7 && uuid.variant() == 2) {
       long millis = uuid.getMostSignificantBits() >>> 16;
       // A partition tells ids apart by client and sequence, so those two keep every bit that
       // varies.
@@ -34,6 +34,19 @@ public record RequestId(long client, long sequence, long issuedMillis) {
     String[] parts = text.split("-", -1);
     return new RequestId(
         Long.parseUnsignedLong(parts[0], 16), Long.parseLong(parts[1]), Long.parseLong(parts[2]));
+  }
+
+  /** Only its full form counts. A pattern for that took a fifteenth of a gateway's time. */
+  private static @Nullable UUID uuidIn(String text) {
+    if (text.length() != UUID_LENGTH || text.charAt(8) != '-' || text.charAt(13) != '-') {
+      return null;
+    }
+    try {
+      UUID uuid = UUID.fromString(text);
+      return uuid.toString().equalsIgnoreCase(text) ? uuid : null;
+    } catch (IllegalArgumentException other) {
+      return null;
+    }
   }
 
   @Override

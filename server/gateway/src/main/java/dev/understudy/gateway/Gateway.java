@@ -89,6 +89,7 @@ public final class Gateway implements AutoCloseable {
         new ServerBootstrap()
             .group(clients.get(0).environment().eventLoop())
             .channel(EpollServerSocketChannel.class)
+            .option(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES)
             .handler(new Dealer())
             // The bootstrap demands one, though the dealer takes every connection first.
             .childHandler(new ChannelInboundHandlerAdapter())
@@ -163,7 +164,6 @@ public final class Gateway implements AutoCloseable {
       next = (next + 1) % loops.size();
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-      channel.config().setOption(ChannelOption.SO_RCVBUF, RECEIVE_BUFFER_BYTES);
       Tls tls = security.tls();
       if (tls != null) {
         channel.pipeline().addLast(tls.accept(channel, () -> shutOut(channel)));

@@ -2,10 +2,9 @@ package dev.understudy.gateway.pipeline;
 
 import dev.understudy.service.Signature;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
+import org.agrona.collections.Int2IntHashMap;
 
 /** The memory and the commands that one thread's connections together may hold. */
 public final class Budget {
@@ -22,7 +21,7 @@ public final class Budget {
   /** The connections that have taken from {@link #results}. */
   final Set<ResultHolder> resultHolders = new LinkedHashSet<>();
 
-  private final Map<Integer, Integer> recentResultBytes = new HashMap<>();
+  private final Int2IntHashMap recentResultBytes = new Int2IntHashMap(-1);
   private int unanswered;
   private int busyConnections;
 

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ final class Calls {
 
   private final Backend backend;
   private final Budget budget;
+  private final Supplier<Chain> newChain;
   private final Exchanges exchanges;
   private final Pipeline pipeline;
   private final Map<String, KeyQueue<Call>> queues = new HashMap<>();
@@ -43,6 +45,9 @@ final class Calls {
   /** What the open writes bring, if each returns as much as the latest on its key did. */
   private long comingResultBytes;
 
+  /** Whether a chain has been of use. Until then, nodes are spared remembering one for each write. */
+  private boolean repeatsKeys;
+
   /** No command starts behind this position. */
   private long lastToStart = Long.MAX_VALUE;
 
@@ -53,6 +58,7 @@ final class Calls {
     this.exchanges = exchanges;
     this.pipeline = pipeline;
     budget = backend.budget;
+    newChain = backend.client::newChain;
   }
 
   void add(Exchange exchange, Catalog.Invocation invocation) {
@@ -64,7 +70,7 @@ final class Calls {
     exchanges.expectResult(exchange, budget.expectedResultBytes(invocation.method()));
     KeyQueue<Call> queue = queues.computeIfAbsent(invocation.key(), absent -> new KeyQueue<>());
     queue.add(new Call(exchange, invocation, queue));
-    advance(invocation.key());
+    advance(invocation.key(), queue);
   }
 
   /** The commands before it go on, since their replies are still due. */
@@ -104,12 +110,18 @@ final class Calls {
     }
   }
 
-  /** Starts what may go of the commands that wait on that key. */
   private void advance(String key) {
     KeyQueue<Call> queue = queues.get(key);
-    if (queue != null && !queue.start(backend.client::newChain, Call::start)) {
+    if (queue != null) {
+      advance(key, queue);
+    }
+  }
+
+  /** Starts what may go of the commands that wait on that key. */
+  private void advance(String key, KeyQueue<Call> queue) {
+    if (!queue.start(repeatsKeys, newChain, Call::start)) {
       heldBack.add(key);
-    } else if (queue != null && queue.isEmpty()) {
+    } else if (queue.isEmpty()) {
       queues.remove(key);
     }
   }
@@ -120,6 +132,7 @@ final class Calls {
     private final Signature method;
     private final KeyQueue<Call> queue;
     private long likelyResultBytes;
+    private boolean sharesChain;
     private boolean untried;
     private boolean repeatable;
     private boolean expired;
@@ -156,6 +169,7 @@ final class Calls {
       // Only in a chain does an expired id close its key, and is a closed key heeded.
       boolean needsOne = shared == null && invocation.id() != null;
       Chain chain = needsOne ? Chain.ofOne() : shared;
+      sharesChain = shared != null;
       untried = chain != null && !writes() && queue.hasReturnedLittle(method.id()) == null;
       untriedReads += untried ? 1 : 0;
       likelyResultBytes = writes() ? queue.latestWriteResultBytes() : 0;
@@ -216,11 +230,12 @@ final class Calls {
     private void end() {
       queue.onDone(this);
       exchange.key = null;
-      advance(invocation.key());
+      advance(invocation.key(), queue);
       pipeline.proceedSoon();
     }
 
     private void onResult(byte[] result) {
+      repeatsKeys |= sharesChain;
       budget.onResult(method, result.length);
       if (writes()) {
         queue.onWritten(result.length);

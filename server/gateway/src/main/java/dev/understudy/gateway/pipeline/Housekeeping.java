@@ -44,7 +44,10 @@ final class Housekeeping {
     if (inTransaction) {
       return answerInTransaction(name);
     }
-    String first = command.size() > 1 && name.indexOf('.') < 0 ? command.keyword(1) : "";
+    if (name.indexOf('.') >= 0 || name.equals("ID")) {
+      return null;
+    }
+    String first = command.size() > 1 ? command.keyword(1) : "";
     return switch (name) {
       case "HELLO" -> hello(first.isEmpty() ? (resp3 ? "3" : "2") : first, command);
       case "AUTH" -> NO_PASSWORDS;

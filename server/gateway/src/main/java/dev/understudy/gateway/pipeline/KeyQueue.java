@@ -14,19 +14,24 @@ import org.jspecify.annotations.Nullable;
 /**
  * One connection's commands on one key, which must take effect in order. A command that finds none
  * before it goes alone. Those that gather meanwhile go together as a chain, which later ones join.
+ * Waiting holds up all the connection's replies, so once that has happened, every write begins one.
  */
 final class KeyQueue<T extends KeyQueue.Member> {
   /** A chain logs their results, whose size is only a guess until the first ones have come. */
   static final int MOST_OPEN_READS = 128;
 
+  /** Until a write has shown how large its key's results are, which must all be held. */
+  private static final int MOST_UNTRIED_WRITES = 8;
+
   private final ArrayDeque<T> waiting = new ArrayDeque<>(2);
 
   /** By method: whether all results that reads have brought here were small. */
-  private final Map<Integer, Boolean> returnedLittle = new HashMap<>();
+  private Map<Integer, Boolean> returnedLittle = Map.of();
 
   private int open;
   private int openReads;
-  private int writes;
+  private int waitingWrites;
+  private boolean untried;
   private long latestWriteResultBytes;
 
   /** What the open commands are in, or null if no other may join them. */
@@ -42,37 +47,45 @@ final class KeyQueue<T extends KeyQueue.Member> {
 
   void add(T command) {
     waiting.add(command);
-    writes += command.writes() ? 1 : 0;
+    waitingWrites += command.writes() ? 1 : 0;
   }
 
   /** Starts all that may go now. Returns false if it stopped at one that may not start. */
-  boolean start(Supplier<Chain> newChain, BiConsumer<T, @Nullable Chain> call) {
+  boolean start(boolean expectsMore, Supplier<Chain> newChain, BiConsumer<T, @Nullable Chain> call) {
     for (T next = waiting.peek(); next != null; next = waiting.peek()) {
       if (!next.mayStart()) {
         return false;
       }
       // A chain logs its reads, which is not worth it where none has to wait for a sync.
-      boolean fits = writes > 0 && next.fitsInChain();
+      boolean fits = waitingWrites > 0 && next.fitsInChain();
       if (open == 0) {
-        chain = fits && waiting.size() > 1 ? newChain.get() : null;
-      } else if (chain == null || !fits || (!next.writes() && openReads >= MOST_OPEN_READS)) {
+        untried = fits && expectsMore && latestWriteResultBytes == 0;
+        chain = fits && (expectsMore || waiting.size() > 1) ? newChain.get() : null;
+      } else if (chain == null || !fits || !hasRoomFor(next)) {
         return true;
       }
       open++;
       openReads += next.writes() ? 0 : 1;
+      waitingWrites -= next.writes() ? 1 : 0;
       call.accept(waiting.remove(), chain);
     }
     return true;
   }
 
+  private boolean hasRoomFor(T next) {
+    return next.writes()
+        ? !untried || open - openReads < MOST_UNTRIED_WRITES
+        : openReads < MOST_OPEN_READS;
+  }
+
   void onDone(T command) {
     open--;
     openReads -= command.writes() ? 0 : 1;
-    writes -= command.writes() ? 1 : 0;
   }
 
   void onWritten(int resultBytes) {
     latestWriteResultBytes = resultBytes;
+    untried = false;
   }
 
   long latestWriteResultBytes() {
@@ -80,6 +93,7 @@ final class KeyQueue<T extends KeyQueue.Member> {
   }
 
   void onRead(int method, boolean small) {
+    returnedLittle = returnedLittle.isEmpty() ? new HashMap<>() : returnedLittle;
     returnedLittle.merge(method, small, Boolean::logicalAnd);
   }
 
@@ -92,7 +106,7 @@ final class KeyQueue<T extends KeyQueue.Member> {
   List<T> removeLatest(Predicate<T> unwanted) {
     List<T> removed = new ArrayList<>();
     while (!waiting.isEmpty() && unwanted.test(waiting.getLast())) {
-      writes -= waiting.getLast().writes() ? 1 : 0;
+      waitingWrites -= waiting.getLast().writes() ? 1 : 0;
       removed.add(waiting.removeLast());
     }
     return removed;

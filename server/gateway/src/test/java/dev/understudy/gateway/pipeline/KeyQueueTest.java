@@ -21,6 +21,22 @@ class KeyQueueTest {
     }
   }
 
+  @Test
+  void writesJoinOneThatExpectedThemButOnlyAFewBeforeItsResultIsKnown() {
+    KeyQueue<Queued> queue = new KeyQueue<>();
+    List<Queued> started = new ArrayList<>();
+    for (int i = 0; i < 100; i++) {
+      queue.add(new Queued(true));
+      queue.start(true, Chain::ofOne, (command, chain) -> started.add(command));
+    }
+    assertEquals(8, started.size());
+
+    queue.onWritten(10);
+    queue.onDone(started.get(0));
+    queue.start(true, Chain::ofOne, (command, chain) -> started.add(command));
+    assertEquals(100, started.size());
+  }
+
   /** Their results are logged, and may be far larger than their method's last ones. */
   @Test
   void onlySoManyReadsAreOpenInAChain() {
@@ -30,13 +46,13 @@ class KeyQueueTest {
     }
     List<Queued> started = new ArrayList<>();
 
-    queue.start(Chain::ofOne, (command, chain) -> started.add(command));
+    queue.start(false, Chain::ofOne, (command, chain) -> started.add(command));
 
     int atOnce = started.size();
     assertTrue(atOnce > 100 && atOnce < 300, atOnce + " started");
     for (int done = 0; done < started.size(); done++) {
       queue.onDone(started.get(done));
-      queue.start(Chain::ofOne, (command, chain) -> started.add(command));
+      queue.start(false, Chain::ofOne, (command, chain) -> started.add(command));
       assertTrue(started.size() - done - 1 <= atOnce);
     }
     assertEquals(6000, started.size());

@@ -1,25 +1,29 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Place;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import org.agrona.collections.Long2LongHashMap;
 
 /**
  * How far the latest chains of calls have come, on one worker. Forgetting one is safe: its calls
  * are refused until the oldest open one comes again.
  */
 final class Chains {
-  private static final int MOST_CHAINS = 16_384;
+  /** Every write of a pipeline may begin one, so this is a third of a second of a busy worker. */
+  private static final int CHAINS_IN_A_GENERATION = 32_768;
 
-  private final Map<Key, Long> lastPositions = new LinkedHashMap<>(0, 0.75f, true);
+  private static final long UNKNOWN = -1;
 
-  /** What ran in another term may never commit. */
-  private record Key(int partition, long term, long chain) {}
+  private Long2LongHashMap recent = new Long2LongHashMap(UNKNOWN);
+  private Long2LongHashMap older = new Long2LongHashMap(UNKNOWN);
+
+  /** What ran in another term may never commit. Chains are random, so two are unlikely to meet. */
+  private static long keyOf(int partition, long term, Place place) {
+    return place.chain() + ((long) partition << 40 ^ term) * 0x9E3779B97F4A7C15L;
+  }
 
   boolean isNext(int partition, long term, Place place) {
-    return place.leads()
-        || lastPositions.getOrDefault(new Key(partition, term, place.chain()), -1L)
-            >= place.position() - 1;
+    long key = keyOf(partition, term, place);
+    return place.leads() || Math.max(recent.get(key), older.get(key)) >= place.position() - 1;
   }
 
   /** The call is settled, and its entry comes before any later call's. */
@@ -27,9 +31,13 @@ final class Chains {
     if (place.chain() == Place.ALONE) {
       return;
     }
-    lastPositions.merge(new Key(partition, term, place.chain()), place.position(), Math::max);
-    if (lastPositions.size() > MOST_CHAINS) {
-      lastPositions.remove(lastPositions.keySet().iterator().next());
+    long key = keyOf(partition, term, place);
+    recent.put(key, Math.max(0, Math.max(recent.get(key), place.position())));
+    if (recent.size() >= CHAINS_IN_A_GENERATION) {
+      Long2LongHashMap forgotten = older;
+      older = recent;
+      recent = forgotten;
+      recent.clear();
     }
   }
 }
