@@ -42,8 +42,9 @@ final class Agenda {
   /** How a batch ended for the thread that began it. */
   sealed interface Outcome {}
 
-  /** Every task has run, or is parked. */
-  record Ended(List<Task> done, List<Running> delayed, List<Missed> missed, Runnable report)
+  /** Every task has run, or is parked. The calls are those that reached the service. */
+  record Ended(
+      List<Task> done, List<Running> delayed, List<Missed> missed, int calls, Runnable report)
       implements Outcome {}
 
   /** This call was set aside and has now returned. Another thread took over the batch. */
@@ -63,6 +64,7 @@ final class Agenda {
     batches.begin(nanos);
     tasks.addAll(batch);
     List<Running> delayed = List.of();
+    int calls = 0;
     for (int warmed = next; next < tasks.size(); ) {
       // An engine looks ahead too, through the partitions' objects.
       while (warmed < Math.min(tasks.size(), next + WARMED_TOGETHER)) {
@@ -82,6 +84,7 @@ final class Agenda {
       }
       Invocation call = task.run();
       if (call != null) {
+        calls++;
         env.did(Work.CALL);
         Running watched = new Running(task, call);
         if (!runWatched(watched)) {
@@ -97,7 +100,7 @@ final class Agenda {
       }
     }
     missed.forEach(each -> batches.onMissed(each.miss, Objects.requireNonNull(each.track.parked)));
-    Ended ended = new Ended(done, delayed, missed, batches.end());
+    Ended ended = new Ended(done, delayed, missed, calls, batches.end());
     missed = new ArrayList<>(0);
     done = new ArrayList<>();
     tasks.clear();

@@ -55,7 +55,6 @@ public final class WorkQueue {
   private int busyTracks;
 
   private int openCalls;
-  private int endedCalls;
   private long bytes;
   private long progressNanos;
   private long unripeBytes;
@@ -342,7 +341,6 @@ public final class WorkQueue {
     Track track = Objects.requireNonNull(call.track());
     busyTracks -= --track.calls == 0 ? 1 : 0;
     openCalls--;
-    endedCalls++;
     track.onCallEnded(Math.max(call.cost(), pace.partOfBatch(Track.SHARE_COST)));
     for (Task next = track.next(busyTracks); next != null; next = track.next(busyTracks)) {
       waiting.add(next);
@@ -376,12 +374,11 @@ public final class WorkQueue {
     batchesOut--;
     long tookNanos = env.nanos() - progressNanos;
     progressNanos += tookNanos;
-    endedCalls = 0;
     List<Task> done = ended.done();
     for (int from = 0; from < done.size(); from += FINISHED_TOGETHER) {
       finishAll(done.subList(from, Math.min(done.size(), from + FINISHED_TOGETHER)));
     }
-    pace.onBatch(endedCalls, tookNanos);
+    pace.onBatch(ended.calls(), tookNanos);
     for (Agenda.Running delayed : ended.delayed()) {
       env.schedule(env.random().nextLong(LONGEST_PRETENDED_NANOS), () -> resume(delayed));
     }
