@@ -1,7 +1,5 @@
 package dev.understudy.cli.load;
 
-import dev.understudy.workload.load.Meter;
-import java.util.LinkedHashMap;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProgressLine;
@@ -21,6 +19,7 @@ import dev.understudy.service.Schema;
 import dev.understudy.service.Services;
 import dev.understudy.workload.load.Load;
 import dev.understudy.workload.load.LoadDriver;
+import dev.understudy.workload.load.Meter;
 import dev.understudy.workload.load.Part;
 import dev.understudy.workload.load.Workload;
 import dev.understudy.workload.report.ClusterCounts;
@@ -31,6 +30,7 @@ import dev.understudy.workload.scenario.Traffic;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

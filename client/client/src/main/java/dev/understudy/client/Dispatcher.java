@@ -160,7 +160,6 @@ final class Dispatcher implements NodeConnection.Listener {
 
   /** Drops the idle lanes, notes the stalled ones, and returns those that need attention. */
   private List<Lane> sweep(long now) {
-    long stalledIfQuietNanos = now - links.pace.beyondUsual(STALLED_AFTER_NANOS);
     List<Lane> troubled = new ArrayList<>();
     List<Lane> idle = new ArrayList<>();
     for (Lane lane : lanes.values()) {
@@ -168,7 +167,7 @@ final class Dispatcher implements NodeConnection.Listener {
         idle.add(lane);
         continue;
       }
-      if (lane.stallIfQuietSince(stalledIfQuietNanos)) {
+      if (lane.stallIfQuietSince(now - beyondUsual(STALLED_AFTER_NANOS, lane))) {
         links.sendSoon(Objects.requireNonNull(lane.target));
       }
       if (needsSearch(lane, now)
@@ -186,8 +185,13 @@ final class Dispatcher implements NodeConnection.Listener {
     return troubled;
   }
 
+  /** A queue can form at a node sooner than a client with few calls learns what is usual. */
+  private long beyondUsual(long nanos, Lane lane) {
+    return links.pace.beyondUsual(nanos, lane.target == null ? 0 : lane.target.outbox.queueNanos());
+  }
+
   private boolean needsSearch(Lane lane, long now) {
-    return lane.doubtsRoute || lane.isLate(now - links.pace.beyondUsual(SEEK_AFTER_NANOS), now);
+    return lane.doubtsRoute || lane.isLate(now - beyondUsual(SEEK_AFTER_NANOS, lane), now);
   }
 
   private boolean isOutOfTime(Lane lane, long now) {
@@ -299,7 +303,7 @@ final class Dispatcher implements NodeConnection.Listener {
     Lane lane = call.lane;
     lane.trouble = "its node is overloaded";
     lane.hold(call);
-    link.outbox.onCrowded(link.openCalls, links.recentNanos);
+    link.outbox.onCrowded();
     offer(lane, link, links.recentNanos);
   }
 

@@ -144,7 +144,8 @@ final class Lane {
       newest.newer = call;
     }
     newest = call;
-    if (unsent++ == 0) {
+    addUnsent(1);
+    if (unsent == 1) {
       firstUnsent = call;
     }
   }
@@ -168,7 +169,9 @@ final class Lane {
     call.older = null;
     call.newer = null;
     // A link that is lost takes back only the lanes that have calls.
-    turn = oldest == null ? null : turn;
+    if (oldest == null) {
+      setTurn(null);
+    }
   }
 
   int inFlight() {
@@ -183,12 +186,26 @@ final class Lane {
     return Objects.requireNonNull(firstUnsent);
   }
 
-  Call lastUnsent() {
-    Call call = Objects.requireNonNull(newest);
-    while (call.link != null) {
-      call = Objects.requireNonNull(call.older);
+  /** The newest call, from which the others follow by {@link Call#older}. */
+  @Nullable Call newest() {
+    return newest;
+  }
+
+  void setTurn(Outbox.@Nullable Turn next) {
+    countAsQueued(-unsent);
+    turn = next;
+    countAsQueued(unsent);
+  }
+
+  private void addUnsent(int calls) {
+    unsent += calls;
+    countAsQueued(calls);
+  }
+
+  private void countAsQueued(int calls) {
+    if (turn != null) {
+      turn.outbox().queuedCalls += calls;
     }
-    return call;
   }
 
   /** Whether as many calls wait for their turn as are in flight. */
@@ -257,7 +274,8 @@ final class Lane {
   }
 
   private void unqueue(Call call) {
-    if (--unsent == 0) {
+    addUnsent(-1);
+    if (unsent == 0) {
       firstUnsent = null;
     } else if (call == firstUnsent) {
       Call next = Objects.requireNonNull(call.newer);
@@ -271,7 +289,7 @@ final class Lane {
   /** Stops waiting for a call's attempt, and lets it wait to be sent again. */
   void hold(Call call) {
     detach(call, Objects.requireNonNull(call.link));
-    unsent++;
+    addUnsent(1);
     if (firstUnsent == null || call.serial < firstUnsent.serial) {
       firstUnsent = call;
     }
@@ -292,7 +310,7 @@ final class Lane {
   }
 
   private void recall(Predicate<Call> wanted, boolean undelivered) {
-    turn = null;
+    setTurn(null);
     for (Call call = oldest; call != null && inFlight > 0; call = call.newer) {
       if (call.link != null && wanted.test(call)) {
         call.doubts -= undelivered ? 1 : 0;

@@ -345,6 +345,8 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
       patienceNanos = FIRST_PATIENCE_NANOS;
     } else if (message instanceof CallMessage.Pong) {
       upload.onPong(heardNanos);
+    } else if (message instanceof CallMessage.Share share) {
+      outbox.onShare(share.calls());
     } else if (message instanceof CallMessage.Age age) {
       clock.set(age.millis(), links.env.nanos());
     }

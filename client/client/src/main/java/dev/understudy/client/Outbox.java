@@ -1,5 +1,6 @@
 package dev.understudy.client;
 
+import dev.understudy.protocol.CallMessage.Share;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -24,9 +25,14 @@ final class Outbox {
 
   boolean isDue;
 
+  private long latestTookNanos;
+
   private final PriorityQueue<Turn> turns = new PriorityQueue<>(1);
   private final Window window = new Window();
   private long answeredNanos;
+
+  /** Those of the lanes that have a turn. */
+  int queuedCalls;
 
   /**
    * How many were moving when the link last sent. Answers come in batches, so it is less between.
@@ -34,7 +40,7 @@ final class Outbox {
   private int inUse;
 
   /** A lane's place in the queue. It is void once the lane no longer holds it. */
-  record Turn(long serial, Lane lane) implements Comparable<Turn> {
+  record Turn(long serial, Lane lane, Outbox outbox) implements Comparable<Turn> {
     @Override
     public int compareTo(Turn other) {
       return Long.compare(serial, other.serial);
@@ -44,13 +50,14 @@ final class Outbox {
   /** Queues a lane, if it has something that it may send and no place yet. */
   void offer(Lane lane, long now) {
     if (lane.turn == null && lane.hasUnsent() && lane.maySend(now)) {
-      lane.turn = new Turn(lane.firstUnsent().serial, lane);
+      lane.setTurn(new Turn(lane.firstUnsent().serial, lane, this));
       turns.add(lane.turn);
     }
   }
 
   void onAnswered(long tookNanos, long patienceNanos, long now) {
     answeredNanos = now;
+    latestTookNanos = tookNanos;
     window.onAnswered(tookNanos, inUse, patienceNanos, now);
   }
 
@@ -58,17 +65,29 @@ final class Outbox {
     window.onTooSlow(inUse);
   }
 
-  void onCrowded(int kept, long now) {
-    window.onCrowded(kept, now);
+  /** The node counts the calls of stalled lanes too, so its share alone may not stop a repeat. */
+  void onCrowded() {
+    if (movingCalls < window.share) {
+      window.onTooSlow(inUse);
+    }
+  }
+
+  void onShare(int calls) {
+    window.share = calls;
+  }
+
+  /** What an answer takes while the node says that it has a queue, and otherwise 0. */
+  long queueNanos() {
+    return window.share < Share.MOST_CALLS ? latestTookNanos : 0;
   }
 
   boolean moves(long now) {
     return now - answeredNanos < MOVING_NANOS;
   }
 
-  /** Whether more lanes wait for their turn than the window has places. */
+  /** Whether the window is full, which no one lane can make it, and as many calls again wait. */
   boolean hasRoundWaiting(long now) {
-    return hasBacklog && turns.size() >= window.calls() && moves(now);
+    return inUse >= window.calls() && queuedCalls >= window.calls() && moves(now);
   }
 
   /** Half of what a single lane leaves free. */
@@ -87,7 +106,7 @@ final class Outbox {
       Turn turn = turns.remove();
       Lane lane = turn.lane;
       if (lane.turn == turn) {
-        lane.turn = null;
+        lane.setTurn(null);
         Turn next = turns.peek();
         long last = next == null ? Long.MAX_VALUE : next.serial + RUN_SERIALS;
         while (lane.hasUnsent()
@@ -116,6 +135,7 @@ final class Outbox {
   /** Forgets the queue. Its lanes must be taken back. */
   void clear() {
     turns.clear();
+    window.share = Share.MOST_CALLS;
     hasBacklog = false;
   }
 }

@@ -86,6 +86,10 @@ final class Pace {
 
   /** A time-out, made longer while most answers are slow, when slowness is no sign of failure. */
   long beyondUsual(long nanos) {
-    return nanos + Math.min(MOST_SLACK_NANOS, 2 * usualNanos);
+    return beyondUsual(nanos, 0);
+  }
+
+  long beyondUsual(long nanos, long leastUsualNanos) {
+    return nanos + Math.min(MOST_SLACK_NANOS, 2 * Math.max(leastUsualNanos, usualNanos));
   }
 }

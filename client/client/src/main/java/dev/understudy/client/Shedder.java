@@ -122,8 +122,12 @@ final class Shedder {
   private void shedOverlong(long now) {
     int left = MOST_SHED_IN_A_TICK;
     for (Lane lane : overlong) {
-      for (; left > 0 && lane.hasUnsent() && lane.lastUnsent().doubts == 0; left--) {
-        shed(lane.lastUnsent(), now);
+      for (Call call = lane.newest(); call != null && left > 0 && lane.hasUnsent(); left--) {
+        Call older = call.older;
+        if (call.link == null && call.doubts == 0) {
+          shed(call, now);
+        }
+        call = older;
       }
     }
   }

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.CallMessage.ReadRequest;
+import dev.understudy.protocol.CallMessage.Share;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Partitioning;
@@ -107,12 +108,14 @@ class BacklogTest {
   void aCrowdedNodeIsSentAboutWhatItTakesAndLaterAllAgain() {
     primary.answerAfterNanos = 10_000_000;
     primary.crowded = () -> cluster.applied.size() - answered >= 50;
+    primary.share = 50;
     writeFor(100, i -> "key" + i);
     world.await(() -> answered == 10_000, ofMillis(2_500));
     assertEquals(10_000, cluster.applied.size());
     assertTrue(primary.requests < 11_500, primary.requests + " attempts");
 
     primary.crowded = () -> false;
+    primary.share = Share.MOST_CALLS;
     world.runFor(ofSeconds(1));
     writeFor(200, i -> "key" + i);
     world.await(() -> answered == 30_000, ofMillis(100));
@@ -128,6 +131,7 @@ class BacklogTest {
     writeFor(5, i -> "healthy");
     world.await(() -> answered == 500, ofSeconds(1));
     primary.crowded = () -> true;
+    primary.share = Share.LEAST_CALLS;
     writeFor(1, i -> "key" + i % 6);
     world.runFor(ofMillis(50));
     primary.crowded = () -> false;
@@ -141,6 +145,7 @@ class BacklogTest {
   void aWaitInTheClientsOwnBacklogRaisesNoQuestions() {
     primary.answerAfterNanos = 10_000_000;
     primary.crowded = () -> cluster.applied.size() - answered >= 50;
+    primary.share = 50;
     writeFor(200, i -> "key" + i);
     world.await(() -> answered >= 19_000, ofSeconds(5));
     assertEquals(0, cluster.nodes.get(1).locates + cluster.lookups);
@@ -150,6 +155,7 @@ class BacklogTest {
   void aPrimaryThatStopsDuringABacklogIsLeftAsSoonAsEver() {
     primary.answerAfterNanos = 10_000_000;
     primary.crowded = () -> cluster.applied.size() - answered >= 50;
+    primary.share = 50;
     writeFor(200, i -> "key" + i);
     primary.machine.powerLoss();
     cluster.appoint(new Route(2, 1, List.of(2)));

@@ -137,6 +137,9 @@ final class ScriptedCluster {
     /** While this holds, the node refuses requests as it does a crowd's. */
     BooleanSupplier crowded = () -> false;
 
+    int share = CallMessage.Share.MOST_CALLS;
+    private int toldShare = share;
+
     long answerAfterNanos;
 
     /** The node works on one request at a time, for this long. */
@@ -198,6 +201,10 @@ final class ScriptedCluster {
       requests++;
       if (holdsRequests) {
         return;
+      }
+      if (toldShare != share) {
+        toldShare = share;
+        channel.send(new CallMessage.Share(share));
       }
       if (crowded.getAsBoolean()) {
         channel.send(CallMessage.Response.crowded(request.tag()));

@@ -38,9 +38,8 @@ public interface Connection {
   default void rationReading() {}
 
   /**
-   * Offers to shed load. When this rationed connection has been kept behind by a crowd for too
-   * long, the listener hears its share in bytes, and the rest of that turn brings far more. The
-   * receiver should refuse what is beyond the share, which is cheap.
+   * While a crowd keeps this rationed connection from being read out, the listener hears before
+   * each of its turns for how many milliseconds that has been so.
    */
   default void onOverdue(IntConsumer listener) {}
 

@@ -94,12 +94,9 @@ public sealed interface CallMessage {
   }
 
   record Response(long tag, Status status, byte[] body) implements CallMessage {
-    /** A node takes so many calls of each connection however long its queue is. */
-    public static final int FEW_CALLS = 4;
-
     private static final byte[] CROWDED = {1};
 
-    /** A refusal that asks for fewer calls at once to this node, whatever their partition. */
+    /** Refuses a call beyond its connection's {@link Share}. Its partition is not at fault. */
     public static Response crowded(long tag) {
       return new Response(tag, Status.OVERLOADED, CROWDED);
     }
@@ -131,7 +128,7 @@ public sealed interface CallMessage {
   record Located(int partition, @Nullable Route route, List<NodeAddress> addresses)
       implements CallMessage, AboutPartition {}
 
-  /** Asks for a {@link Suspected} whenever there is one, for as long as the connection lasts. */
+  /** Asks for each {@link Suspected} and {@link Share}, which earlier clients cannot read. */
   record AskForSuspects() implements CallMessage {}
 
   /** The sender complains of that node, so routes to it may soon change. It is only a hint. */
@@ -144,6 +141,15 @@ public sealed interface CallMessage {
 
   /** The node's reading of the {@link ConnectionClock}, for a client that sends deadlines. */
   record Age(long millis) implements CallMessage {}
+
+  /** How many calls the connection should have at the node from now on. It comes with an answer. */
+  record Share(int calls) implements CallMessage {
+    /** A node takes so many calls of each connection however long its queue is. */
+    public static final int LEAST_CALLS = 4;
+
+    /** What a connection begins with. */
+    public static final int MOST_CALLS = 16_384;
+  }
 
   Codec<CallMessage> CODEC =
       new Family<CallMessage>()
@@ -169,6 +175,7 @@ public sealed interface CallMessage {
               (m, out) -> out.putLong(m.clusterWallMillis),
               in -> new Pong(in.getLong()))
           .with(7, Age.class)
+          .with(40, Share.class)
           .with(80, Suspected.class)
           .with(81, AskForSuspects.class);
 }

@@ -226,7 +226,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void onOverdue(IntConsumer listener) {
-    sizes.shedWith(share -> loop.guard(() -> listener.accept(share)));
+    sizes.onOverdue(millis -> loop.guard(() -> listener.accept(millis)));
   }
 
   /** Ends its wait for a share of a turn. */

@@ -12,7 +12,7 @@ final class ReadBudget {
   static final int PEER_READ_BYTES = 256 << 10;
   private static final int CLIENT_BYTES_PER_TURN = 256 << 10;
   private static final int CLIENTS_PER_TURN = 16;
-  static final int CROWDED_SHARE_BYTES = CLIENT_BYTES_PER_TURN / CLIENTS_PER_TURN;
+  private static final int CROWDED_SHARE_BYTES = CLIENT_BYTES_PER_TURN / CLIENTS_PER_TURN;
   private static final int LAST_SCRAP_BYTES = 1024;
   private static final long MAX_HELD_BYTES =
       Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
@@ -26,6 +26,13 @@ final class ReadBudget {
   private int crowd = 1;
   private boolean endDue;
   private int spentBytes;
+
+  /** What is left of the bytes that this turn keeps for the clients that have queued for it. */
+  private int keptBytes;
+
+  /** About what each of those has to read. */
+  private int usualCalledBytes = CROWDED_SHARE_BYTES;
+
   private int postponedBytes;
   private long heldBytes;
   private long turnStartNanos;
@@ -35,19 +42,16 @@ final class ReadBudget {
   }
 
   /** How much the next client may read: an even share, judged by the last turn's crowd. */
-  int clientShareBytes() {
-    if (spentBytes >= CLIENT_BYTES_PER_TURN) {
-      return LAST_SCRAP_BYTES;
-    }
-    return Math.min(
-        CLIENT_BYTES_PER_TURN - spentBytes + LAST_SCRAP_BYTES, CLIENT_BYTES_PER_TURN / crowd);
+  int clientShareBytes(boolean called) {
+    int leftBytes = Math.max(0, CLIENT_BYTES_PER_TURN - spentBytes) + (called ? keptBytes : 0);
+    return Math.min(leftBytes + LAST_SCRAP_BYTES, CLIENT_BYTES_PER_TURN / crowd);
   }
 
   /**
    * Counts a read. When too many want more, smaller shares would spend the turn on system calls, so
    * they queue instead. A client that did not fill its share never queues.
    */
-  void onClientRead(NettyConnection client, int bytes, boolean wantsMore) {
+  void onClientRead(NettyConnection client, boolean called, int bytes, boolean wantsMore) {
     endTurnSoon();
     if (wantsMore) {
       hungry++;
@@ -56,7 +60,13 @@ final class ReadBudget {
         waiting.add(client);
       }
     }
-    spentBytes += bytes;
+    int fromKeptBytes = called ? Math.min(bytes, keptBytes) : 0;
+    keptBytes -= fromKeptBytes;
+    spentBytes += bytes - fromKeptBytes;
+    if (called) {
+      int wantedBytes = wantsMore ? CROWDED_SHARE_BYTES : Math.min(CROWDED_SHARE_BYTES, bytes);
+      usualCalledBytes += (Math.max(LAST_SCRAP_BYTES, wantedBytes) - usualCalledBytes) / 8;
+    }
   }
 
   /** Comes before frames are delivered. The first call in a turn starts its clock. */
@@ -84,16 +94,25 @@ final class ReadBudget {
 
   private void endTurn() {
     crowd = Math.max(1, Math.min(CLIENTS_PER_TURN, Math.max(hungry, waiting.size())));
-    boolean crowded = waiting.size() > CLIENTS_PER_TURN;
-    for (int called = 0; called < CLIENTS_PER_TURN && !waiting.isEmpty(); called++) {
-      waiting.remove().onCalled(crowded);
-    }
+    callWaiting(Math.max(0, CLIENT_BYTES_PER_TURN - postponedBytes));
     hungry = 0;
-    spentBytes = postponedBytes;
+    spentBytes = postponedBytes + keptBytes;
     postponedBytes = 0;
     endDue = false;
     if (!waiting.isEmpty()) {
       loop.execute(this::endTurnSoon);
+    }
+  }
+
+  /**
+   * As many as are likely to fill the next turn, or a crowd with a few calls each would wait long.
+   */
+  private void callWaiting(int roomBytes) {
+    int count = Math.min(waiting.size(), Math.max(1, roomBytes / usualCalledBytes));
+    boolean crowded = waiting.size() > count;
+    keptBytes = Math.min(roomBytes, count * usualCalledBytes);
+    for (int called = 0; called < count; called++) {
+      waiting.remove().onCalled(crowded);
     }
   }
 

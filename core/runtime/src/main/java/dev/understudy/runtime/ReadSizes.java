@@ -4,23 +4,21 @@ import dev.understudy.env.Pacing;
 import io.netty.channel.DefaultMaxMessagesRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
 import java.util.function.IntConsumer;
-import org.jspecify.annotations.Nullable;
 
 /** Tells Netty how much one connection may read in a turn. */
 final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
   private static final int PEER_READS_PER_TURN = 8;
   private static final int LEAST_GUESS_BYTES = 2048;
 
-  /** Longer than a collection or a few busy turns, after which a crowd is soon worked off. */
-  private static final long OVERDUE_NANOS = 25_000_000;
-
   private final ReadBudget budget;
   private final NettyConnection connection;
   private final Ticks ticks;
   private final Pacing.Peer peer = new Pacing.Peer();
   private boolean rationed;
-  private @Nullable IntConsumer shedder;
-  private boolean overdue;
+  private IntConsumer overdueListener = millis -> {};
+
+  /** Whether its next read is the one that it has queued for. */
+  private boolean called;
 
   /** Since when every read has left more in the socket, or 0. */
   private long behindSinceNanos;
@@ -43,26 +41,25 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     return rationed;
   }
 
-  void shedWith(IntConsumer listener) {
-    shedder = listener;
+  void onOverdue(IntConsumer listener) {
+    overdueListener = listener;
   }
 
-  /** What a crowd keeps behind would go on waiting in the socket, where nothing can refuse it. */
   void onCalled(boolean crowded) {
-    overdue = shedder != null && crowded && System.nanoTime() - behindSinceNanos > OVERDUE_NANOS;
+    called = true;
+    if (crowded && behindSinceNanos != 0) {
+      overdueListener.accept((int) ((System.nanoTime() - behindSinceNanos) / 1_000_000));
+    }
   }
 
   /** How much the next read should ask for. */
   int nextBytes() {
-    if (overdue) {
-      return ReadBudget.PEER_READ_BYTES;
-    }
-    return rationed ? Math.min(guessBytes, budget.clientShareBytes()) : guessBytes;
+    return rationed ? Math.min(guessBytes, budget.clientShareBytes(called)) : guessBytes;
   }
 
   /** Whether its reads have lately been this small, whatever its share of a turn. */
   boolean staysWithin(int bytes) {
-    return guessBytes <= bytes && !overdue;
+    return guessBytes <= bytes;
   }
 
   void onRead(int bytes, boolean full) {
@@ -85,13 +82,8 @@ final class ReadSizes extends DefaultMaxMessagesRecvByteBufAllocator {
     } else if (behindSinceNanos == 0) {
       behindSinceNanos = System.nanoTime();
     }
-    int charged = bytes;
-    if (overdue && shedder != null) {
-      overdue = false;
-      shedder.accept(ReadBudget.CROWDED_SHARE_BYTES);
-      charged = Math.min(bytes, ReadBudget.CROWDED_SHARE_BYTES);
-    }
-    budget.onClientRead(connection, charged, full);
+    budget.onClientRead(connection, called, bytes, full);
+    called = false;
   }
 
   @Override

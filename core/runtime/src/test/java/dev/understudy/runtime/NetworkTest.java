@@ -298,7 +298,7 @@ class NetworkTest {
   }
 
   @Test
-  void clientsThatACrowdKeepsBehindAreReadOutForRefusing() throws Exception {
+  void clientsThatACrowdKeepsBehindAreReported() throws Exception {
     assertTrue(overdueReadsAmong(64) >= 32);
   }
 
@@ -337,7 +337,7 @@ class NetworkTest {
         server,
         connection -> {
           connection.rationReading();
-          connection.onOverdue(shareBytes -> overdue.incrementAndGet());
+          connection.onOverdue(millis -> overdue.addAndGet(millis > 25 ? 1 : 0));
           connection.setReading(false);
           accepted.add(connection);
           return counter;

@@ -11,7 +11,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check of each run's history also shows that no refused write took effect. */
 class OverloadScenariosTest {
@@ -59,18 +58,14 @@ class OverloadScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "with slow calls, the queues of nodes and clients together can hold over a second",
-      withExceptions = AssertionError.class)
   void anOverloadOfSlowCallsOnManyPartitionsEndsWithinASecond() {
-    // About one seed in six shows it, and which ones changes with the build.
+    // Batches that outgrow their time show in only some seeds.
     for (long seed = 1; seed <= 60; seed++) {
       run(new Explorer(Subject.inbox(), null).scenario(35_005_199), seed);
     }
   }
 
   @Test
-  @ExpectedToFail(value = "a call waits over 15 s", withExceptions = AssertionError.class)
   void aPowerLossInSuchAnOverloadKeepsP4() {
     for (long seed : new long[] {1_200_012_895, 1_200_012_499, 1_200_012_596}) {
       run(new Explorer(Subject.inbox(), null).scenario(seed), seed);

@@ -27,6 +27,7 @@ public final class Calls {
   final Replicas replicas;
   final Locator locator;
   final Warnings warnings = new Warnings();
+  final Shares shares = new Shares();
   final HotKeys hotKeys;
   final FloodGate floodGate;
   final ResultSizes readSizes = new ResultSizes();
@@ -81,6 +82,7 @@ public final class Calls {
     locator.onTick();
     warnings.onTick();
     relay.onTick();
+    shares.onTick(parts.state().queueNanos(), parts.env().nanos());
     hotKeys.onTick(parts.env().nanos());
     if (!behind.isEmpty()) {
       List<ClientConnection> due = List.copyOf(behind);

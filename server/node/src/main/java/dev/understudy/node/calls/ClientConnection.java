@@ -23,9 +23,6 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
 
   private static final int BACKLOG_CHECK_BYTES = 64 << 10;
 
-  /** What a request takes on the wire, beyond its command. */
-  private static final int REQUEST_BYTES = 32;
-
   /** A call costs 1, and 1 more for so many bytes, as at the worker. */
   private static final int CHEAP_CALL_BYTES = 2048;
 
@@ -45,8 +42,8 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   private int uncheckedBytes;
   private int openCalls;
   private boolean isMuted;
-  private boolean isOverdue;
-  private int shareLeftBytes;
+  private boolean takesNews;
+  private int toldShare = CallMessage.Share.MOST_CALLS;
 
   ClientConnection(Calls calls) {
     this.calls = calls;
@@ -62,27 +59,18 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     channel = opened;
     toldAgeNanos = parts.clock().turnNanos();
     clock.set(0, toldAgeNanos);
-    opened.onOverdue(this::onOverdue);
+    opened.onOverdue(millis -> calls.shares.onSocketWait(millis * 1_000_000L));
     opened.sendPieces();
   }
 
-  private void onOverdue(int shareBytes) {
-    isOverdue = true;
-    shareLeftBytes = shareBytes;
-    parts.env().atEndOfTurn(() -> isOverdue = false);
-  }
-
-  /** The first request is taken whatever its size, so that large ones get through too. */
-  private boolean hasRoomFor(Request request) {
-    if (!isOverdue) {
-      // Only in passing, since a lasting crowd would leave each client a few calls at a time.
-      boolean mayPretend = parts.clock().turnNanos() % CROWD_PERIOD_NANOS < CROWD_PERIOD_NANOS / 16;
-      return !(mayPretend && parts.env().rarely("a request is refused as one of a crowd"));
-    } else if (shareLeftBytes <= 0) {
-      return false;
+  private boolean exceedsShare() {
+    // Only in passing, since a lasting crowd would leave each client a few calls at a time.
+    boolean mayPretend = parts.clock().turnNanos() % CROWD_PERIOD_NANOS < CROWD_PERIOD_NANOS / 16;
+    if (mayPretend && parts.env().rarely("a request is refused as one of a crowd")) {
+      calls.shares.makeLeast();
+      return true;
     }
-    shareLeftBytes -= REQUEST_BYTES + Calls.commandOf(request).length;
-    return true;
+    return calls.shares.isExceededBy(openCalls);
   }
 
   @Override
@@ -106,6 +94,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     } else if (message instanceof CallMessage.Ping) {
       send(new CallMessage.Pong(parts.clock().wallMillis()));
     } else if (message instanceof CallMessage.AskForSuspects) {
+      takesNews = true;
       calls.warnings.add(from);
     } else {
       close();
@@ -114,10 +103,10 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
 
   private void onRequest(Request request) {
     Attempt attempt = new Attempt(request);
-    if (!hasRoomFor(request)) {
+    if (exceedsShare()) {
       calls.replicas.countRefusal();
       attempt.refuseAsCrowded(request.tag());
-    } else if (attempt.isLate()) {
+    } else if (attempt.willBeLate()) {
       attempt.refuse(request);
     } else if (!calls.answersItself(attempt, request)) {
       attempt.pace(request);
@@ -132,7 +121,17 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   private void close() {
     channel().close();
     largeReads.clear();
+    while (openCalls > 0) {
+      onCallEnded(false);
+    }
     calls.warnings.remove(channel());
+  }
+
+  /** Those of a closed connection have been counted as ended, since some never will. */
+  private void onCallEnded(boolean served) {
+    if (openCalls > 0) {
+      calls.shares.onEnded(--openCalls, served);
+    }
   }
 
   private void send(CallMessage message) {
@@ -180,12 +179,12 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       deadlineNanos = clock.nanosAt(request.deadline());
       method = Glance.methodOf(Calls.commandOf(request));
       reads = request instanceof CallMessage.ReadRequest;
-      openCalls++;
+      calls.shares.onOpened(++openCalls);
     }
 
     @Override
     public boolean isOneOfMany() {
-      return openCalls > CallMessage.Response.FEW_CALLS;
+      return openCalls > CallMessage.Share.LEAST_CALLS;
     }
 
     @Override
@@ -195,6 +194,11 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
 
     boolean isLate() {
       return parts.clock().turnNanos() > deadlineNanos;
+    }
+
+    boolean willBeLate() {
+      long waitNanos = isOneOfMany() ? calls.shares.waitNanos() : 0;
+      return parts.clock().turnNanos() + waitNanos > deadlineNanos;
     }
 
     void refuse(Request request) {
@@ -257,12 +261,20 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       if (meter != null) {
         meter.onAnswered(method, status, body, parts.env().nanos() - cameNanos);
       }
-      openCalls--;
+      onCallEnded(status == Status.OK);
+      tellShareIfNew();
       tellAgeIfDue();
       uncheckedBytes += body.length;
       send(new CallMessage.Response(tag, status, body));
       if (keptBytes > 0) {
         largeReads.onEnded(keptBytes);
+      }
+    }
+
+    private void tellShareIfNew() {
+      if (toldShare != calls.shares.calls() && takesNews) {
+        toldShare = calls.shares.calls();
+        send(new CallMessage.Share(toldShare));
       }
     }
 

@@ -13,8 +13,8 @@ final class Admission {
   /** What holding a request costs beyond its command. */
   private static final int OVERHEAD_BYTES = 256;
 
-  /** A longer queue at the worker makes it no busier, and only makes every answer later. */
-  private static final long QUEUE_NANOS = 100_000_000;
+  /** A partition's own queue is no reason to give its callers a smaller share of the node. */
+  private static final long OWN_QUEUE_NANOS = 200_000_000;
 
   /**
    * A flood can get in before its pace is known, as at a new primary. It is sent back after this.
@@ -47,15 +47,11 @@ final class Admission {
     }
   }
 
-  /** Whether a call with so much time left should not join a queue of that length. */
-  static boolean isTooLong(long queueNanos, long leftNanos) {
-    return queueNanos > Math.max(0, Math.min(QUEUE_NANOS, leftNanos / 2));
-  }
-
   /** Whether its partition has too many calls ahead of it. Only that partition should slow down. */
   static boolean meetsBacklog(Caller caller, PartitionState state, long now) {
     return caller.isOneOfMany()
-        && isTooLong(state.ownQueueNanos() / 2, caller.deadlineNanos() - now);
+        && state.ownQueueNanos()
+            > Math.max(0, Math.min(OWN_QUEUE_NANOS, caller.deadlineNanos() - now));
   }
 
   /** The deadline of a call that is queued for the worker now. */

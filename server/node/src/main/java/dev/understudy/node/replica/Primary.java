@@ -248,11 +248,7 @@ final class Primary implements Role {
       return;
     }
     endWaitIfOver();
-    long leftNanos = caller.deadlineNanos() - parts.clock().turnNanos();
-    if (caller.isOneOfMany() && Admission.isTooLong(replica.state.queueNanos(), leftNanos)) {
-      replica.node.refused++;
-      caller.refuseAsCrowded(request.tag());
-    } else if (request instanceof CallMessage.WriteRequest write) {
+    if (request instanceof CallMessage.WriteRequest write) {
       writes.take(caller, write);
       replica.node.watch(this);
     } else {

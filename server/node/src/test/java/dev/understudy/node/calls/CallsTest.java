@@ -27,7 +27,10 @@ import dev.understudy.service.Schema;
 import dev.understudy.state.NodeState;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -35,21 +38,22 @@ import org.junit.jupiter.api.Test;
 
 /** A node with no replicas, whose runtime can call a client overdue, as no emulated one does. */
 class CallsTest {
-  private static final int SHARE_BYTES = 1000;
   private static final byte[] OWN_SCHEMA = {1, 2, 3};
 
   private final World world = new World(1);
   private final Machine node = world.add("node");
   private final Environment clientEnv = world.add("client").start();
-  private final List<Boolean> crowded = new ArrayList<>();
+  private final Environment nodeEnv = node.start();
+  private final Map<Long, Boolean> crowded = new TreeMap<>();
+  private final List<Integer> told = new ArrayList<>();
   private final Channel<CallMessage> channel;
-  private IntConsumer overdueListener = shareBytes -> {};
-  private boolean overdue;
+  private IntConsumer overdueListener = millis -> {};
+  private final Calls calls;
   private byte[] lastBody = {};
 
   CallsTest() {
-    Environment plain = node.start();
-    Environment env = replacing(Environment.class, plain, "network", none -> new Watched(plain));
+    Environment env =
+        replacing(Environment.class, nodeEnv, "network", none -> new Watched(nodeEnv));
     NodeLog emptyLog = replacing(NodeLog.class, null, "partitions", none -> List.of());
     NodeParts parts =
         new NodeParts(
@@ -61,13 +65,14 @@ class CallsTest {
             replacing(NodeState.class, null, "partitions", none -> List.of()),
             replacing(Managers.class, null, "", none -> null),
             Observer.NONE);
-    new Calls(
-        parts,
-        new Replicas(parts, 1, 1, List.of(), partition -> {}),
-        1,
-        OWN_SCHEMA,
-        (command, write, home) -> null,
-        command -> "key");
+    calls =
+        new Calls(
+            parts,
+            new Replicas(parts, 1, 1, List.of(), partition -> {}),
+            1,
+            OWN_SCHEMA,
+            (command, write, home) -> null,
+            command -> "key");
     channel =
         new Switchboard(clientEnv, 0, Member.NOBODY)
             .connect(node.address(), Hello.Purpose.CALLS, CallMessage.CODEC, new Answers());
@@ -75,39 +80,63 @@ class CallsTest {
   }
 
   @Test
-  void anOverdueClientIsRefusedBeyondItsShareForThatTurnOnly() {
-    overdue = true;
-    assertEquals(List.of(false, false, false, true, true), whichAreRefused(400, 400, 400, 1, 400));
-    overdue = false;
-    assertEquals(List.of(false, false, false), whichAreRefused(2000, 2000, 2000));
+  void aClientThatACrowdHasKeptBehindIsRefusedBeyondItsShareUntilTheQueueHasGone() {
+    holdFurtherCalls();
+    endPeriodWithSocketWait(500);
+    assertEquals(List.of(false, false, false, false, true, true), whichAreRefused(6, 20_000));
+    endPeriodWithSocketWait(0);
+    assertEquals(Collections.nCopies(6, false), whichAreRefused(6, 20_000));
   }
 
   @Test
-  void aRequestLargerThanTheShareStillGetsThrough() {
-    overdue = true;
-    assertEquals(List.of(false, true), whichAreRefused(20_000, 20_000));
-    assertEquals(List.of(false), whichAreRefused(20_000));
+  void onlyAClientThatHasAskedForNewsIsToldItsShare() {
+    endPeriodWithSocketWait(500);
+    whichAreRefused(1, 1);
+    assertEquals(List.of(), told);
+    clientEnv.schedule(0, () -> channel.send(new CallMessage.AskForSuspects()));
+    whichAreRefused(2, 1);
+    assertEquals(List.of(CallMessage.Share.LEAST_CALLS), told);
+  }
+
+  /** The key then floods, so its calls stay open for a while. */
+  private void holdFurtherCalls() {
+    whichAreRefused(100, 100_000);
+    nodeEnv.schedule(0, this::keepOthersCalling);
+  }
+
+  private void keepOthersCalling() {
+    calls.floodGate.onOtherCall();
+    calls.floodGate.add(new Deferred(0, 170, () -> {}));
+    nodeEnv.schedule(ofMillis(10).toNanos(), this::keepOthersCalling);
+  }
+
+  private void endPeriodWithSocketWait(int millis) {
+    aNodeTellsTheSchemaOfItsOwnCode();
+    world.runFor(ofMillis(100));
+    overdueListener.accept(millis);
+    calls.shares.onTick(0, world.nanos());
   }
 
   @Test
   void aNodeTellsTheSchemaOfItsOwnCode() {
+    crowded.clear();
     clientEnv.schedule(
         0, () -> channel.send(new CallMessage.ReadRequest(1, 0, false, Schema.question())));
     world.await(() -> crowded.size() == 1, ofMillis(100));
     assertArrayEquals(OWN_SCHEMA, lastBody);
   }
 
-  private List<Boolean> whichAreRefused(int... sizes) {
+  private List<Boolean> whichAreRefused(int count, int bytes) {
     crowded.clear();
     clientEnv.schedule(
         0,
         () -> {
-          for (int size : sizes) {
-            channel.send(new CallMessage.ReadRequest(size, 0, false, new byte[size]));
+          for (int tag = 0; tag < count; tag++) {
+            channel.send(new CallMessage.ReadRequest(tag, 0, false, new byte[bytes]));
           }
         });
-    world.await(() -> crowded.size() == sizes.length, ofMillis(100));
-    return crowded;
+    world.await(() -> crowded.size() == count, ofMillis(1000));
+    return List.copyOf(crowded.values());
   }
 
   /** Answers one method itself, and leaves the rest to the original, or does nothing. */
@@ -132,7 +161,7 @@ class CallsTest {
 
     @Override
     public void listen(Function<Connection, Receiver> acceptor) {
-      network.listen(connection -> watch(acceptor.apply(noteListener(connection))));
+      network.listen(connection -> acceptor.apply(noteListener(connection)));
     }
 
     private Connection noteListener(Connection connection) {
@@ -141,20 +170,6 @@ class CallsTest {
           connection,
           "onOverdue",
           arguments -> overdueListener = (IntConsumer) arguments[0]);
-    }
-
-    private Receiver watch(Receiver receiver) {
-      return replacing(
-          Receiver.class,
-          receiver,
-          "onFrame",
-          frame -> {
-            if (overdue) {
-              overdueListener.accept(SHARE_BYTES);
-            }
-            receiver.onFrame((byte[]) frame[0], (int) frame[1], (int) frame[2]);
-            return null;
-          });
     }
 
     @Override
@@ -166,8 +181,12 @@ class CallsTest {
   private final class Answers implements Channel.Handler<CallMessage> {
     @Override
     public void onMessage(Channel<CallMessage> from, CallMessage message) {
-      lastBody = ((CallMessage.Response) message).body();
-      crowded.add(((CallMessage.Response) message).isCrowded());
+      if (message instanceof CallMessage.Response response) {
+        lastBody = response.body();
+        crowded.put(response.tag(), response.isCrowded());
+      } else {
+        told.add(((CallMessage.Share) message).calls());
+      }
     }
 
     @Override

@@ -65,7 +65,8 @@ public final class HistoryFile {
    */
   public static History read(Path file, Consumer<Request> validator) throws IOException {
     RequestLog log =
-        new RequestLog(new Chunks(), (key, position, array, in) -> request(tree(Bodies.unpack(array, in))));
+        new RequestLog(
+            new Chunks(), (key, position, array, in) -> request(tree(Bodies.unpack(array, in))));
     Map<String, String> settings = new TreeMap<>();
     Encoder packed = new Encoder(256);
     long number = 0;

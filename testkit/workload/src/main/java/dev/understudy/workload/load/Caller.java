@@ -14,14 +14,11 @@ import dev.understudy.service.Signature;
 import dev.understudy.workload.history.Bodies;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.history.RequestLog;
-import dev.understudy.workload.report.Measurements;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
-import org.HdrHistogram.SingleWriterRecorder;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one client's requests, and records and measures each of them exactly once. */

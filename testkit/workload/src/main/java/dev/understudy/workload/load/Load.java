@@ -1,7 +1,5 @@
 package dev.understudy.workload.load;
 
-import dev.understudy.workload.history.Chunks;
-import java.util.concurrent.ConcurrentHashMap;
 import dev.understudy.client.Client;
 import dev.understudy.env.Environment;
 import dev.understudy.service.BoundService;
@@ -12,6 +10,7 @@ import dev.understudy.workload.check.Checker;
 import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.check.Reruns;
 import dev.understudy.workload.check.Verdict;
+import dev.understudy.workload.history.Chunks;
 import dev.understudy.workload.history.History;
 import dev.understudy.workload.history.HistoryFile;
 import dev.understudy.workload.history.Request;
@@ -30,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;

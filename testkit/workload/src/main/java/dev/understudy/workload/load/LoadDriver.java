@@ -3,7 +3,6 @@ package dev.understudy.workload.load;
 import dev.understudy.client.Client;
 import dev.understudy.env.Environment;
 import dev.understudy.workload.history.RequestLog;
-import dev.understudy.workload.report.Measurements;
 import dev.understudy.workload.scenario.Burst;
 import dev.understudy.workload.scenario.Traffic;
 import java.util.ArrayList;
@@ -13,7 +12,6 @@ import java.util.PrimitiveIterator;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
-import org.HdrHistogram.Histogram;
 
 /**
  * One client's share of a load. Call each phase on the client's loop, in order, and only once every
@@ -50,7 +48,14 @@ public final class LoadDriver {
     this.client = client;
     this.clock = clock;
     this.random = random;
-    caller = new Caller(load, load.part.global(index), client, clock, new Draw(load, random), load.sharedOn(env));
+    caller =
+        new Caller(
+            load,
+            load.part.global(index),
+            client,
+            clock,
+            new Draw(load, random),
+            load.sharedOn(env));
     logs.add(caller.log);
     Application<Object> application = load.application();
     caller.actors = application == null ? null : new Actors(application, load, caller, env);

@@ -1,6 +1,5 @@
 package dev.understudy.workload.check;
 
-import dev.understudy.workload.history.Chunks;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -10,6 +9,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Services;
+import dev.understudy.workload.history.Chunks;
 import dev.understudy.workload.history.History;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.history.RequestLog;
@@ -142,7 +142,8 @@ class InboxJudgeTest {
   /** It has too many requests for the history to keep them unpacked. */
   private static Verdict checkBusyKey(IntFunction<Request> requestAt) {
     int count = 120_000;
-    RequestLog log = new RequestLog(new Chunks(), (key, position, array, in) -> requestAt.apply(position));
+    RequestLog log =
+        new RequestLog(new Chunks(), (key, position, array, in) -> requestAt.apply(position));
     log.add(RequestLog.beginSeveral("u", count, new Encoder(16)).toBytes(), new Encoder(0), count);
     return new Checker(Services.bind(StoredInbox.class, Map.of()), new Invariants() {})
         .check(new History(List.of(log), Map.of()));
