@@ -208,9 +208,15 @@ final class Lane {
     }
   }
 
-  /** Whether as many calls wait for their turn as are in flight. */
-  boolean hasRoundWaiting(long now) {
-    return unsent >= Math.max(SMALLEST_WINDOW, inFlight) && waitsForTurn(now);
+  /** Whether a limit of its own, and not the link's, holds back more than can be sent in time. */
+  boolean hasTooManyWaiting(long patienceNanos, long now) {
+    return target != null
+        && Overload.isTooMany(
+            unsent,
+            Math.min(stalled ? Math.min(window, STALLED_WINDOW) : window, target.outbox.mostOfOneLane()),
+            tookNanos == 0 ? patienceNanos : tookNanos + pauseNanos,
+            patienceNanos)
+        && waitsForTurn(now);
   }
 
   /** Whether a call should pass those that wait, since nearly all are for another, hot key. */

@@ -85,9 +85,11 @@ final class Outbox {
     return now - answeredNanos < MOVING_NANOS;
   }
 
-  /** Whether the window is full, which no one lane can make it, and as many calls again wait. */
-  boolean hasRoundWaiting(long now) {
-    return inUse >= window.calls() && queuedCalls >= window.calls() && moves(now);
+  /** Only if the window is full, which no one lane can make it. */
+  boolean hasTooManyWaiting(long patienceNanos, long now) {
+    return inUse >= window.calls()
+        && Overload.isTooMany(queuedCalls, window.calls(), latestTookNanos, patienceNanos)
+        && moves(now);
   }
 
   /** Half of what a single lane leaves free. */
@@ -127,9 +129,13 @@ final class Outbox {
     hasBacklog = !turns.isEmpty();
   }
 
-  /** A lane never takes the whole window, so a hot key leaves room for the others. */
   private boolean hasRoomFor(Lane lane) {
-    return movingCalls < window.calls() && lane.inFlight() < window.calls() * 7 / 8;
+    return movingCalls < window.calls() && lane.inFlight() < mostOfOneLane();
+  }
+
+  /** A lane never takes the whole window, so a hot key leaves room for the others. */
+  int mostOfOneLane() {
+    return window.calls() * 7 / 8;
   }
 
   /** Forgets the queue. Its lanes must be taken back. */

@@ -9,8 +9,11 @@ final class Overload {
   /** Growth must last for this part of the time-out, as a divisor. */
   private static final int GROWTH_SHARE = 10;
 
-  /** Or for this long, if the time-out allows, since a pause of a node's collector does as much. */
-  private static final long LEAST_GROWTH_NANOS = 250_000_000;
+  /** And this long, or a cold caller's first calls would pass for it. Short time-outs need none. */
+  private static final long LEAST_GROWTH_NANOS = 1_000_000_000;
+
+  /** A pause of a node's collector can take as long. */
+  private static final long HICCUP_NANOS = 250_000_000;
 
   private static final long PERIOD_NANOS = 50_000_000;
 
@@ -27,6 +30,8 @@ final class Overload {
   private static final long CLEAR_NANOS = 200_000_000;
 
   private final long growthNanos;
+  private final long longWaitNanos;
+  private final long usualPatienceNanos;
   private long periodEndNanos;
   private int mostOpenCalls;
   private long grownNanos;
@@ -35,17 +40,23 @@ final class Overload {
   private long clearSinceNanos = Long.MAX_VALUE;
 
   Overload(long timeoutNanos) {
-    growthNanos =
-        Math.max(timeoutNanos / GROWTH_SHARE, Math.min(LEAST_GROWTH_NANOS, timeoutNanos / 4));
+    growthNanos = Math.max(timeoutNanos / GROWTH_SHARE, LEAST_GROWTH_NANOS);
+    longWaitNanos = Math.min(LONG_WAIT_NANOS, timeoutNanos / 2);
+    usualPatienceNanos = Math.max(timeoutNanos / GROWTH_SHARE, longWaitNanos);
   }
 
   long longWaitNanos() {
-    return Math.min(growthNanos, LONG_WAIT_NANOS);
+    return longWaitNanos;
   }
 
   /** How long calls may wait in a queue that the client cannot shed, as at a node. */
   long patienceNanos(long now) {
-    return holds(now) ? Math.min(growthNanos, SHORT_WAIT_NANOS) : growthNanos;
+    return holds(now) ? Math.min(longWaitNanos / 2, SHORT_WAIT_NANOS) : usualPatienceNanos;
+  }
+
+  /** Whether the calls that wait need over a round trip, and over the patience, to be sent. */
+  static boolean isTooMany(int waiting, int inFlight, long tookNanos, long patienceNanos) {
+    return waiting >= inFlight && waiting * tookNanos >= inFlight * patienceNanos;
   }
 
   boolean holds(long now) {
@@ -75,7 +86,7 @@ final class Overload {
       grownNanos += passedNanos;
       // A failover can hide the backlog for a moment, and the overload has then not been over.
       boolean relapses =
-          refusedNanos != 0 && now - refusedNanos < growthNanos && grownNanos >= LEAST_GROWTH_NANOS;
+          refusedNanos != 0 && now - refusedNanos < growthNanos && grownNanos >= HICCUP_NANOS;
       if ((relapses || grownNanos >= growthNanos) && waitNanos >= longWaitNanos()) {
         onRefused(now);
       }

@@ -74,7 +74,7 @@ final class Shedder {
         : madeNanos + timeoutNanos - Math.min(MOST_MARGIN_NANOS, timeoutNanos / 8);
   }
 
-  /** Judges a new call. Only so many may wait as the next round trip will take. */
+  /** Judges a new call. Only so many may wait as will soon be sent. */
   boolean refuses(int partition, int keyHash, long now) {
     if (stopped || !overload.holds(now)) {
       return false;
@@ -82,8 +82,8 @@ final class Shedder {
     Lane lane = lanes.apply(partition);
     NodeConnection link = lane == null ? links.existing(routes.primary(partition)) : lane.target;
     boolean full =
-        (lane != null && lane.hasRoundWaiting(now) && !lane.letsPass(keyHash))
-            || (link != null && link.outbox.hasRoundWaiting(now));
+        (lane != null && lane.hasTooManyWaiting(patienceNanos(now), now) && !lane.letsPass(keyHash))
+            || (link != null && link.outbox.hasTooManyWaiting(patienceNanos(now), now));
     if (full) {
       overload.onRefused(now);
     }
