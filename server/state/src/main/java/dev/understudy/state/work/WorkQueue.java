@@ -56,6 +56,7 @@ public final class WorkQueue {
 
   private int openCalls;
   private long bytes;
+  private long callBytes;
   private long progressNanos;
   private long unripeBytes;
 
@@ -141,6 +142,7 @@ public final class WorkQueue {
     if (task.isCall()) {
       busyTracks += Objects.requireNonNull(track).calls++ == 0 ? 1 : 0;
       openCalls++;
+      callBytes += task.weightBytes();
       watchdog.start();
     }
     sendSoon();
@@ -203,8 +205,9 @@ public final class WorkQueue {
     add(new Errand<>(track, work, then));
   }
 
+  /** Calls get room of their own, or those that give way to applying would fill the queue. */
   public boolean isFull() {
-    return bytes > fullBytes;
+    return bytes - Math.min(callBytes, fullBytes) > fullBytes;
   }
 
   /** Whether there is enough to keep the worker going, though far from too much. */
@@ -341,6 +344,7 @@ public final class WorkQueue {
     Track track = Objects.requireNonNull(call.track());
     busyTracks -= --track.calls == 0 ? 1 : 0;
     openCalls--;
+    callBytes -= call.weightBytes();
     track.onCallEnded(Math.max(call.cost(), pace.partOfBatch(Track.SHARE_COST)));
     for (Task next = track.next(busyTracks); next != null; next = track.next(busyTracks)) {
       waiting.add(next);
