@@ -17,6 +17,10 @@ final class Shares {
   /** The sum of the squares of each connection's open calls. */
   private long squares;
 
+  /** Those two when most were open since the last review. Calls come and go in waves. */
+  private long mostOpen;
+
+  private long squaresAtMost;
   private long answered;
   private long reviewedNanos;
   private long socketWaitNanos;
@@ -30,6 +34,14 @@ final class Shares {
   void onOpened(int own) {
     open++;
     squares += 2L * own - 1;
+    if (open > mostOpen) {
+      noteMostOpen();
+    }
+  }
+
+  private void noteMostOpen() {
+    mostOpen = open;
+    squaresAtMost = squares;
   }
 
   /** The reverse. */
@@ -72,6 +84,7 @@ final class Shares {
       calls = (int) Math.min(Share.MOST_CALLS, Math.max(least, fair));
     }
     reviewedNanos = now;
+    noteMostOpen();
     answered = 0;
     socketWaitNanos = 0;
   }
@@ -79,7 +92,7 @@ final class Shares {
   private double fairCalls(double answersEachNano) {
     double beingServed = Math.max(0, (double) open - answersEachNano * (double) waitNanos);
     // Connections with equal numbers count as one each, and those with far fewer as hardly any.
-    double rivals = open == 0 ? 1 : (double) open * (double) open / (double) squares;
+    double rivals = mostOpen == 0 ? 1 : (double) (mostOpen * mostOpen) / (double) squaresAtMost;
     return (beingServed + answersEachNano * QUEUE_NANOS) / rivals;
   }
 }

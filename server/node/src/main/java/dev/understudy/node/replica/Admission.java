@@ -21,6 +21,8 @@ final class Admission {
    */
   private static final long LONGEST_QUEUED_NANOS = 1_000_000_000;
 
+  final HeldWrites held = new HeldWrites();
+
   private long heldBytes;
 
   /** One partition's part of the total. */

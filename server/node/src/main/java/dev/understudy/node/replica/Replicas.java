@@ -290,6 +290,7 @@ public final class Replicas {
     saturated = health == PeerMessage.Health.SATURATED;
     links.onTick(isSilenced() ? PeerMessage.Health.DISK_STOPPED : health);
     long now = parts.env().nanos();
+    admission.held.onTick(now);
     idWindows.onTick(now, assignments.replicas());
     if (now - probedNanos >= IDLE_PROBE_INTERVAL_NANOS) {
       probeDisk(now);

@@ -111,9 +111,13 @@ final class Writes {
     LargeResults results = replica.node.largeResults;
     int method = Glance.methodOf(command);
     int expectedBytes = original == null ? results.sizes.expectedBytes(method) : 0;
+    boolean mustWait = original == null && replica.node.admission.held.standsBefore(primary);
+    if (mustWait && !stuck && replica.node.admission.held.tryHold(primary, caller, request, now)) {
+      return;
+    }
     if ((original == null
             && (stuck
-                || !primary.canTakeWrites()
+                || mustWait
                 || Admission.meetsBacklog(caller, replica.state, now)))
         || !results.hasRoomFor(expectedBytes, expectedBytes > 0 && isPrompt(), now)
         || !primary.share.tryTake(weight)) {
@@ -345,6 +349,7 @@ final class Writes {
   /** Sends everyone elsewhere. The next primary may still commit a write that was logged. */
   void abandon() {
     unnumbered.clear();
+    replica.node.admission.held.abandon(primary);
     for (SystemWork work : works) {
       work.abandon();
     }
