@@ -213,7 +213,8 @@ final class Lane {
     return target != null
         && Overload.isTooMany(
             unsent,
-            Math.min(stalled ? Math.min(window, STALLED_WINDOW) : window, target.outbox.mostOfOneLane()),
+            Math.min(
+                stalled ? Math.min(window, STALLED_WINDOW) : window, target.outbox.mostOfOneLane()),
             tookNanos == 0 ? patienceNanos : tookNanos + pauseNanos,
             patienceNanos)
         && waitsForTurn(now);

@@ -9,8 +9,8 @@ final class Overload {
   /** Growth must last for this part of the time-out, as a divisor. */
   private static final int GROWTH_SHARE = 10;
 
-  /** And this long, or a cold caller's first calls would pass for it. Short time-outs need none. */
-  private static final long LEAST_GROWTH_NANOS = 1_000_000_000;
+  /** Or for this long, if the time-out allows, since a cold caller's first calls do as much. */
+  private static final long LEAST_GROWTH_NANOS = 600_000_000;
 
   /** A pause of a node's collector can take as long. */
   private static final long HICCUP_NANOS = 250_000_000;
@@ -40,9 +40,10 @@ final class Overload {
   private long clearSinceNanos = Long.MAX_VALUE;
 
   Overload(long timeoutNanos) {
-    growthNanos = Math.max(timeoutNanos / GROWTH_SHARE, LEAST_GROWTH_NANOS);
-    longWaitNanos = Math.min(LONG_WAIT_NANOS, timeoutNanos / 2);
-    usualPatienceNanos = Math.max(timeoutNanos / GROWTH_SHARE, longWaitNanos);
+    growthNanos = Math.max(timeoutNanos / GROWTH_SHARE, Math.min(LEAST_GROWTH_NANOS, timeoutNanos));
+    usualPatienceNanos =
+        Math.max(timeoutNanos / GROWTH_SHARE, Math.min(HICCUP_NANOS, timeoutNanos / 4));
+    longWaitNanos = Math.min(LONG_WAIT_NANOS, usualPatienceNanos);
   }
 
   long longWaitNanos() {

@@ -107,8 +107,10 @@ class OverloadTest {
       int at = place;
       chained.add(Outcome.UNKNOWN);
       Callback noted = (outcome, body) -> chained.set(at, outcome);
+      // The first calls of each millisecond find the room that the last one's answers left.
+      write(2 * PEAK);
       client.startIn(chain, true, null, "k", COMMAND, noted, cluster.clientEnv.nanos());
-      writeFor(1, 2 * PEAK);
+      world.runFor(ofMillis(1));
     }
     world.runFor(ofSeconds(1));
     int answered = chained.indexOf(Outcome.REFUSED);
@@ -154,14 +156,18 @@ class OverloadTest {
 
   private void writeFor(int millis, int perMilli) {
     for (int i = 0; i < millis; i++) {
-      long start = world.nanos();
-      for (int call = 0; call < perMilli; call++) {
-        client.write(
-            "key" + made++ % keys,
-            COMMAND,
-            (outcome, body) -> onEnded(outcome, world.nanos() - start));
-      }
+      write(perMilli);
       world.runFor(ofMillis(1));
+    }
+  }
+
+  private void write(int calls) {
+    long start = world.nanos();
+    for (int call = 0; call < calls; call++) {
+      client.write(
+          "key" + made++ % keys,
+          COMMAND,
+          (outcome, body) -> onEnded(outcome, world.nanos() - start));
     }
   }
 

@@ -45,7 +45,9 @@ final class Calls {
   /** What the open writes bring, if each returns as much as the latest on its key did. */
   private long comingResultBytes;
 
-  /** Whether a chain has been of use. Until then, nodes are spared remembering one for each write. */
+  /**
+   * Whether a chain has been of use. Until then, nodes are spared remembering one for each write.
+   */
   private boolean repeatsKeys;
 
   /** No command starts behind this position. */

@@ -51,7 +51,8 @@ final class KeyQueue<T extends KeyQueue.Member> {
   }
 
   /** Starts all that may go now. Returns false if it stopped at one that may not start. */
-  boolean start(boolean expectsMore, Supplier<Chain> newChain, BiConsumer<T, @Nullable Chain> call) {
+  boolean start(
+      boolean expectsMore, Supplier<Chain> newChain, BiConsumer<T, @Nullable Chain> call) {
     for (T next = waiting.peek(); next != null; next = waiting.peek()) {
       if (!next.mayStart()) {
         return false;

@@ -116,9 +116,7 @@ final class Writes {
       return;
     }
     if ((original == null
-            && (stuck
-                || mustWait
-                || Admission.meetsBacklog(caller, replica.state, now)))
+            && (stuck || mustWait || Admission.meetsBacklog(caller, replica.state, now)))
         || !results.hasRoomFor(expectedBytes, expectedBytes > 0 && isPrompt(), now)
         || !primary.share.tryTake(weight)) {
       replica.node.refused++;
