@@ -54,8 +54,8 @@ final class GatewayCommand implements Callable<Integer> {
   @Option(
       names = "--loops",
       paramLabel = "N",
-      description = "Threads that serve connections. Default: one for every 4 cores, up to 4.")
-  private int loops = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 4));
+      description = "Threads that serve connections. Default: one for every 2 cores, up to 4.")
+  private int loops = Math.max(1, Math.min(4, Runtime.getRuntime().availableProcessors() / 2));
 
   /** Spares programs the ids. Off, since most libraries resend: see journal/gateway-settles.md. */
   @Option(

@@ -135,7 +135,7 @@ class CallsTest {
             channel.send(new CallMessage.ReadRequest(tag, 0, false, new byte[bytes]));
           }
         });
-    world.await(() -> crowded.size() == count, ofMillis(1000));
+    world.await(() -> crowded.size() == count, ofMillis(900));
     return List.copyOf(crowded.values());
   }
 
