@@ -3,7 +3,6 @@ package dev.understudy.node.replica;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Config;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayQueue;
@@ -11,20 +10,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Configurations that the managers have sent and the replicas have yet to take. A failure brings
- * thousands at once, and the longest wait is least if they are taken in the order in which calls
- * began to wait for them. A primary knows that of its own calls. Clients bring the others oldest
- * first, and a configuration is taken when a call or a peer turns to its partition. The rest follow
- * at leisure. To the protocol, one that is still here is a message on its way.
+ * thousands at once. Those that calls wait for join the {@link Arrears}. Any other is taken when a
+ * call or a peer turns to its partition, or else at leisure. To the protocol, one that is still here
+ * is a message on its way.
  */
 final class PushedConfigs {
   /** So few hold up nothing. */
   private static final int AT_ONCE = 128;
-
-  /** A commit takes several turns, so long ones would keep the oldest calls behind younger ones. */
-  private static final long SHORTEST_SLICE_NANOS = 1_500_000L;
-
-  /** Far too short to pass for silence. */
-  private static final long LONGEST_SLICE_NANOS = 15_000_000L;
 
   /** Time for the calls that a failure has held up. */
   private static final long LULL_NANOS = 300_000_000L;
@@ -40,25 +32,10 @@ final class PushedConfigs {
   private final IntConsumer onRouteChanged;
   private final Int2ObjectHashMap<Config> pending = new Int2ObjectHashMap<>();
 
-  // These may still list partitions whose configurations have been taken out of turn.
-  private final PriorityQueue<Awaited> urgent = new PriorityQueue<>();
+  /** It may still list partitions whose configurations have been taken out of turn. */
+  private final IntArrayQueue leisurely = new IntArrayQueue();
 
-  /** Timers and watches wait for these, so they have no lull. */
-  private final Leisurely takeovers = new Leisurely(LEISURELY_STEP_NANOS);
-
-  private final Leisurely others = new Leisurely(LULL_NANOS);
-  private final Runnable takeUrgentLater = this::takeUrgentLater;
-  private boolean isUrgentDue;
-  private long sliceEndedNanos;
-
-  private record Awaited(long sinceNanos, int partition) implements Comparable<Awaited> {
-    @Override
-    public int compareTo(Awaited other) {
-      return sinceNanos == other.sinceNanos
-          ? Integer.compare(partition, other.partition)
-          : Long.compare(sinceNanos, other.sinceNanos);
-    }
-  }
+  private final Runnable takeAtLeisure = this::takeAtLeisure;
 
   PushedConfigs(Replicas node, long registeredVersion, IntConsumer onRouteChanged) {
     this.registeredVersion = registeredVersion;
@@ -79,14 +56,8 @@ final class PushedConfigs {
       return;
     }
     for (Config config : configs) {
-      pending.put(config.partition(), config);
-      if (appointsThisNode(config)) {
-        urgent.add(new Awaited(node.parts.clock().turnNanos(), config.partition()));
-      } else {
-        others.add(config.partition());
-      }
+      queue(config, null);
     }
-    beginUrgent();
   }
 
   void add(List<Config> configs) {
@@ -105,7 +76,6 @@ final class PushedConfigs {
         node.assignments.onPushed(config, 0);
       }
     }
-    beginUrgent();
   }
 
   /** Whether a peer's news would only have this node begin a term before its turn. */
@@ -128,12 +98,17 @@ final class PushedConfigs {
     int partition = config.partition();
     pending.put(partition, config);
     Primary primary = primaryOf(partition);
-    if (primary != null && (primary.term != config.term() || primary.isAwaited())) {
-      long oldestNanos = primary.writes.oldestNanos();
-      urgent.add(
-          new Awaited(oldestNanos == 0 ? node.parts.clock().turnNanos() : oldestNanos, partition));
+    if (primary == null
+        ? appointsThisNode(config)
+        : primary.term != config.term() || primary.isAwaited()) {
+      long oldestNanos = primary == null ? 0 : primary.writes.oldestNanos();
+      node.arrears.addConfig(
+          partition, oldestNanos == 0 ? node.parts.clock().turnNanos() : oldestNanos);
     } else {
-      (primary == null && appointsThisNode(config) ? takeovers : others).add(partition);
+      if (leisurely.isEmpty()) {
+        env.schedule(LULL_NANOS, takeAtLeisure);
+      }
+      leisurely.addInt(partition);
     }
     if (known != null && config.term() != known.term()) {
       onRouteChanged.accept(partition);
@@ -149,94 +124,40 @@ final class PushedConfigs {
     return replica == null ? null : replica.primary();
   }
 
-  /** Must come before anything that a caller or a peer has this node do for the partition. */
-  void take(int partition) {
-    take(partition, 0);
+  /** Must come before anything that a caller or a peer has this node do for the partition. Returns whether there was one. */
+  boolean take(int partition) {
+    return take(partition, 0);
   }
 
   /** The same, when a peer has passed on that version. */
-  void take(int partition, long peersVersion) {
+  boolean take(int partition, long peersVersion) {
     Config config = pending.isEmpty() ? null : pending.remove(partition);
     if (config != null && config.version() <= registeredVersion) {
       node.assignments.adopt(config);
     } else if (config != null) {
       node.assignments.onPushed(config, peersVersion);
     }
+    return config != null;
   }
 
   void takeAll() {
-    while (!urgent.isEmpty()) {
-      take(urgent.remove().partition);
-    }
-    takeovers.takeUpTo(Integer.MAX_VALUE);
-    others.takeUpTo(Integer.MAX_VALUE);
+    pending.keySet().stream().sorted().toList().forEach(this::take);
   }
 
-  private void beginUrgent() {
-    if (!isUrgentDue) {
-      takeUrgent(SHORTEST_SLICE_NANOS);
+  private void takeAtLeisure() {
+    int most = node.arrears.isEmpty() ? LEISURELY_SLICE : 0;
+    for (int taken = 0; taken < most && !leisurely.isEmpty(); ) {
+      taken += take(leisurely.pollInt()) ? 1 : 0;
     }
-  }
-
-  private void takeUrgent(long sliceNanos) {
-    long endNanos = env.loopNanos() + sliceNanos;
-    while (!urgent.isEmpty() && env.loopNanos() < endNanos) {
-      take(urgent.remove().partition);
+    if (!leisurely.isEmpty()) {
+      env.schedule(LEISURELY_STEP_NANOS, takeAtLeisure);
     }
-    sliceEndedNanos = endNanos;
-    isUrgentDue = !urgent.isEmpty();
-    if (isUrgentDue) {
-      env.schedule(0, takeUrgentLater);
-    }
-  }
-
-  /** They get half of the loop, since the calls that fill the other half are as old. */
-  private void takeUrgentLater() {
-    long elsewhereNanos = env.loopNanos() - sliceEndedNanos;
-    takeUrgent(Math.max(SHORTEST_SLICE_NANOS, Math.min(LONGEST_SLICE_NANOS, elsewhereNanos)));
     announceIfEmpty();
   }
 
-  private void announceIfEmpty() {
+  void announceIfEmpty() {
     if (pending.isEmpty()) {
       node.parts.managers().onConfigsTaken();
-    }
-  }
-
-  /** Partitions for which no call is known to wait. */
-  private final class Leisurely implements Runnable {
-    private final IntArrayQueue partitions = new IntArrayQueue();
-    private final long firstStepNanos;
-    private boolean isDue;
-
-    Leisurely(long firstStepNanos) {
-      this.firstStepNanos = firstStepNanos;
-    }
-
-    void add(int partition) {
-      partitions.addInt(partition);
-      if (!isDue) {
-        isDue = true;
-        env.schedule(firstStepNanos, this);
-      }
-    }
-
-    @Override
-    public void run() {
-      takeUpTo(LEISURELY_SLICE);
-      isDue = !partitions.isEmpty();
-      if (isDue) {
-        env.schedule(LEISURELY_STEP_NANOS, this);
-      }
-      announceIfEmpty();
-    }
-
-    void takeUpTo(int limit) {
-      for (int taken = 0; taken < limit && !partitions.isEmpty(); ) {
-        int partition = partitions.pollInt();
-        taken += pending.containsKey(partition) ? 1 : 0;
-        take(partition);
-      }
     }
   }
 }

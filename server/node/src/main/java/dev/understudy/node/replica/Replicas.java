@@ -48,6 +48,7 @@ public final class Replicas {
   final Links links;
   final Assignments assignments;
   final PushedConfigs pushedConfigs;
+  final Arrears arrears;
   final Divergences divergences = new Divergences(this);
   final Admission admission = new Admission();
   final LargeResults largeResults;
@@ -98,6 +99,7 @@ public final class Replicas {
     this.self = parts.log().self();
     this.bootNanos = bootNanos;
     this.assignments = new Assignments(this, registeredVersion, onRouteChanged);
+    this.arrears = new Arrears(this);
     this.pushedConfigs = new PushedConfigs(this, registeredVersion, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
     this.catchUps = new CatchUps(parts.env());
@@ -201,6 +203,10 @@ public final class Replicas {
 
   /** Gives a request to its partition's primary. Returns false if that is not here. */
   public boolean offer(Caller caller, CallMessage.Request request) {
+    return arrears.keeps(caller, request) || offerNow(caller, request);
+  }
+
+  boolean offerNow(Caller caller, CallMessage.Request request) {
     pushedConfigs.take(request.partition());
     Replica replica = assignments.replica(request.partition());
     Primary primary = replica == null ? null : replica.primary();
