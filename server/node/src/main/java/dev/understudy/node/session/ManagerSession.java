@@ -26,18 +26,14 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Registers a node with the managers, and keeps its configurations in step with theirs. */
+/** Takes each word between a node and the managers to the part that it concerns. */
 public final class ManagerSession implements Managers {
   /** Time for new primaries to start serving, so that one report can say that they do. */
   private static final long SETTLE_NANOS = 200_000_000L;
 
   private static final long UNSETTLED_REPORT_NANOS = 500_000_000L;
-  private static final long LEAVE_PATIENCE_NANOS = 10_000_000_000L;
-  private static final long LEADERLESS_NANOS = 3_000_000_000L;
-  private static final long REGISTER_PATIENCE_NANOS = 2_000_000_000L;
 
   private final Environment env;
-  private final Switchboard switchboard;
   private final NodeLog log;
   private final NodeState state;
   private final Identity identity;
@@ -49,25 +45,13 @@ public final class ManagerSession implements Managers {
   private final Surveyor surveyor;
   private final Deletions deletions;
   private final Reporter reporter;
-  private final FirstJoin firstJoin;
   private final Recollection recollection;
   private final HeardVersion heard;
 
-  private final Map<Integer, Address> addresses = new HashMap<>();
-  private final List<Runnable> leavers = new ArrayList<>();
   private final Spans steps = new Spans();
-  private List<Integer> failedPeers = List.of();
-  private Era era = Era.FIRST;
-
-  /** The version through which every configuration has come, and the link that brought it. */
-  private long receivedVersion;
-
-  private @Nullable ManagerLink deliverer;
-
-  /** The same, once the replicas have taken them all. */
-  private long syncedVersion;
-
-  private int partitions;
+  private final ConfigFeed feed;
+  private final Registration registration;
+  private final Leave leave;
 
   private ManagerSession(
       Environment env,
@@ -78,15 +62,16 @@ public final class ManagerSession implements Managers {
       List<Address> managers,
       Listener node) {
     this.env = env;
-    this.switchboard = switchboard;
     this.log = log;
     this.state = state;
     this.identity = identity;
     this.node = node;
+    heard = new HeardVersion(env);
+    feed = new ConfigFeed(env, node, heard);
     group =
         new ManagerGroup(
             env, address -> new ManagerLink(env, switchboard, address, new Conversation()));
-    reporter = new Reporter(env, log, state, group, node, () -> syncedVersion, this::ping);
+    reporter = new Reporter(env, log, state, group, node, feed::syncedVersion, this::ping);
     petitions = new Petitions(env, group, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
     verifications =
         new Verifications(
@@ -96,9 +81,9 @@ public final class ManagerSession implements Managers {
             proposal -> petitions.propose(proposal, Petitions.Urgency.ROUTINE));
     recollection =
         new Recollection(env, log, identity, node, group, this::ping, this::askToBeInvited);
-    heard = new HeardVersion(env);
 
-    firstJoin = new FirstJoin(env, managers, group, this::askToBeInvited);
+    registration = new Registration(env, switchboard, log, identity, node, group, feed, managers, this::askToBeInvited);
+    leave = new Leave(env, group, reporter, feed);
     confirmations = new Confirmations(env, group);
     surveyor = new Surveyor(env, switchboard);
     deletions = new Deletions(env, group);
@@ -135,7 +120,7 @@ public final class ManagerSession implements Managers {
             appointment -> {
               session.group.setFleetSize(appointment.fleetSize());
               distinct.forEach(session.group::add);
-              session.insistOnRegistering();
+              session.registration.insist();
             });
     Runnable arrive =
         () -> {
@@ -146,21 +131,8 @@ public final class ManagerSession implements Managers {
     return session;
   }
 
-  /** Until it reports, nothing else would show this node that a connection has died silently. */
-  private void insistOnRegistering() {
-    env.schedule(
-        REGISTER_PATIENCE_NANOS + group.spreadNanos(),
-        () -> {
-          if (syncedVersion == 0) {
-            group.reach().checkWhileWaiting(group.hasLeader() ? 0 : REGISTER_PATIENCE_NANOS);
-            askToBeInvited();
-            insistOnRegistering();
-          }
-        });
-  }
-
   private ReportMessage.Ping ping() {
-    return new ReportMessage.Ping(syncedVersion, heard.get(), identity.loops());
+    return new ReportMessage.Ping(feed.syncedVersion(), heard.get(), identity.loops());
   }
 
   private void askToBeInvited() {
@@ -217,17 +189,7 @@ public final class ManagerSession implements Managers {
 
   @Override
   public void onConfigsTaken() {
-    if (syncedVersion < receivedVersion) {
-      syncedVersion = receivedVersion;
-      Objects.requireNonNull(deliverer).send(new ReportMessage.Ack(syncedVersion));
-    }
-  }
-
-  private void takeConfigs() {
-    if (!node.hasTakenConfigs()) {
-      node.takeConfigs();
-      onConfigsTaken();
-    }
+    feed.onTaken();
   }
 
   @Override
@@ -244,15 +206,12 @@ public final class ManagerSession implements Managers {
 
   @Override
   public void leave(Runnable mayStop) {
-    leavers.add(mayStop);
-    reporter.leave();
-    long now = env.nanos();
-    env.schedule(0, () -> awaitHandover(now, now));
+    leave.ask(mayStop);
   }
 
   @Override
   public boolean hasFailed(int peer) {
-    return failedPeers.contains(peer);
+    return leave.hasFailed(peer);
   }
 
   @Override
@@ -277,34 +236,20 @@ public final class ManagerSession implements Managers {
     }
   }
 
-  /** Without a leader nothing can be handed over, as when every process is stopped at once. */
-  private void awaitHandover(long askedNanos, long lastLedNanos) {
-    long now = env.nanos();
-    long ledNanos = group.hasLeader() ? now : lastLedNanos;
-    if (syncedVersion == 0 || leavers.isEmpty()) {
-      releaseLeavers();
-    } else if (now - askedNanos >= LEAVE_PATIENCE_NANOS || now - ledNanos >= LEADERLESS_NANOS) {
-      env.log(Environment.Level.WARN, "stopping although some roles were not handed over");
-      releaseLeavers();
-    } else {
-      env.schedule(LEAVE_PATIENCE_NANOS / 100, () -> awaitHandover(askedNanos, ledNanos));
-    }
-  }
-
   @Override
   public @Nullable Address addressOf(int peer) {
-    return addresses.get(peer);
+    return feed.addressOf(peer);
   }
 
   @Override
   public Era era() {
-    return era;
+    return feed.era();
   }
 
   @Override
   public boolean believesPeerOf(Era theirs) {
     recollection.onFounded(theirs.epoch());
-    return theirs.equals(era) && theirs.epoch() == recollection.epoch();
+    return theirs.equals(era()) && theirs.epoch() == recollection.epoch();
   }
 
   @Override
@@ -341,16 +286,12 @@ public final class ManagerSession implements Managers {
 
   @Override
   public void onCleared(Era theirs, long knownVersion) {
-    if (knownVersion == heard.get() && theirs.epoch() == era.epoch() && theirs.isAfter(era)) {
-      env.reached("a node enters an era through a peer");
-      takeConfigs();
-      era = theirs;
-    }
+    feed.onCleared(theirs, knownVersion);
   }
 
   @Override
   public void stopIfReplacedIn(Era theirs) {
-    if (theirs.mayReplaceOneOf(era)) {
+    if (theirs.mayReplaceOneOf(era())) {
       String name = NodeIds.processName(log.self().node());
       env.halt("another process has registered as " + name + ", and has taken its place");
     }
@@ -358,111 +299,16 @@ public final class ManagerSession implements Managers {
 
   @Override
   public void learnAddress(NodeAddress address) {
-    addresses.putIfAbsent(address.node(), address.address());
+    feed.learnAddress(address);
   }
 
-  private void releaseLeavers() {
-    List<Runnable> released = List.copyOf(leavers);
-    leavers.clear();
-    released.forEach(Runnable::run);
-  }
-
-  private void onInvite(ManagerLink link, ReportMessage.Invite invite) {
-    if (log.cluster() == 0 && !firstJoin.mayJoin(invite.cluster())) {
-      return;
-    }
-    if (log.cluster() == 0 || (log.cluster() == invite.cluster() && log.epoch() < link.epoch())) {
-      log.join(invite.cluster(), link.epoch(), () -> register(link, invite));
-    } else {
-      register(link, invite);
-    }
-  }
-
-  private void register(ManagerLink link, ReportMessage.Invite invite) {
-    switchboard.identify(log.cluster(), log.self());
-    if (invite.cluster() != log.cluster()) {
-      // That manager had no cluster yet when it greeted us, or its handshake would have said so.
-      onForeignCluster(link);
-      return;
-    }
-
-    // A boot that registers again, with rebuilt managers, has already answered for its losses.
-    link.send(
-        new ReportMessage.Register(
-            invite.registeredBoot(),
-            syncedVersion != 0,
-            identity.rack(),
-            identity.address(),
-            identity.schema(),
-            log.mark(),
-            log.earlierBoots(),
-            syncedVersion == 0 && log.lostUnknownPartitions(),
-            log.provenBoots(),
-            syncedVersion == 0 && log.isBehindProof(),
-            node.heldPartitions(),
-            node.damagedPartitions()));
-  }
-
-  /** A registered node goes on serving, since its own managers may yet return. */
-  private void onForeignCluster(ManagerLink link) {
-    if (syncedVersion == 0) {
-      env.halt(
-          "the manager at " + link.address + " belongs to another cluster than this directory");
-    }
-    link.dial();
-  }
-
-  /** Until it has taken a delta's last configuration, this node counts as having missed it. */
   private void onSynced(ManagerLink link, ReportMessage.Synced synced, List<Config> configs) {
-    boolean registered = syncedVersion != 0;
+    boolean registered = feed.isRegistered();
     if (!registered && !recollection.isStored()) {
       link.send(new ReportMessage.Ack(0));
       return;
     }
-    if (registered && synced.partitions() != partitions) {
-      env.halt("this node has left an empty cluster for one with other partitions; start it again");
-      return;
-    }
-    partitions = synced.partitions();
-    heard.raise(synced.toVersion());
-    boolean gapless = synced.whole() || (registered && synced.fromVersion() <= receivedVersion);
-    if (registered || synced.whole()) {
-      // A deposed leader's delta may come late, and must not bring back an old address or schema.
-      boolean current = synced.toVersion() >= receivedVersion;
-      Era told = new Era(link.epoch(), synced.leap());
-      // A node that changes eras takes all at once, or it would pass on old ones as of the new.
-      boolean inEra = told.equals(era);
-      if (!inEra) {
-        takeConfigs();
-      }
-      era = told.isAfter(era) ? told : era;
-      for (NodeAddress peer : synced.addresses()) {
-        if (current || !addresses.containsKey(peer.node())) {
-          addresses.put(peer.node(), peer.address());
-        }
-      }
-      if (!registered || (current && synced.schema().length > 0)) {
-        node.onSchema(synced.schema());
-      }
-      if (gapless) {
-        receivedVersion = Math.max(receivedVersion, synced.toVersion());
-        deliverer = link;
-      }
-      if (!registered) {
-        syncedVersion = receivedVersion;
-        node.onRegistered(syncedVersion, synced.partitions(), synced.provenBoots(), configs);
-      } else if (!configs.isEmpty()) {
-        node.onConfigs(configs);
-      }
-      if (!inEra) {
-        node.takeConfigs();
-      }
-      syncedVersion = node.hasTakenConfigs() ? receivedVersion : syncedVersion;
-    }
-    link.send(
-        gapless
-            ? new ReportMessage.Ack(syncedVersion)
-            : new ReportMessage.Resync(syncedVersion, node.heldPartitions()));
+    feed.onDelta(link, synced, configs);
     if (!registered || !configs.isEmpty()) {
       reporter.reportChange(SETTLE_NANOS + (registered ? group.lullNanos() : 0));
     }
@@ -501,7 +347,7 @@ public final class ManagerSession implements Managers {
         group.onNotLeader(link);
       }
       if (!mayOvertakeConfigs(message)) {
-        takeConfigs();
+        feed.takeAll();
       }
       if (recollection.takes(link, message)) {
         return;
@@ -523,20 +369,20 @@ public final class ManagerSession implements Managers {
         delta = List.of();
         onSynced(link, synced, configs);
       } else if (message instanceof ReportMessage.Probe) {
-        link.send(new ReportMessage.Ack(syncedVersion));
+        link.send(new ReportMessage.Ack(feed.syncedVersion()));
       } else if (message instanceof ReportMessage.Summons) {
         link.ask(ping());
       } else if (message instanceof ReportMessage.ForPeer forPeer) {
         node.onWordFor(forPeer);
       } else if (message instanceof ReportMessage.Invite invite) {
-        onInvite(link, invite);
+        registration.onInvite(link, invite);
       } else if (message instanceof ReportMessage.NotLeader follower) {
         group.learn(follower.managers());
         if (group.onNotLeader(link)) {
           reporter.reportWithin(0);
         }
       } else if (message instanceof ReportMessage.Confirmed confirmed) {
-        confirmations.onConfirmed(confirmed, syncedVersion);
+        confirmations.onConfirmed(confirmed, feed.syncedVersion());
       } else if (message instanceof ReportMessage.Expendable expendable) {
         deletions.onAnswer(expendable);
       } else if (message instanceof ReportMessage.Noted) {
@@ -546,8 +392,7 @@ public final class ManagerSession implements Managers {
       } else if (message instanceof ReportMessage.Waited waited) {
         node.onWaited(waited.partition(), waited.term(), waited.nanos());
       } else if (message instanceof ReportMessage.MayStop mayStop) {
-        failedPeers = mayStop.failedPeers();
-        releaseLeavers();
+        leave.onGranted(mayStop);
       } else if (message instanceof ReportMessage.Resume resume) {
         node.onResume(resume.partition());
       } else if (message instanceof ReportMessage.Inspect inspect) {
@@ -592,7 +437,7 @@ public final class ManagerSession implements Managers {
 
     @Override
     public boolean isRegistered() {
-      return syncedVersion != 0;
+      return feed.isRegistered();
     }
 
     @Override

@@ -1,0 +1,85 @@
+package dev.understudy.node.session;
+
+import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
+import dev.understudy.log.NodeLog;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Era;
+import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.StoredConfig;
+import dev.understudy.protocol.Suspicion;
+import dev.understudy.protocol.operations.Span;
+import dev.understudy.protocol.operations.Spans;
+import dev.understudy.protocol.report.RebuildMessage;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.NodeState;
+import dev.understudy.state.machine.Position;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Has a node that is to stop wait until its roles are handed over, or cannot be. */
+final class Leave {
+  private static final long LEAVE_PATIENCE_NANOS = 10_000_000_000L;
+  private static final long LEADERLESS_NANOS = 3_000_000_000L;
+
+  private final Environment env;
+  private final ManagerGroup group;
+  private final Reporter reporter;
+  private final ConfigFeed feed;
+  private final List<Runnable> leavers = new ArrayList<>();
+  private List<Integer> failedPeers = List.of();
+
+  Leave(Environment env, ManagerGroup group, Reporter reporter, ConfigFeed feed) {
+    this.env = env;
+    this.group = group;
+    this.reporter = reporter;
+    this.feed = feed;
+  }
+
+  void ask(Runnable mayStop) {
+    leavers.add(mayStop);
+    reporter.leave();
+    long now = env.nanos();
+    env.schedule(0, () -> awaitHandover(now, now));
+  }
+
+  void onGranted(ReportMessage.MayStop word) {
+    failedPeers = word.failedPeers();
+    releaseLeavers();
+  }
+
+  boolean hasFailed(int peer) {
+    return failedPeers.contains(peer);
+  }
+
+  /** Without a leader nothing can be handed over, as when every process is stopped at once. */
+  private void awaitHandover(long askedNanos, long lastLedNanos) {
+    long now = env.nanos();
+    long ledNanos = group.hasLeader() ? now : lastLedNanos;
+    if (!feed.isRegistered() || leavers.isEmpty()) {
+      releaseLeavers();
+    } else if (now - askedNanos >= LEAVE_PATIENCE_NANOS || now - ledNanos >= LEADERLESS_NANOS) {
+      env.log(Environment.Level.WARN, "stopping although some roles were not handed over");
+      releaseLeavers();
+    } else {
+      env.schedule(LEAVE_PATIENCE_NANOS / 100, () -> awaitHandover(askedNanos, ledNanos));
+    }
+  }
+
+  private void releaseLeavers() {
+    List<Runnable> released = List.copyOf(leavers);
+    leavers.clear();
+    released.forEach(Runnable::run);
+  }
+
+}
