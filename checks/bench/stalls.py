@@ -39,7 +39,8 @@ def thread_times(pid):
 class Window:
     """Takes `WINDOW_S` to make, from the moment of a fault."""
 
-    def __init__(self, cluster, load_pid, victim):
+    def __init__(self, cluster, load_pid, victim, health):
+        self.health = health
         self.start_ms = time.time() * 1000
         processes = json.loads((cluster / "cluster.json").read_text())["processes"]
         self.pids = {each["name"]: each["pid"] for each in processes if each["name"] != victim}

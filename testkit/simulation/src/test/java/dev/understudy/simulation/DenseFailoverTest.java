@@ -14,6 +14,9 @@ import dev.understudy.node.link.PeerMessage.Alignment;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event.Kind;
+import dev.understudy.workload.report.Report;
+import dev.understudy.workload.scenario.Scenario;
+import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -59,6 +62,26 @@ class DenseFailoverTest {
       long serving = story.count(became(Activity.SERVING)) - before;
       assertTrue(serving < 1500 / 2, serving + " of 1,500 were taken over first");
     }
+  }
+
+  /** Configurations come after 290 and 530 ms. Taken as they came, calls waited 438 and 787. */
+  @ParameterizedTest
+  @CsvSource({"power_loss, 390", "stall_disk, 700"})
+  void busySurvivorsAnswerTheOldestCallsFirst(String fault, int mostMillis) {
+    String scenario =
+        """
+        fleet = { nodes = 3, racks = 3, partitions = 7200 }
+        workload = { users = 100_000, zipf = 0.8, clients = 4, rate = 60_000, preload = 0, warmup = "300ms", duration = "800ms" }
+        settings = { cpu_role = "8us" }
+        fault = [{ at = "0s", do = "%s", target = "node:2" }]
+        expect = { longest_write_wait_ms = %d }
+        """
+            .formatted(fault, mostMillis);
+
+    Report report = new Simulation(Scenario.parse(scenario), Subject.inbox(), 1).run().report();
+
+    assertEquals(List.of(), report.violations());
+    assertTrue(report.ok(), report.toJson());
   }
 
   @ParameterizedTest

@@ -40,7 +40,7 @@ final class Arrears {
   /** When the last write was made, by its id. Clients send in order, so a read is about as old. */
   private long madeNanos;
 
-  private int turnCalls;
+  private int turnCalls = FIRST_TURN_CALLS;
   private boolean isDue;
 
   /** A call, or without one the partition's configuration. */
@@ -68,20 +68,30 @@ final class Arrears {
     return items.isEmpty();
   }
 
+  /** A failure's configurations have come. */
+  void begin() {
+    if (!isDue) {
+      turnCalls = FIRST_TURN_CALLS;
+      madeNanos = node.parts.clock().turnNanos();
+    }
+  }
+
   /** Has the partition's configuration taken in the turn of a call that was made at that time. */
   void addConfig(int partition, long sinceNanos) {
-    madeNanos = node.parts.clock().turnNanos();
-    items.add(new Item(sinceNanos, serial++, partition, null, null));
+    add(new Item(sinceNanos, serial++, partition, null, null));
+  }
+
+  private void add(Item item) {
+    items.add(item);
     if (!isDue) {
       isDue = true;
-      turnCalls = FIRST_TURN_CALLS;
       env.atEndOfTurn(workOff);
     }
   }
 
-  /** Keeps a call for its turn, unless nothing is ahead of it or it belongs elsewhere. */
+  /** Keeps a call for its turn, unless it can begin at once or belongs elsewhere. */
   boolean keeps(Caller caller, Request request) {
-    if (items.isEmpty()) {
+    if (items.isEmpty() && !node.pushedConfigs.hasTakeover(request.partition())) {
       return false;
     }
     Config config = node.configOf(request.partition());
@@ -93,7 +103,7 @@ final class Arrears {
       long ageMillis = Math.min(OLDEST_MILLIS, clock.wallMillis() - sent.write().issuedMillis());
       madeNanos = clock.turnNanos() - Math.max(0, ageMillis) * 1_000_000;
     }
-    items.add(new Item(madeNanos, serial++, request.partition(), caller, request));
+    add(new Item(madeNanos, serial++, request.partition(), caller, request));
     bytes += weightOf(request);
     while (bytes > MOST_BYTES) {
       doOldest();

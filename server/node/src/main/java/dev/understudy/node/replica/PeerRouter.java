@@ -30,8 +30,9 @@ final class PeerRouter implements Links.Listener {
         node.assignments.onRelayed(news);
       }
       return;
-    } else if (message instanceof PeerMessage.Resigned) {
-      node.pushedConfigs.take(message.partition());
+    } else if (message instanceof PeerMessage.Resigned resigned) {
+      node.pushedConfigs.onResigned(resigned.partition(), resigned.term());
+      return;
     }
     Replica replica = node.assignments.replica(message.partition());
     if (replica == null) {
@@ -43,8 +44,6 @@ final class PeerRouter implements Links.Listener {
       backup.onMessage(message);
     } else if (primary != null && message instanceof PeerMessage.ToPrimary answer) {
       primary.onMessage(link, answer);
-    } else if (primary != null && message instanceof PeerMessage.Resigned resigned) {
-      primary.onResigned(resigned.term());
     }
   }
 

@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.Config;
 import java.util.List;
 import java.util.function.IntConsumer;
+import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayQueue;
 import org.jspecify.annotations.Nullable;
@@ -19,7 +20,7 @@ final class PushedConfigs {
   private static final int AT_ONCE = 128;
 
   /** Time for the calls that a failure has held up. */
-  private static final long LULL_NANOS = 300_000_000L;
+  private static final long LULL_NANOS = 150_000_000L;
 
   /** With the step below, about a tenth of the loop's time even in cold code. */
   private static final int LEISURELY_SLICE = 32;
@@ -32,8 +33,12 @@ final class PushedConfigs {
   private final IntConsumer onRouteChanged;
   private final Int2ObjectHashMap<Config> pending = new Int2ObjectHashMap<>();
 
-  /** It may still list partitions whose configurations have been taken out of turn. */
-  private final IntArrayQueue leisurely = new IntArrayQueue();
+  /** The terms that have resigned in favour of takeovers which have yet to begin. */
+  private final Long2LongHashMap resignedTerms = new Long2LongHashMap(-1);
+
+  // These may still list partitions whose configurations have been taken out of turn.
+  private final IntArrayQueue takeovers = new IntArrayQueue();
+  private final IntArrayQueue others = new IntArrayQueue();
 
   private final Runnable takeAtLeisure = this::takeAtLeisure;
 
@@ -64,6 +69,9 @@ final class PushedConfigs {
     boolean queues =
         configs.size() > AT_ONCE
             || (configs.size() > 1 && env.rarely("a delta is taken in pieces"));
+    if (queues) {
+      node.arrears.begin();
+    }
     for (Config config : configs) {
       Config known = latest(config.partition());
       if (config.version() <= (known == null ? registeredVersion : known.version())) {
@@ -72,19 +80,37 @@ final class PushedConfigs {
       } else if (queues) {
         queue(config, known);
       } else {
-        pending.remove(config.partition());
-        node.assignments.onPushed(config, 0);
+        pending.put(config.partition(), config);
+        take(config.partition());
       }
     }
   }
 
   /** Whether a peer's news would only have this node begin a term before its turn. */
   boolean hasTakeoverFor(Config news) {
-    Config waiting = pending.get(news.partition());
-    return waiting != null
-        && waiting.version() >= news.version()
-        && appointsThisNode(waiting)
-        && primaryOf(news.partition()) == null;
+    return hasTakeover(news.partition()) && pending.get(news.partition()).version() >= news.version();
+  }
+
+  boolean hasTakeover(int partition) {
+    Config waiting = pending.isEmpty() ? null : pending.get(partition);
+    return waiting != null && appointsThisNode(waiting) && primaryOf(partition) == null;
+  }
+
+  /** Passes on an earlier primary's resignation, or keeps it with the takeover that it concerns. */
+  void onResigned(int partition, long term) {
+    if (hasTakeover(partition)) {
+      resignedTerms.put(partition, Math.max(term, resignedTerms.get(partition)));
+    } else {
+      take(partition);
+      tellOfResignation(partition, term);
+    }
+  }
+
+  private void tellOfResignation(int partition, long term) {
+    Primary primary = primaryOf(partition);
+    if (primary != null) {
+      primary.onResigned(term);
+    }
   }
 
   /** The latest configuration known here, taken or not. */
@@ -98,17 +124,18 @@ final class PushedConfigs {
     int partition = config.partition();
     pending.put(partition, config);
     Primary primary = primaryOf(partition);
+    boolean takesOver = primary == null && appointsThisNode(config);
     if (primary == null
-        ? appointsThisNode(config)
+        ? takesOver && known == null
         : primary.term != config.term() || primary.isAwaited()) {
       long oldestNanos = primary == null ? 0 : primary.writes.oldestNanos();
       node.arrears.addConfig(
           partition, oldestNanos == 0 ? node.parts.clock().turnNanos() : oldestNanos);
     } else {
-      if (leisurely.isEmpty()) {
+      if (isLeisureDone()) {
         env.schedule(LULL_NANOS, takeAtLeisure);
       }
-      leisurely.addInt(partition);
+      (takesOver ? takeovers : others).addInt(partition);
     }
     if (known != null && config.term() != known.term()) {
       onRouteChanged.accept(partition);
@@ -137,6 +164,9 @@ final class PushedConfigs {
     } else if (config != null) {
       node.assignments.onPushed(config, peersVersion);
     }
+    if (config != null && resignedTerms.containsKey(partition)) {
+      tellOfResignation(partition, resignedTerms.remove(partition));
+    }
     return config != null;
   }
 
@@ -144,15 +174,20 @@ final class PushedConfigs {
     pending.keySet().stream().sorted().toList().forEach(this::take);
   }
 
+  /** Timers and watches wait for the takeovers, so those go first. */
   private void takeAtLeisure() {
     int most = node.arrears.isEmpty() ? LEISURELY_SLICE : 0;
-    for (int taken = 0; taken < most && !leisurely.isEmpty(); ) {
-      taken += take(leisurely.pollInt()) ? 1 : 0;
+    for (int taken = 0; taken < most && !isLeisureDone(); ) {
+      taken += take((takeovers.isEmpty() ? others : takeovers).pollInt()) ? 1 : 0;
     }
-    if (!leisurely.isEmpty()) {
+    if (!isLeisureDone()) {
       env.schedule(LEISURELY_STEP_NANOS, takeAtLeisure);
     }
     announceIfEmpty();
+  }
+
+  private boolean isLeisureDone() {
+    return takeovers.isEmpty() && others.isEmpty();
   }
 
   void announceIfEmpty() {
