@@ -88,7 +88,7 @@ final class Backup implements Role {
     }
     replica.node.divergences.onDiverged(replica.partition, false);
     if (align.how() == PeerMessage.Alignment.RESET) {
-      if (!replica.resetTo(align.index(), align.term())) {
+      if (!replica.history.resetTo(align.index(), align.term())) {
         replica.stopFollowing();
         return;
       }
@@ -97,11 +97,11 @@ final class Backup implements Role {
       replica.stopFollowing();
       return;
     } else {
-      replica.continueAfter(align.index());
+      replica.history.continueAfter(align.index());
     }
     stage = Stage.ALIGNED;
     wholeAtIndex = align.primaryLastIndex();
-    replica.ensureState();
+    replica.history.ensureState();
     acknowledge();
   }
 

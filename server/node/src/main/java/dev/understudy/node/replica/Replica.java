@@ -31,6 +31,10 @@ final class Replica extends Warmable {
   final PartitionLog log;
   final PartitionState state;
   final Applier applier;
+  final History history;
+
+  /** Whether the history waits for a full copy. It is kept here to spare each commit a visit. */
+  boolean isCopying;
 
   /** Whether the emulator has made it give a term up. */
   boolean hasYielded;
@@ -50,21 +54,10 @@ final class Replica extends Warmable {
   private boolean owesGraceOfEarlierBoot = true;
   private boolean retaining;
 
-  private Copy copy = Copy.NONE;
   private boolean damageUnheard;
   private boolean removed;
   private boolean member;
   private boolean complete;
-
-  /** How far a full copy of the state has come. */
-  private enum Copy {
-    NONE,
-    ON_ITS_WAY,
-    /**
-     * It is here, but ahead of the commit point, so the log cannot yet show whose history it is.
-     */
-    UNMATCHED
-  }
 
   Replica(Replicas node, Config config) {
     this.node = node;
@@ -72,6 +65,7 @@ final class Replica extends Warmable {
     this.config = config;
     log = node.parts.log().partition(partition);
     state = node.parts.state().partition(partition);
+    history = new History(this);
     applier = new Applier(this);
     commitIndex = Math.max(log.baseIndex(), state.exists() ? state.appliedIndex() : 0);
   }
@@ -176,16 +170,7 @@ final class Replica extends Warmable {
       reportDamage();
     }
     if (newTerm && config.primary().equals(node.self)) {
-      if (!member && (state.appliedIndex() > log.lastIndex() || copyReplacesTail())) {
-        // Its copy has outrun a log that was no longer fed. The members' logs may go on from it.
-        state.recover();
-      }
-      if (state.exists() && state.appliedIndex() <= log.lastIndex()) {
-        // A copy may have outrun the news of commits, which nobody is left to send.
-        commitIndex = Math.max(commitIndex, state.appliedIndex());
-        matchCopy();
-      }
-      finishErasing();
+      history.prepareToLead();
       become(new Primary(this, member ? followedTerm : 0));
       followedTerm = 0;
     }
@@ -201,15 +186,6 @@ final class Replica extends Warmable {
   /** If not, it only waits for leave to delete its copy. */
   private boolean isNamed() {
     return config.names(node.self.node());
-  }
-
-  /** Whether a copy ends in a later term than the log has there, which then never committed. */
-  private boolean copyReplacesTail() {
-    Position end = copy == Copy.UNMATCHED && !state.isInLog() ? state.recoverableEnd() : null;
-    return end != null
-        && end.index() > log.baseIndex()
-        && end.index() <= log.lastIndex()
-        && end.term() > log.termAt(end.index());
   }
 
   /** What this node's answer to a fence is worth. */
@@ -352,7 +328,9 @@ final class Replica extends Warmable {
       Invariant.COMMIT_WITHIN_LOG.require(index <= log.lastIndex(), config);
       commitIndex = index;
       log.committed(index);
-      matchCopy();
+      if (isCopying) {
+        history.matchCopy();
+      }
       // A primary that commits in its own term has outwaited all those before it.
       // The base can be ahead of the commit point known here, after a copy that outran the log.
       if (owesGraceOfEarlierBoot
@@ -364,7 +342,12 @@ final class Replica extends Warmable {
     }
   }
 
-  private void applyCommitted() {
+  /** The log and the state go on from that committed position. */
+  void restartAt(long index) {
+    commitIndex = index;
+  }
+
+  void applyCommitted() {
     Primary primary = primary();
     applier.run();
     long applied = state.exists() ? Math.min(state.appliedIndex(), commitIndex) : commitIndex;
@@ -373,44 +356,6 @@ final class Replica extends Warmable {
     if (primary != null && state.exists()) {
       primary.writes.onApplied(applied);
     }
-  }
-
-  /**
-   * Goes on from a committed position that the log does not reach. The writes that were saved here
-   * stay until a copy has brought them anew (P1), unless an operator has given up their history.
-   *
-   * @return false if nothing was done, because the log must be synced first
-   */
-  boolean resetTo(long index, long term) {
-    boolean outranLog = state.appliedIndex() > log.lastIndex();
-    if (log.lastIndex() == 0 || predatesRecovery()) {
-      discardState();
-      finishErasing();
-      log.reset(index, term);
-    } else if (!state.exists() || (outranLog && state.appliedIndex() >= index)) {
-      log.reset(index, term);
-    } else if (log.durableIndex() == log.lastIndex()) {
-      node.parts.env().reached("a replica shelves its state");
-      state.shelve(index, term);
-    } else {
-      return false;
-    }
-    copy = Copy.NONE;
-    commitIndex = index;
-
-    return true;
-  }
-
-  /**
-   * Goes on from a position that this log shares with the primary's. A copy that is ahead of it, or
-   * on its way, may belong to a history that an operator has given up.
-   */
-  void continueAfter(long index) {
-    if (predatesRecovery() && (!state.exists() || state.appliedIndex() > index)) {
-      discardState();
-    }
-    finishErasing();
-    truncateAfter(index);
   }
 
   void truncateAfter(long index) {
@@ -427,76 +372,6 @@ final class Replica extends Warmable {
       log.setDamaged(false);
     }
     commit(keptIndex());
-  }
-
-  private boolean predatesRecovery() {
-    return config.forcedAt() > log.termAt(log.lastIndex());
-  }
-
-  private void discardState() {
-    state.discard();
-    copy = Copy.NONE;
-  }
-
-  /**
-   * Comes before a log goes on into a recovered history. A crash could bring back a state of the
-   * other one, however long ago it was erased, and the log would be reset to fit that.
-   */
-  private void finishErasing() {
-    if (predatesRecovery() && node.heldHistories.mayHoldAnEarlierOne(config)) {
-      state.finishErasing(() -> {});
-    }
-  }
-
-  /** Fetches the state from another replica, unless it is here or on its way. */
-  void ensureState() {
-    if (!state.exists() && log.baseIndex() == 0) {
-      // The log is the whole history, and the only other copy may be gone before it has been sent.
-      state.startEmpty();
-      copy = Copy.NONE;
-      applyCommitted();
-    } else if (!state.exists() && copy != Copy.ON_ITS_WAY) {
-      copy = Copy.ON_ITS_WAY;
-      state.copy(log.baseIndex(), this::copySources, config.completeMembers() < 2);
-    }
-  }
-
-  /** A copy counts only once the committed log has its last entry, by index and term (rule 5). */
-  private void matchCopy() {
-    if (copy == Copy.UNMATCHED && state.appliedIndex() <= commitIndex) {
-      copy = Copy.NONE;
-      if (state.exists() && !state.isInLog()) {
-        node.alarm(partition, "was sent a copy of another history, and fetches it again");
-        discardState();
-        ensureState();
-      }
-    }
-  }
-
-  /** The source that the managers chose, then the backups, the busy primary, and any formers. */
-  private List<Address> copySources() {
-    Set<Integer> sources = new LinkedHashSet<>();
-    for (Config.Learner learner : config.learners()) {
-      if (learner.node() == node.self.node() && config.isComplete(learner.source())) {
-        sources.add(learner.source());
-      }
-    }
-    config.members().stream()
-        .filter(
-            member -> member.node() != config.primary().node() && config.isComplete(member.node()))
-        .forEach(member -> sources.add(member.node()));
-    // A primary that is no member may yet turn out to hold a history that was given up.
-    if (config.isComplete(config.primary().node())) {
-      sources.add(config.primary().node());
-    }
-    // Only a term that began on doubted logs can have left a former with another history.
-    if (member && config.evidence().openings().doubted().isEmpty()) {
-      config.formers().stream()
-          .filter(former -> !former.isLost() && !config.filling().contains(former.node()))
-          .forEach(former -> sources.add(former.node()));
-    }
-    sources.remove(node.self.node());
-    return node.addressesOf(sources).stream().map(NodeAddress::address).toList();
   }
 
   boolean isMember() {
@@ -517,9 +392,8 @@ final class Replica extends Warmable {
     if (removed) {
       return;
     }
-    if (state.exists() && copy == Copy.ON_ITS_WAY) {
-      copy = Copy.UNMATCHED;
-      matchCopy();
+    if (isCopying) {
+      history.onStateReady();
     }
     if (role instanceof Primary primary) {
       primary.serveReads();
@@ -555,7 +429,7 @@ final class Replica extends Warmable {
     if (state.exists() && state.appliedIndex() > log.lastIndex()) {
       state.discard();
     }
-    copy = Copy.NONE;
+    history.forgetCopy();
     commitIndex = Math.min(commitIndex, log.lastIndex());
     endRoles();
     reportDamage();
