@@ -79,10 +79,14 @@ final class Commands {
     if (!isNode(place) && shape.partitions() < PARTITIONS_WORTH_OPTIMIZING) {
       // A failure throws optimized code away, and compiling it again costs more than it saves.
       options.add("-XX:TieredStopAtLevel=1");
+      // A rehearsal calls what runs once for a batch too seldom to have it compiled.
+      options.add("-XX:CompileThresholdScaling=0.1");
     }
     if (heapMb > 0 && !isNode(place)) {
       // With so much room, few failovers meet a collection.
       options.add("-Xmn" + Math.min(MANAGER_YOUNG_MB, heapMb / 2) + "m");
+      // Otherwise the first fifteen collections each copy every configuration.
+      options.add("-XX:MaxTenuringThreshold=1");
     }
     if (heapMb > 0) {
       options.addAll(

@@ -242,9 +242,9 @@ public record Config(
    * partitions mostly do, so what was worked out for one need not be for the next.
    */
   public boolean hasNodesOf(Config other) {
-    return members.equals(other.members)
-        && formers.equals(other.formers)
-        && learners.equals(other.learners);
+    return Objects.equals(members, other.members)
+        && Objects.equals(formers, other.formers)
+        && Objects.equals(learners, other.learners);
   }
 
   /**
@@ -254,11 +254,11 @@ public record Config(
   public boolean isModelOf(Config other) {
     return hasNodesOf(other)
         && other.primary.equals(leader(other.primary.node()))
-        && filling.equals(other.filling)
-        && dismissed.equals(other.dismissed)
-        && evidence.vouchers.equals(other.evidence.vouchers)
+        && Objects.equals(filling, other.filling)
+        && Objects.equals(dismissed, other.dismissed)
+        && Objects.equals(evidence.vouchers, other.evidence.vouchers)
         && Objects.equals(evidence.openings, other.evidence.openings)
-        && evidence.gaps.equals(other.evidence.gaps)
+        && Objects.equals(evidence.gaps, other.evidence.gaps)
         && released == other.released
         && successor == other.successor
         && solo == other.solo

@@ -16,13 +16,13 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event.Kind;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
-import org.junit.jupiter.params.provider.CsvSource;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a failure costs follows the calls that wait, and not the partitions that a node has. */

@@ -6,6 +6,7 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.index.NodeMap;
 import dev.understudy.manager.index.PartitionList;
 import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.state.Change;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.manager.work.Agenda;
@@ -14,7 +15,6 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,30 +51,6 @@ public final class Pusher implements Planner.Replies {
   private boolean drainDue;
   private boolean spreadingLayout;
   private @Nullable Change lastChange;
-
-  /** The nodes that a change concerns, which are the same for a copyset's run of partitions. */
-  private static final class Change {
-    final int[] nodes;
-    private final Config to;
-    private final Config from;
-
-    Change(Config to, Config from) {
-      this.to = to;
-      this.from = from;
-      int[] named = to.nodeIds();
-      for (int node : from.nodeIds()) {
-        if (!to.names(node)) {
-          named = Arrays.copyOf(named, named.length + 1);
-          named[named.length - 1] = node;
-        }
-      }
-      nodes = named;
-    }
-
-    boolean isLike(Config config, Config before) {
-      return config.hasNodesOf(to) && before.hasNodesOf(from);
-    }
-  }
 
   private static final class Outbox {
     long sentVersion;
@@ -211,14 +187,12 @@ public final class Pusher implements Planner.Replies {
     if (before == null) {
       return;
     }
-    if (lastChange == null || !lastChange.isLike(config, before)) {
-      lastChange = new Change(config, before);
-    }
+    lastChange = Change.of(config, before, lastChange);
     // The primary goes first, since writes wait for it.
     if (config.primary().node() != NodeIds.NONE) {
       noteChange(config.primary().node(), config.partition());
     }
-    for (int node : lastChange.nodes) {
+    for (int node : lastChange.nodes()) {
       noteChange(node, config.partition());
     }
   }

@@ -57,6 +57,7 @@ public final class ClusterState {
   private @Nullable ClusterPlan plan;
   private @Nullable Placement placement;
   private @Nullable FirstLayout layout;
+  private @Nullable Change lastChange;
   int placed;
   private byte[] enabledSchema = {};
   private long version;
@@ -306,29 +307,25 @@ public final class ClusterState {
     int partition = config.partition();
     Config before = configs[partition];
     configs[partition] = config;
-    int[] named = config.nodeIds();
-    int[] namedBefore = before == null ? new int[0] : before.nodeIds();
-    for (int node : namedBefore) {
-      entry(node).lesserRoles -= Objects.requireNonNull(before).isComplete(node) ? 0 : 1;
-      if (!contains(named, node)) {
-        entry(node).remove(partition);
-        entry(node).lastChange = version;
+    Change change = Change.of(config, before, lastChange);
+    lastChange = change;
+    for (int i = 0; i < change.nodes().length; i++) {
+      NodeEntry entry = entry(change.nodes()[i]);
+      entry.lastChange = version;
+      entry.lesserRoles += change.lesser[i];
+      if (change.named[i] > 0) {
+        entry.add(partition);
+      } else if (change.named[i] < 0) {
+        entry.remove(partition);
       }
     }
     if (before != null && before.primary().node() != NodeIds.NONE) {
       entry(before.primary().node()).primaries--;
     }
-    for (int node : named) {
-      NodeEntry entry = entry(node);
-      entry.lesserRoles += config.isComplete(node) ? 0 : 1;
-      if (!contains(namedBefore, node)) {
-        entry.add(partition);
-      }
-      entry.lastChange = version;
-      if (node == config.primary().node()) {
-        entry.primaries++;
-        entry.lastAppointment = Math.max(entry.lastAppointment, config.term());
-      }
+    if (config.primary().node() != NodeIds.NONE) {
+      NodeEntry primary = entry(config.primary().node());
+      primary.primaries++;
+      primary.lastAppointment = Math.max(primary.lastAppointment, config.term());
     }
     classify(config);
     if (placement != null) {

@@ -1,28 +1,14 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.env.Address;
-import dev.understudy.env.Warmable;
 import dev.understudy.log.PartitionLog;
-import dev.understudy.node.Timing;
-import dev.understudy.node.link.Link;
-import dev.understudy.node.link.PeerMessage;
-import dev.understudy.node.link.PeerMessage.Configure;
-import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Invariant;
-import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
-import dev.understudy.protocol.NodeIds;
-import dev.understudy.protocol.Standing;
-import dev.understudy.protocol.StoredConfig;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.Position;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Brings a replica's log and state onto the history that its term goes on from. What does not fit
@@ -54,16 +40,16 @@ final class History {
 
   /** Comes before a term begins here. */
   void prepareToLead() {
-      if (!replica.isMember() && (state.appliedIndex() > log.lastIndex() || copyReplacesTail())) {
-        // Its copy has outrun a log that was no longer fed. The members' logs may go on from it.
-        state.recover();
-      }
-      if (state.exists() && state.appliedIndex() <= log.lastIndex()) {
-        // A copy may have outrun the news of commits, which nobody is left to send.
-        replica.restartAt(Math.max(replica.commitIndex(), state.appliedIndex()));
-        matchCopy();
-      }
-      finishErasing();
+    if (!replica.isMember() && (state.appliedIndex() > log.lastIndex() || copyReplacesTail())) {
+      // Its copy has outrun a log that was no longer fed. The members' logs may go on from it.
+      state.recover();
+    }
+    if (state.exists() && state.appliedIndex() <= log.lastIndex()) {
+      // A copy may have outrun the news of commits, which nobody is left to send.
+      replica.restartAt(Math.max(replica.commitIndex(), state.appliedIndex()));
+      matchCopy();
+    }
+    finishErasing();
   }
 
   /** Whether a copy ends in a later term than the log has there, which then never committed. */

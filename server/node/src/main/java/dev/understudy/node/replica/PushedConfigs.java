@@ -4,16 +4,16 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.Config;
 import java.util.List;
 import java.util.function.IntConsumer;
-import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayQueue;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Configurations that the managers have sent and the replicas have yet to take. A failure brings
  * thousands at once. Those that calls wait for join the {@link Arrears}. Any other is taken when a
- * call or a peer turns to its partition, or else at leisure. To the protocol, one that is still here
- * is a message on its way.
+ * call or a peer turns to its partition, or else at leisure. To the protocol, one that is still
+ * here is a message on its way.
  */
 final class PushedConfigs {
   /** So few hold up nothing. */
@@ -88,7 +88,8 @@ final class PushedConfigs {
 
   /** Whether a peer's news would only have this node begin a term before its turn. */
   boolean hasTakeoverFor(Config news) {
-    return hasTakeover(news.partition()) && pending.get(news.partition()).version() >= news.version();
+    return hasTakeover(news.partition())
+        && pending.get(news.partition()).version() >= news.version();
   }
 
   boolean hasTakeover(int partition) {
@@ -151,7 +152,10 @@ final class PushedConfigs {
     return replica == null ? null : replica.primary();
   }
 
-  /** Must come before anything that a caller or a peer has this node do for the partition. Returns whether there was one. */
+  /**
+   * Must come before anything that a caller or a peer has this node do for the partition. Returns
+   * whether there was one.
+   */
   boolean take(int partition) {
     return take(partition, 0);
   }

@@ -1,6 +1,5 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.env.Address;
 import dev.understudy.env.Warmable;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.Timing;
@@ -11,16 +10,13 @@ import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.Position;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

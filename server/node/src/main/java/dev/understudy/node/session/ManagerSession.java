@@ -20,10 +20,7 @@ import dev.understudy.state.NodeState;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Takes each word between a node and the managers to the part that it concerns. */
@@ -82,7 +79,9 @@ public final class ManagerSession implements Managers {
     recollection =
         new Recollection(env, log, identity, node, group, this::ping, this::askToBeInvited);
 
-    registration = new Registration(env, switchboard, log, identity, node, group, feed, managers, this::askToBeInvited);
+    registration =
+        new Registration(
+            env, switchboard, log, identity, node, group, feed, managers, this::askToBeInvited);
     leave = new Leave(env, group, reporter, feed);
     confirmations = new Confirmations(env, group);
     surveyor = new Surveyor(env, switchboard);

@@ -3,29 +3,9 @@ package dev.understudy.node.session;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
-import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Era;
-import dev.understudy.protocol.NodeAddress;
-import dev.understudy.protocol.NodeIds;
-import dev.understudy.protocol.Proposal;
-import dev.understudy.protocol.Rack;
-import dev.understudy.protocol.StoredConfig;
-import dev.understudy.protocol.Suspicion;
-import dev.understudy.protocol.operations.Span;
-import dev.understudy.protocol.operations.Spans;
-import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.state.NodeState;
-import dev.understudy.state.machine.Position;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** Answers the managers' invitations, until they have admitted this boot to their cluster. */
 final class Registration {
@@ -41,7 +21,16 @@ final class Registration {
   private final FirstJoin firstJoin;
   private final Runnable askToBeInvited;
 
-  Registration(Environment env, Switchboard switchboard, NodeLog log, Identity identity, Managers.Listener node, ManagerGroup group, ConfigFeed feed, List<Address> managers, Runnable askToBeInvited) {
+  Registration(
+      Environment env,
+      Switchboard switchboard,
+      NodeLog log,
+      Identity identity,
+      Managers.Listener node,
+      ManagerGroup group,
+      ConfigFeed feed,
+      List<Address> managers,
+      Runnable askToBeInvited) {
     this.env = env;
     this.switchboard = switchboard;
     this.log = log;
@@ -110,5 +99,4 @@ final class Registration {
     }
     link.dial();
   }
-
 }
