@@ -51,7 +51,7 @@ public final class Change {
   }
 
   private static boolean hasRolesOf(@Nullable Config config, @Nullable Config other) {
-    return config == null || other == null
+    return (config == null || other == null)
         ? config == null && other == null
         : config.hasNodesOf(other) && config.filling().equals(other.filling());
   }
