@@ -285,8 +285,8 @@ public final class Client {
     if (successor == null) {
       successor = new Contact(Address.parseAll(address), 0);
       successor.directory.wantOverview();
-// Every cluster has that page, and calls wait for each round trip.
-successor.directory.wantPage(0);
+      // Every cluster has that page, and calls wait for each round trip.
+      successor.directory.wantPage(0);
     }
   }
 

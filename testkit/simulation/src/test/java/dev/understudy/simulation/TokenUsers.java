@@ -249,7 +249,9 @@ final class TokenUsers {
       failures += added.size() - due.size();
     }
     assertEquals(
-        failures, regions.standby.status().laterCalls().failed(), "seed " + regions.world.seed());
+        failures,
+        regions.standby.steadyStatus().laterCalls().failed(),
+        "seed " + regions.world.seed());
   }
 
   private void same(List<Long> expected, List<Long> found, String what, User user) {

@@ -108,6 +108,19 @@ final class TwoRegions implements Monitor, AutoCloseable {
       }
     }
 
+    /** Sums over partitions leave out those that are changing their primary. */
+    OperatorMessage.Status steadyStatus() {
+      for (int tries = 0; tries < 20; tries++) {
+        long before = status().reconfigurations();
+        run(ofSeconds(3));
+        OperatorMessage.Status status = status();
+        if (status.reconfigurations() == before) {
+          return status;
+        }
+      }
+      throw new AssertionError("seed " + world.seed() + ": the partitions keep changing");
+    }
+
     Canvass canvass(Environment env) {
       return new Canvass(env, address, partitions, PATIENCE);
     }

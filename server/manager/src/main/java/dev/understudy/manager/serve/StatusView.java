@@ -433,6 +433,11 @@ public final class StatusView {
     int restoring = restoring();
     Standby standby = standby();
     warnings.addAll(standby.warnings());
+    if (standby.following() > 0 && restoring < state.plan().partitions()) {
+      warnings.add(
+          "the standby's lag leaves out %d partitions that are not following now"
+              .formatted(state.plan().partitions() - restoring));
+    }
     if (restoring > 0 && standby.following() + standby.sealed() == 0) {
       warnings.add(
           restoring
