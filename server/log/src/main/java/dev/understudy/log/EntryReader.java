@@ -2,18 +2,17 @@ package dev.understudy.log;
 
 import static dev.understudy.log.PartitionLog.NO_PLACE;
 
-import dev.understudy.env.Disk;
-import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
-import dev.understudy.protocol.wire.MalformedException;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +27,8 @@ final class EntryReader {
   /** A sparse partition gets this many sections even if they lie beyond the window. */
   private static final int LEAST_SECTIONS = 8;
 
-  /** Reading over a gap of this size costs less than another read. */
-  private static final int GAP_BYTES = 32 << 10;
-
-  private static final int MAX_READ_BYTES = 1 << 20;
+  /** An answer takes the loop as long as this many bytes more would. */
+  private static final int ANSWER_WEIGHT_BYTES = 1 << 10;
 
   /** Rounds start at the oldest data, which gathers readers; this often, at the oldest request. */
   private static final int FAIR_ROUND = 3;
@@ -48,59 +45,42 @@ final class EntryReader {
   private boolean busy;
   private int rounds;
   private int failures;
-  private int openReads;
-  private @Nullable IOException failure;
+  private boolean reading;
+  private @Nullable Gather gather;
 
   /** Its address is where its first entry lay when it was queued. */
   private record Request(
       Partition partition,
       long fromIndex,
       int maxBytes,
-      long endAddress,
+      @Nullable Stretch stretch,
       Consumer<List<Entries>> then,
       long address) {
     Request located() {
       return new Request(
-          partition, fromIndex, maxBytes, endAddress, then, partition.placeOf(fromIndex));
+          partition, fromIndex, maxBytes, stretch, then, partition.placeOf(fromIndex));
     }
   }
 
-  /** The part of one section that a request wants. */
-  private static final class Piece {
-    final int partition;
-    final long first;
-    final long last;
-    final long address;
-    final int length;
-
-    /** Null until read, and if damaged. */
-    @Nullable Entries entries;
-
-    Piece(Partition owner, int slot, long fromIndex) {
-      SectionIndex index = owner.sections();
-      partition = owner.number;
-      first = Math.max(fromIndex, index.firstIndex(slot));
-      last = index.lastIndex(slot);
-      address = index.address(slot);
-      length = index.length(slot);
-    }
-  }
-
-  private record Job(Request request, int cuts, List<Piece> pieces) {}
+  private record Job(Request request, int cuts, Excerpt excerpt) {}
 
   EntryReader(SharedLog log) {
     this.log = log;
   }
 
   void read(
-      Partition partition, long fromIndex, int maxBytes, long end, Consumer<List<Entries>> then) {
+      Partition partition,
+      long fromIndex,
+      int maxBytes,
+      @Nullable Stretch stretch,
+      Consumer<List<Entries>> then) {
     int limit = log.env.rarely("log: a short read") ? 1 : Math.max(1, maxBytes);
-    enqueue(new Request(partition, fromIndex, limit, end, then, partition.placeOf(fromIndex)));
+    enqueue(new Request(partition, fromIndex, limit, stretch, then, partition.placeOf(fromIndex)));
   }
 
   /** Runs a task once the reads that have begun are over, so that it may reuse their files. */
   void afterOpenReads(Runnable task) {
-    if (openReads == 0) {
+    if (!reading) {
       task.run();
     } else {
       afterReads.add(task);
@@ -158,113 +138,46 @@ final class EntryReader {
       }
     }
     busy = !jobs.isEmpty();
-    fetch(jobs);
+    if (busy) {
+      reading = true;
+      ArrayDeque<Job> unanswered = new ArrayDeque<>(jobs);
+      gather =
+          new Gather(
+              log, jobs.stream().map(Job::excerpt).toList(), failed -> onRead(unanswered, failed));
+      gather.start();
+    }
   }
 
   private static boolean sharesARound(Request request, Request first) {
-    return request.endAddress == NO_PLACE
+    return request.stretch == null
         ? request.address >= first.address && request.address < first.address + WINDOW_BYTES
-        : request.endAddress == first.endAddress;
+        : request.stretch.equals(first.stretch);
   }
 
   private static Job plan(Request request, long windowEnd) {
     Partition partition = request.partition;
     SectionIndex index = partition.sections();
     long cachedFrom = partition.firstCachedIndex();
-    List<Piece> pieces = new ArrayList<>();
+    long end = request.stretch == null ? windowEnd : request.stretch.endPlace();
+    int least = request.stretch == null ? LEAST_SECTIONS : 1;
     long bytes = 0;
-    int slot = index.slotOf(request.fromIndex);
+    int first = index.slotOf(request.fromIndex);
+    int slot = first;
     do {
-      pieces.add(new Piece(partition, slot, request.fromIndex));
       bytes += index.length(slot++);
     } while (slot < index.size()
         && index.firstIndex(slot) < cachedFrom
         && bytes < request.maxBytes
-        && (request.endAddress == NO_PLACE
-            ? index.address(slot) < windowEnd || pieces.size() < LEAST_SECTIONS
-            : index.address(slot) < request.endAddress));
-    return new Job(request, partition.cuts, pieces);
+        && (index.address(slot) < end || slot - first < least));
+    return new Job(
+        request, partition.cuts, new Excerpt(partition, first, slot - first, request.fromIndex));
   }
 
-  private void fetch(List<Job> jobs) {
-    List<Piece> pieces = new ArrayList<>();
-    jobs.forEach(job -> pieces.addAll(job.pieces));
-    pieces.sort(Comparator.comparingLong(piece -> piece.address));
-    for (int next = 0; next < pieces.size(); ) {
-      Segment segment = log.segments.containing(pieces.get(next).address);
-      DiskFile file = log.env.disk().open(segment.name(), Disk.Lane.READ);
-      while (next < pieces.size() && pieces.get(next).address < segment.end()) {
-        List<Piece> span = pieces.subList(next, endOfSpan(pieces, next, segment));
-        readSpan(file, segment, span, jobs);
-        next += span.size();
-      }
-      file.close();
-    }
-  }
-
-  private static int endOfSpan(List<Piece> pieces, int from, Segment segment) {
-    long limit = Math.min(segment.end(), pieces.get(from).address + MAX_READ_BYTES);
-    int end = from + 1;
-    while (end < pieces.size()) {
-      Piece before = pieces.get(end - 1);
-      long address = pieces.get(end).address;
-      if (address >= limit || address > before.address + before.length + GAP_BYTES) {
-        break;
-      }
-      end++;
-    }
-    return end;
-  }
-
-  private void readSpan(DiskFile file, Segment segment, List<Piece> span, List<Job> jobs) {
-    long start = span.get(0).address;
-    Piece last = span.get(span.size() - 1);
-    openReads++;
-    file.read(
-        start - segment.start,
-        (int) (last.address + last.length - start),
-        bytes -> {
-          for (Piece piece : span) {
-            piece.entries = decode(piece, bytes, (int) (piece.address - start));
-            if (piece.entries == null) {
-              long from = piece.address - segment.start;
-              log.onUnreadable(new Damage(segment.number, from, from + piece.length, false));
-            }
-          }
-          onSpanDone(jobs);
-        },
-        failed -> {
-          failure = failed;
-          onSpanDone(jobs);
-        });
-  }
-
-  private static @Nullable Entries decode(Piece piece, byte[] bytes, int offset) {
-    if (offset + piece.length > bytes.length) {
-      return null;
-    }
-    try {
-      Section section = Section.parse(new Decoder(bytes, offset, piece.length));
-      if ((section.partition() | Partition.SHELF) != (piece.partition | Partition.SHELF)
-          || section.firstIndex() > piece.first
-          || section.lastIndex() < piece.last) {
-        return null;
-      }
-      return section.run(bytes).from(piece.first).through(piece.last);
-    } catch (MalformedException damaged) {
-      return null;
-    }
-  }
-
-  private void onSpanDone(List<Job> jobs) {
-    if (--openReads > 0) {
-      return;
-    }
+  private void onRead(ArrayDeque<Job> jobs, @Nullable IOException failed) {
+    reading = false;
     List<Runnable> due = afterReads;
     afterReads = new ArrayList<>();
     due.forEach(Runnable::run);
-    IOException failed = failure;
-    failure = null;
     if (failed != null && ++failures < MAX_FAILURES) {
       if (failures == 1) {
         log.env.log(Environment.Level.WARN, "cannot read the log: " + failed.getMessage());
@@ -278,27 +191,39 @@ final class EntryReader {
       return;
     }
     failures = 0;
-    jobs.forEach(this::answer);
+    answerSome(jobs, 0);
+  }
+
+  private void answerSome(ArrayDeque<Job> jobs, long loggedBytes) {
+    for (long bytes = 0; !jobs.isEmpty(); ) {
+      Stretch stretch = jobs.element().request.stretch;
+      if (stretch != null && bytes >= stretch.bytesPerTurn() + loggedBytes) {
+        long end = log.segments.usedEnd();
+        log.env.schedule(0, () -> answerSome(jobs, Math.max(0, log.segments.usedEnd() - end)));
+        return;
+      }
+      bytes += jobs.element().excerpt.sizeBytes() + ANSWER_WEIGHT_BYTES;
+      answer(jobs.remove());
+    }
+    gather = null;
     log.env.atEndOfTurn(this::startRound);
   }
 
   private void answer(Job job) {
     Partition partition = job.request.partition;
+    Excerpt excerpt = job.excerpt;
+    List<Entries> entries = intactStartOf(excerpt);
+    int intact = entries.size();
     if (partition.cuts != job.cuts) {
       // Some of what was read may no longer be in the log, so look again.
       waiting.add(job.request);
       return;
-    }
-    List<Entries> entries = new ArrayList<>();
-    for (Piece piece : job.pieces) {
-      if (piece.entries == null && partition.awaitsCheckpointPast(piece.last)) {
+    } else if (intact < excerpt.sections()) {
+      if (partition.awaitsCheckpointPast(excerpt.lastIndex(intact))) {
         log.env.schedule(SharedLog.RETRY_NANOS, () -> enqueue(job.request));
         return;
-      } else if (piece.entries == null) {
-        onDamage(partition, piece);
-        break;
       }
-      entries.add(piece.entries);
+      onDamage(partition, excerpt.lastIndex(intact), excerpt.address(intact));
     }
     // Damage further on may have made the listener cut the log, or raised its base.
     entries.removeIf(run -> !partition.holds(run));
@@ -310,15 +235,29 @@ final class EntryReader {
     }
   }
 
-  private void onDamage(Partition partition, Piece piece) {
+  /** The sections before the first that is damaged. The log hears of every damaged one. */
+  private List<Entries> intactStartOf(Excerpt excerpt) {
+    List<Entries> intact = new ArrayList<>(excerpt.sections());
+    for (int section = 0; section < excerpt.sections(); section++) {
+      Entries run = excerpt.entries(section);
+      if (run == null) {
+        log.onUnreadable(Objects.requireNonNull(gather).damageOf(excerpt, section));
+      } else if (intact.size() == section) {
+        intact.add(run);
+      }
+    }
+    return intact;
+  }
+
+  private void onDamage(Partition partition, long last, long address) {
     SectionIndex index = partition.sections();
-    if (piece.last > partition.baseIndex()
-        && index.address(index.slotOf(piece.last)) == piece.address) {
+    if (last > partition.baseIndex() && index.address(index.slotOf(last)) == address) {
+      long first = index.firstIndex(index.slotOf(last));
       log.env.log(
           Environment.Level.ALARM,
           "entries %d to %d of partition %d are damaged on disk"
-              .formatted(piece.first, piece.last, partition.number & ~Partition.SHELF));
-      partition.onUnreadable(index.firstIndex(index.slotOf(piece.last)), piece.last);
+              .formatted(first, last, partition.number & ~Partition.SHELF));
+      partition.onUnreadable(first, last);
     }
   }
 }

@@ -237,8 +237,13 @@ final class Partition implements PartitionLog {
     readRuns(
         fromIndex,
         maxBytes,
-        NO_PLACE,
+        null,
         runs -> then.accept(runs.stream().flatMap(run -> Arrays.stream(run.decode())).toList()));
+  }
+
+  @Override
+  public boolean goesOnAfter(Stretch stretch) {
+    return log.segments.usedEnd() > stretch.endPlace();
   }
 
   @Override
@@ -249,12 +254,13 @@ final class Partition implements PartitionLog {
   }
 
   @Override
-  public void readRuns(long fromIndex, int maxBytes, long endPlace, Consumer<List<Entries>> then) {
+  public void readRuns(
+      long fromIndex, int maxBytes, @Nullable Stretch stretch, Consumer<List<Entries>> then) {
     if (fromIndex <= unreadIndex) {
       // Whoever asks will ask again at once.
       log.env.schedule(SharedLog.RETRY_NANOS, () -> then.accept(List.of()));
     } else {
-      log.reader.read(this, fromIndex, maxBytes, endPlace, then);
+      log.reader.read(this, fromIndex, maxBytes, stretch, then);
     }
   }
 

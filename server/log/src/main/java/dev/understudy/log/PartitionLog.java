@@ -69,15 +69,15 @@ public interface PartitionLog {
    */
   void read(long fromIndex, int maxBytes, Consumer<List<Entry>> then);
 
-  /**
-   * As {@link #read}, without decoding. Given a place other than {@link #NO_PLACE}, it ends with
-   * the last entry that lies before that, so partitions that name the same place share all their
-   * reads of the disk.
-   */
-  void readRuns(long fromIndex, int maxBytes, long endPlace, Consumer<List<Entries>> then);
+  /** As {@link #read}, without decoding. Those who name the same stretch share all their reads. */
+  void readRuns(
+      long fromIndex, int maxBytes, @Nullable Stretch stretch, Consumer<List<Entries>> then);
 
   /** Where an entry lies among the bytes of all partitions, if it would be read from the disk. */
   long placeOf(long index);
+
+  /** Whether anything has been logged beyond it, for any partition. */
+  boolean goesOnAfter(Stretch stretch);
 
   /**
    * The entries through this index could not be read in this boot, or it is 0. They are not lost,

@@ -107,6 +107,11 @@ final class Segments {
     return live.isEmpty() ? 0 : newest().end() - oldest().start;
   }
 
+  /** The address after the last batch. */
+  long usedEnd() {
+    return live.isEmpty() ? 0 : newest().start + newest().usedBytes;
+  }
+
   /** The size of all files. */
   long sizeBytes() {
     long waiting = retired.stream().mapToLong(segment -> segment.fileBytes).sum();

@@ -1,6 +1,7 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.log.PartitionLog;
+import dev.understudy.log.Stretch;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
@@ -20,6 +21,9 @@ final class Applier implements ReadTurns.Reader {
   private boolean reading;
   private boolean hasTurn;
 
+  /** New entries would then only pass through the cache, and weigh on the collector. */
+  private boolean isFarBehind;
+
   /** The last term in which a write was seen to have its effect. Then all of that term's do. */
   private long termWithEffects;
 
@@ -32,6 +36,9 @@ final class Applier implements ReadTurns.Reader {
   /** Applies as much as is committed and at hand. */
   void run() {
     while (canApply() && applyNext()) {}
+    if (isFarBehind && (reading || hasTurn)) {
+      log.uncacheThrough(replica.commitIndex());
+    }
     if (hasTurn && (!state.exists() || state.appliedIndex() >= replica.commitIndex())) {
       hasTurn = false;
       replica.node.replays.leave(this);
@@ -107,8 +114,9 @@ final class Applier implements ReadTurns.Reader {
   }
 
   @Override
-  public void readBatch(int maxBytes, long endPlace) {
-    log.readRuns(state.appliedIndex() + 1, maxBytes, endPlace, this::onRead);
+  public void readBatch(int maxBytes, @Nullable Stretch stretch) {
+    isFarBehind = stretch != null && log.goesOnAfter(stretch);
+    log.readRuns(state.appliedIndex() + 1, maxBytes, stretch, this::onRead);
   }
 
   private void onRead(List<Entries> runs) {

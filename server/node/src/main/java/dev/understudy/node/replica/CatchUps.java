@@ -73,12 +73,13 @@ final class CatchUps {
   /** A peer that is busy with many partitions' backlogs or admissions is slow to acknowledge. */
   boolean isTurnToAdmit(Follower learner, Replica replica) {
     Peer peer = peers.get(learner.link.peer());
+    if (peer == null || peer.turns.isCrowded()) {
+      return peer == null;
+    }
     // The peer has about as many replicas as this node, and all their primaries admit it at once.
     long delayNanos =
         Stagger.RETURN.delayNanos(replica.partition, replica.node.assignments.replicas().size());
-    return peer == null
-        || (!peer.turns.isCrowded()
-            && (peer.busyUntilNanos == 0 || env.nanos() - peer.busyUntilNanos >= delayNanos));
+    return peer.busyUntilNanos == 0 || env.nanos() - peer.busyUntilNanos >= delayNanos;
   }
 
   /** Has it wait for its turn to be sent the entries from that place in the log on. */

@@ -1,6 +1,7 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.log.PartitionLog;
+import dev.understudy.log.Stretch;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Alignment;
@@ -437,7 +438,7 @@ final class Follower implements ReadTurns.Reader {
 
   /** Sends the next batch of missed entries, when it is this follower's turn on the link. */
   @Override
-  public void readBatch(int maxBytes, long endPlace) {
+  public void readBatch(int maxBytes, @Nullable Stretch stretch) {
     queued = false;
     noteProgress();
     if (nextIndex <= log.baseIndex()) {
@@ -445,11 +446,13 @@ final class Follower implements ReadTurns.Reader {
       primary.onDetached(this);
     } else if (!sendCachedTail()) {
       // What is appended during the read stays in memory, or a busy log could never be overtaken.
-      cacheAfterIndex = log.lastIndex();
+      if (stretch == null || !log.goesOnAfter(stretch)) {
+        cacheAfterIndex = log.lastIndex();
+      }
       reading = true;
       long readFor = ticket;
       int bytes = replica.node.parts.env().rarely("tiny catch-up batch") ? 1 : maxBytes;
-      log.readRuns(nextIndex, bytes, endPlace, runs -> onRead(readFor, runs));
+      log.readRuns(nextIndex, bytes, stretch, runs -> onRead(readFor, runs));
     }
   }
 

@@ -43,6 +43,9 @@ final class Proposer {
 
   private Openings unreported = Openings.NONE;
 
+  /** Whether the configuration by itself gives no cause for a proposal. */
+  private boolean membersStand;
+
   Proposer(Primary primary) {
     this.primary = primary;
     this.replica = primary.replica;
@@ -50,6 +53,14 @@ final class Proposer {
   }
 
   void onConfigured() {
+    Config config = replica.config();
+    membersStand =
+        !config.learners().isEmpty()
+            && config.filling().isEmpty()
+            && config.dismissed().isEmpty()
+            && config.evidence().vouchers().isEmpty()
+            && config.members().contains(self)
+            && Member.spanTwoMachines(config.members());
     Proposal settled = outstanding;
     outstanding = null;
     if (replica.config().evidence().openings().containsAll(unreported)) {
@@ -108,7 +119,10 @@ final class Proposer {
    * Proposes the members that the partition should have, once each has synced through the floor.
    */
   void considerMembers() {
-    List<Follower> chosen = outstanding == null && !replica.isDamageUnheard() ? choose() : null;
+    if (outstanding != null || replica.isDamageUnheard() || onlyAwaitsLearners()) {
+      return;
+    }
+    List<Follower> chosen = choose();
     if (chosen == null) {
       return;
     }
@@ -124,6 +138,21 @@ final class Proposer {
     if (synced) {
       proposeIfNews(chosen, new EntryId(primary.term, floorIndex));
     }
+  }
+
+  /** Spares every write the whole question, for as long as a learner takes to catch up. */
+  private boolean onlyAwaitsLearners() {
+    if (!membersStand) {
+      return false;
+    }
+    for (Follower follower : primary.followers) {
+      if (follower.role == Follower.Role.MEMBER
+          ? follower.member.boot() != follower.link.remote().boot()
+          : follower.candidate || isReadyToJoin(follower)) {
+        return false;
+      }
+    }
+    return unreported.isEmpty();
   }
 
   /** The followers that should be members, or null if no set that could commit is in sight. */

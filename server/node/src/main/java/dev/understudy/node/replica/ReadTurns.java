@@ -5,6 +5,7 @@ import static dev.understudy.log.PartitionLog.NO_PLACE;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.log.PartitionLog;
+import dev.understudy.log.Stretch;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -26,15 +27,17 @@ final class ReadTurns {
   /** What may always be under way, however slow the consumer is. */
   private static final int LEAST_BYTES = 4 * BATCH_BYTES;
 
-  /** More would make a long turn of the loop. */
-  private static final int MOST_BYTES = 4 << 20;
+  /**
+   * Each partition's share of a stretch costs as much as several entries, so long ones are cheap.
+   */
+  private static final int LONGEST_STRETCH_BYTES = 24 << 20;
 
-  /** Longer batches cost less for each entry, which counts for more once writes wait anyway. */
-  private static final int MOST_AWAITED_BYTES = 12 << 20;
+  /** About a millisecond of the loop. */
+  private static final int BYTES_PER_TURN = 384 << 10;
 
-  private static final int LONGEST_STRETCH_BYTES = 16 << 20;
+  private static final int AWAITED_BYTES_PER_TURN = 6 << 20;
 
-  /** A stretch is as long as the consumer takes in about this time. */
+  /** A stretch is so long that the consumer is done about this long after it has been read. */
   private static final long STRETCH_NANOS = 250_000_000L;
 
   /** After this, a crowd goes on without those that have not finished their stretch. */
@@ -43,7 +46,7 @@ final class ReadTurns {
   /** One partition's reading. It has its turn until it leaves or joins again. */
   interface Reader {
     /** See {@link PartitionLog#readRuns}. */
-    void readBatch(int maxBytes, long endPlace);
+    void readBatch(int maxBytes, @Nullable Stretch stretch);
   }
 
   private final Environment env;
@@ -63,7 +66,8 @@ final class ReadTurns {
 
   private long stretchBytes = LEAST_BYTES;
   private long stretchEnd;
-  private long stretchBeganNanos;
+  private boolean inStretch;
+  private long lastReadNanos;
   private long readInStretch;
 
   /** Set while a stretch is under way. */
@@ -104,6 +108,7 @@ final class ReadTurns {
   void onRead(long bytes) {
     usualBytes = Math.max(bytes, usualBytes - usualBytes / 8);
     readInStretch += bytes;
+    lastReadNanos = env.nanos();
   }
 
   /** Ends its turn, or its wait for one. */
@@ -150,10 +155,10 @@ final class ReadTurns {
     long batches = Math.max(leastBatches, LEAST_BYTES / usualBytes);
     Set<Reader> others = waiting.size() < CROWD ? waiting.keySet() : Set.of();
     while (reading.size() < batches && !(awaited.isEmpty() && others.isEmpty())) {
-      start((awaited.isEmpty() ? others : awaited).iterator().next(), BATCH_BYTES, NO_PLACE);
+      start((awaited.isEmpty() ? others : awaited).iterator().next(), BATCH_BYTES, null);
     }
     if (waiting.size() >= CROWD) {
-      awaitAll(0);
+      awaitAll();
     }
   }
 
@@ -162,7 +167,7 @@ final class ReadTurns {
         waiting.values().stream().filter(place -> place != NO_PLACE).min(Long::compare).orElse(0L);
     if (Math.abs(first - stretchEnd) > stretchBytes) {
       // The crowd's entries may lie far closer together there.
-      stretchBytes = Math.min(stretchBytes, MOST_BYTES);
+      stretchBytes = Math.min(stretchBytes, 4 * LEAST_BYTES);
     }
     long end = first + stretchBytes;
     stretchEnd = end;
@@ -173,13 +178,14 @@ final class ReadTurns {
             within.add(reader);
           }
         });
-    awaitAll(env.nanos());
-    within.forEach(reader -> start(reader, MOST_BYTES, end));
+    Stretch stretch = new Stretch(end, awaited.isEmpty() ? BYTES_PER_TURN : AWAITED_BYTES_PER_TURN);
+    inStretch = true;
+    awaitAll();
+    within.forEach(reader -> start(reader, LONGEST_STRETCH_BYTES, stretch));
   }
 
-  /** Nobody else gets a turn until those who have one are done. Batches have 0 as their start. */
-  private void awaitAll(long beganNanos) {
-    stretchBeganNanos = beganNanos;
+  /** Nobody else gets a turn until those who have one are done. */
+  private void awaitAll() {
     readInStretch = 0;
     straggling =
         env.schedule(
@@ -191,19 +197,20 @@ final class ReadTurns {
   }
 
   private void fitStretch() {
-    if (stretchBeganNanos != 0 && readInStretch > 0) {
-      long fitting = readInStretch * STRETCH_NANOS / Math.max(1, env.nanos() - stretchBeganNanos);
-      long most = awaited.size() < CROWD ? MOST_BYTES : MOST_AWAITED_BYTES;
-      long wanted = Math.max(LEAST_BYTES, Math.min(most, fitting));
+    if (inStretch && readInStretch > 0) {
+      long fitting =
+          readInStretch * STRETCH_NANOS / Math.max(1_000_000, env.nanos() - lastReadNanos);
+      long wanted = Math.max(LEAST_BYTES, fitting);
       long next = Math.min(2 * stretchBytes, stretchBytes * wanted / readInStretch);
       stretchBytes = Math.max(LEAST_BYTES, Math.min(LONGEST_STRETCH_BYTES, next));
     }
+    inStretch = false;
   }
 
-  private void start(Reader reader, int maxBytes, long endPlace) {
+  private void start(Reader reader, int maxBytes, @Nullable Stretch stretch) {
     awaited.remove(reader);
     waiting.remove(reader);
     reading.add(reader);
-    reader.readBatch(maxBytes, endPlace);
+    reader.readBatch(maxBytes, stretch);
   }
 }

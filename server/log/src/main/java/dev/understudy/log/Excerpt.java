@@ -1,0 +1,80 @@
+package dev.understudy.log;
+
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Consecutive sections of one partition, gathered from where they lie. Among thousands of
+ * partitions a section is one entry, so none has an object of its own while the disk is read.
+ */
+final class Excerpt {
+  private final int partition;
+  private final long[] addresses;
+
+  // Both have one more at their end.
+  private final long[] firstIndexes;
+  private final int[] offsets;
+
+  private final byte[] bytes;
+
+  /** Takes so many slots from that one on, less the entries before the index. */
+  Excerpt(Partition owner, int slot, int sections, long fromIndex) {
+    SectionIndex index = owner.sections();
+    partition = owner.number;
+    addresses = new long[sections];
+    firstIndexes = new long[sections + 1];
+    offsets = new int[sections + 1];
+    firstIndexes[0] = fromIndex;
+    for (int i = 0; i < sections; i++) {
+      addresses[i] = index.address(slot + i);
+      firstIndexes[i + 1] = index.lastIndex(slot + i) + 1;
+      offsets[i + 1] = offsets[i] + index.length(slot + i);
+    }
+    bytes = new byte[offsets[sections]];
+  }
+
+  int sections() {
+    return addresses.length;
+  }
+
+  int sizeBytes() {
+    return bytes.length;
+  }
+
+  long address(int section) {
+    return addresses[section];
+  }
+
+  int length(int section) {
+    return offsets[section + 1] - offsets[section];
+  }
+
+  long lastIndex(int section) {
+    return firstIndexes[section + 1] - 1;
+  }
+
+  /** Takes a section from what was read at an address. One that the file cuts short stays blank. */
+  void fill(int section, byte[] read, long readAddress) {
+    int at = (int) (addresses[section] - readAddress);
+    if (at + length(section) <= read.length) {
+      System.arraycopy(read, at, bytes, offsets[section], length(section));
+    }
+  }
+
+  /** Null if it is damaged. */
+  @Nullable Entries entries(int section) {
+    try {
+      Section found = Section.parse(new Decoder(bytes, offsets[section], length(section)));
+      if ((found.partition() | Partition.SHELF) != (partition | Partition.SHELF)
+          || found.firstIndex() > firstIndexes[section]
+          || found.lastIndex() < lastIndex(section)) {
+        return null;
+      }
+      return found.run(bytes).from(firstIndexes[section]).through(lastIndex(section));
+    } catch (MalformedException damaged) {
+      return null;
+    }
+  }
+}
