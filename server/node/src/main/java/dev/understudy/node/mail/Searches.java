@@ -20,9 +20,6 @@ final class Searches {
   private static final long SLOW_GAP_NANOS = 400_000_000;
   private static final int QUICK_ROUNDS = 64;
 
-  /** A dead node leaves thousands, whose probes must leave its successors time to take over. */
-  private static final long GAP_NANOS_A_SEARCH = 100_000;
-
   /** The managers are asked in one round of so many, and the primary is dialled in another. */
   private static final int MANAGERS_ROUNDS = 16;
 
@@ -134,8 +131,8 @@ final class Searches {
           probe(route.primary(), partition, detour);
         }
       }
-      long gapNanos = rounds < QUICK_ROUNDS ? QUICK_GAP_NANOS : SLOW_GAP_NANOS;
-      timer = env.schedule(Math.max(gapNanos, GAP_NANOS_A_SEARCH * byPartition.size()), this::askAround);
+      timer =
+          env.schedule(rounds < QUICK_ROUNDS ? QUICK_GAP_NANOS : SLOW_GAP_NANOS, this::askAround);
     }
 
     void end() {
