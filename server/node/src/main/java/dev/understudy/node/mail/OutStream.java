@@ -200,7 +200,7 @@ final class OutStream {
     }
   }
 
-  private void goOn() {
+  void goOn() {
     enter(State.IDLE);
     advance();
   }

@@ -84,7 +84,7 @@ public final class PostOffice {
     Stream.concat(waitingLong.stream(), waitingBriefly.stream())
         .filter(stream -> stream.node != primaryOf(stream.target))
         .toList()
-        .forEach(OutStream::onTimeOut);
+        .forEach(OutStream::goOn);
   }
 
   int primaryOf(int partition) {
