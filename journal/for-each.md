@@ -26,3 +26,5 @@ Removing the rows at the end was the first plan. An interruption during the remo
 ## Listing the keys
 
 The stores cannot list groups, so the keys come from full copies. That reads values which are not needed. A scan of names in each engine would be faster, at the price of a wider interface for every store.
+
+On three shared cores of a busy machine, 300,001 inboxes with 300 MB took 14 s, of which the listing took 9 s.

@@ -25,3 +25,9 @@ Only the primary holds. Holding at every member would triple the questions, to s
 
 The partition is saved again, and the archive goes on with a new *leg* of it. A restore uses the last leg that has begun by its time, and refuses a time within a gap.
 With an outbox, a new leg's state may hold deliveries that no entry names, so `CommonCut` cannot see them. It is used only if every other partition is archived past its saving. Otherwise all go back to before the gap.
+
+## 20,000 partitions
+
+Busy machine, one run of `checks/bench/archive`, on three nodes at 10,000 writes/s. The archive stayed 0.3 to 0.5 s behind. After a pause of 30 s it caught up in 11 s, with no gap. It was then killed and resumed, and a restore had the same rows as the source.
+
+Saving the empty partitions took 52 s, resuming 34 s, and restoring 24 s. None of those was profiled.

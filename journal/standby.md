@@ -45,3 +45,14 @@ Merely deferring the removals would write less, but a planned switch would then 
 The first version lost them all the same: the sender took the promotion's parcels from the log in the order written, so an unsettled one went first and raised the mark over the older ones. It now reads them from the store, as after a restore.
 
 A delivery whose sending write is lost cannot be mended without a common cut, and `promote` says so.
+
+## Figures
+
+Busy machine, one run each, `checks/bench/standby`: three nodes of two cores in each region, 225 partitions, the memory store, and relays that add 80 ms.
+
+| Run | Lag p50 | Lag p99 | Longest write |
+|---|---|---|---|
+| 20,000 writes/s, then a switch to 450 partitions | 268 ms | 301 ms | 1,780 ms |
+| Closed loop, 194,000 writes/s, no switch | 276 ms | 523 ms | 597 ms |
+
+In the second, 6 of 451 Java samples of a source's node were in the code that serves readers. That leaves out the kernel and the collector.
