@@ -27,7 +27,6 @@ final class Commands {
   private static final int PARTITIONS_PER_MB = 400;
   private static final int LEAST_PAUSELESS_CORES = 4;
   private static final long LEAST_PAUSELESS_MEMORY_MB = 12_000;
-  private static final long MOST_TOUCHED_MB = 4096;
 
   private final ClusterLayout shape;
   private final Launch launch;
@@ -59,7 +58,7 @@ final class Commands {
     if (isNode(place) && launch.small()) {
       options.addAll(optionsIn("small.options"));
     } else if (isNode(place) && ownsMachine()) {
-      options.addAll(pauselessOptions());
+      options.addAll(pauselessOptions((Linux.memoryBytes() >> 20) / 4));
     } else {
       options.add("-XX:+UseG1GC");
       options.addAll(isNode(place) ? optionsIn("node.options") : List.of());
@@ -123,7 +122,7 @@ final class Commands {
   }
 
   /** Oracle's builds of the JDK leave it out, and its options with it. */
-  private static boolean hasShenandoah() {
+  static boolean hasShenandoah() {
     try {
       ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
           .getVMOption("ShenandoahGCMode");
@@ -138,15 +137,15 @@ final class Commands {
    * nodes. Shenandoah does not, and unlike ZGC it gets huge pages on a usual Linux. Collecting when
    * the heap is half full keeps garbage from being taken for a call that hoards memory.
    */
-  private static List<String> pauselessOptions() {
-    long usualMb = (Linux.memoryBytes() >> 20) / 4;
-    // Allocating beyond what was touched at the start has stopped a virtual machine for seconds.
-    long touchedMb = Math.min(usualMb, MOST_TOUCHED_MB);
+  static List<String> pauselessOptions(long heapMb) {
     return List.of(
         "-XX:+UseShenandoahGC",
-        "-Xms" + touchedMb + "m",
-        "-Xmx" + 2 * usualMb + "m",
-        "-XX:SoftMaxHeapSize=" + touchedMb + "m",
+        // No thread can allocate while the heap grows, which has taken virtual machines seconds.
+        "-Xms" + heapMb + "m",
+        "-Xmx" + heapMb + "m",
+        // Java 17 ignores a SoftMaxHeapSize below -Xms.
+        "-XX:+UnlockExperimentalVMOptions",
+        "-XX:ShenandoahMinFreeThreshold=50",
         "-XX:+AlwaysPreTouch",
         "-XX:+UseTransparentHugePages");
   }
