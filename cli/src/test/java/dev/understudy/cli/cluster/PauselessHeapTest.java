@@ -19,7 +19,10 @@ class PauselessHeapTest {
     command.addAll(Commands.pauselessOptions(128));
     command.addAll(
         List.of(
-            "-Xlog:disable", "-cp", System.getProperty("java.class.path"), Litterer.class.getName()));
+            "-Xlog:disable",
+            "-cp",
+            System.getProperty("java.class.path"),
+            Litterer.class.getName()));
 
     byte[] output = new ProcessBuilder(command).start().getInputStream().readAllBytes();
 

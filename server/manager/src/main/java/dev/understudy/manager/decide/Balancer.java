@@ -19,6 +19,9 @@ final class Balancer {
   private static final long BUSY_PERIOD_NANOS = SECOND_NANOS / 5;
   private static final long SETTLE_NANOS = 4 * SECOND_NANOS;
 
+  /** Planning a thousand copies at once takes half the time after which an election starts. */
+  private static final int MOST_MOVES = 200;
+
   private final Facts facts;
   private final Fleet fleet;
   private final Handovers handovers;
@@ -52,7 +55,7 @@ final class Balancer {
     loads.weigh(now);
     Map<Integer, Boolean> calm = new HashMap<>();
     IntPredicate isCalm = node -> calm.computeIfAbsent(node, this::isCalm);
-    int limit = Math.max(64, fleet.views().size() / 4);
+    int limit = Math.min(MOST_MOVES, Math.max(64, fleet.views().size() / 4));
     // Repairs go to the emptiest nodes, and need the slots more.
     boolean evenOut = !repairs.anyWaiting();
     List<Move> moves =

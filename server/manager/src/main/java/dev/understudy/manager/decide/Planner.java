@@ -453,13 +453,21 @@ public final class Planner {
         review(draft);
       }
     }
-    for (int waiting = slots.nextToTry(); waiting >= 0; waiting = slots.nextToTry()) {
-      review(round.draft(waiting));
-    }
+    reviewWaitingForSlots(round);
     if (agenda.isRushed()) {
       balancer.putOff();
     } else if (policy.rebalance() && round.shared().isEmpty()) {
       balancer.act(round, this::track);
+    }
+  }
+
+  private void reviewWaitingForSlots(Round round) {
+    while (round.hasRoom()) {
+      int waiting = slots.nextToTry();
+      if (waiting < 0) {
+        return;
+      }
+      review(round.draft(waiting));
     }
   }
 
