@@ -242,8 +242,8 @@ final class Partition implements PartitionLog {
   }
 
   @Override
-  public boolean goesOnAfter(Stretch stretch) {
-    return log.segments.usedEnd() > stretch.endPlace();
+  public long endPlace() {
+    return log.segments.usedEnd();
   }
 
   @Override

@@ -76,8 +76,8 @@ public interface PartitionLog {
   /** Where an entry lies among the bytes of all partitions, if it would be read from the disk. */
   long placeOf(long index);
 
-  /** Whether anything has been logged beyond it, for any partition. */
-  boolean goesOnAfter(Stretch stretch);
+  /** The place after all that has been logged, for any partition. */
+  long endPlace();
 
   /**
    * The entries through this index could not be read in this boot, or it is 0. They are not lost,

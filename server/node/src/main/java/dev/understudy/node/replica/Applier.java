@@ -114,8 +114,13 @@ final class Applier implements ReadTurns.Reader {
   }
 
   @Override
+  public Replica replica() {
+    return replica;
+  }
+
+  @Override
   public void readBatch(int maxBytes, @Nullable Stretch stretch) {
-    isFarBehind = stretch != null && log.goesOnAfter(stretch);
+    isFarBehind = stretch != null && stretch.endPlace() < log.endPlace();
     log.readRuns(state.appliedIndex() + 1, maxBytes, stretch, this::onRead);
   }
 

@@ -436,6 +436,11 @@ final class Follower implements ReadTurns.Reader {
     replica.node.catchUps.join(this, log.placeOf(nextIndex));
   }
 
+  @Override
+  public Replica replica() {
+    return replica;
+  }
+
   /** Sends the next batch of missed entries, when it is this follower's turn on the link. */
   @Override
   public void readBatch(int maxBytes, @Nullable Stretch stretch) {
@@ -446,7 +451,7 @@ final class Follower implements ReadTurns.Reader {
       primary.onDetached(this);
     } else if (!sendCachedTail()) {
       // What is appended during the read stays in memory, or a busy log could never be overtaken.
-      if (stretch == null || !log.goesOnAfter(stretch)) {
+      if (stretch == null || stretch.endPlace() >= log.endPlace()) {
         cacheAfterIndex = log.lastIndex();
       }
       reading = true;

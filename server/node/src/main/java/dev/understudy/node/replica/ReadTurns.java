@@ -43,8 +43,15 @@ final class ReadTurns {
   /** After this, a crowd goes on without those that have not finished their stretch. */
   private static final long STRAGGLING_NANOS = 2_000_000_000L;
 
+  /** A crowd rests between stretches while writes here wait this long. */
+  private static final long BEHIND_NANOS = 50_000_000L;
+
+  private static final int SAMPLED_FOR_WRITES = 128;
+
   /** One partition's reading. It has its turn until it leaves or joins again. */
   interface Reader {
+    Replica replica();
+
     /** See {@link PartitionLog#readRuns}. */
     void readBatch(int maxBytes, @Nullable Stretch stretch);
   }
@@ -66,6 +73,7 @@ final class ReadTurns {
 
   private long stretchBytes = LEAST_BYTES;
   private long stretchEnd;
+  private long restsUntilPlace;
   private boolean inStretch;
   private long lastReadNanos;
   private long readInStretch;
@@ -138,12 +146,21 @@ final class ReadTurns {
     }
     if (waiting.size() < CROWD || (!awaited.isEmpty() && awaited.size() < CROWD)) {
       grantBatches();
-    } else if (!awaited.isEmpty() || env.nanos() >= gathersUntilNanos) {
+    } else if (!awaited.isEmpty() || (env.nanos() >= gathersUntilNanos && !mayRest())) {
       grantStretch();
     } else if (!gathering) {
       gathering = true;
-      env.schedule(gathersUntilNanos - env.nanos(), this::onGathered);
+      env.schedule(Math.max(BEHIND_NANOS / 2, gathersUntilNanos - env.nanos()), this::onGathered);
     }
+  }
+
+  private boolean mayRest() {
+    return env.nanos() - lastReadNanos < 2 * STRETCH_NANOS && waiting.keySet().stream()
+        .limit(SAMPLED_FOR_WRITES)
+        .map(Reader::replica)
+        .filter(replica -> replica.log.endPlace() < restsUntilPlace)
+        .map(Replica::primary)
+        .anyMatch(primary -> primary != null && primary.writeWaitNanos() > BEHIND_NANOS);
   }
 
   private void onGathered() {
@@ -171,6 +188,8 @@ final class ReadTurns {
     }
     long end = first + stretchBytes;
     stretchEnd = end;
+    // However busy the node stays, the crowd must gain on the log's end.
+    restsUntilPlace = waiting.keySet().iterator().next().replica().log.endPlace() + stretchBytes * 2 / 3;
     List<Reader> within = new ArrayList<>();
     waiting.forEach(
         (reader, place) -> {
