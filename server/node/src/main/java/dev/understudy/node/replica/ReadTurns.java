@@ -155,12 +155,13 @@ final class ReadTurns {
   }
 
   private boolean mayRest() {
-    return env.nanos() - lastReadNanos < 2 * STRETCH_NANOS && waiting.keySet().stream()
-        .limit(SAMPLED_FOR_WRITES)
-        .map(Reader::replica)
-        .filter(replica -> replica.log.endPlace() < restsUntilPlace)
-        .map(Replica::primary)
-        .anyMatch(primary -> primary != null && primary.writeWaitNanos() > BEHIND_NANOS);
+    return env.nanos() - lastReadNanos < 2 * STRETCH_NANOS
+        && waiting.keySet().stream()
+            .limit(SAMPLED_FOR_WRITES)
+            .map(Reader::replica)
+            .filter(replica -> replica.log.endPlace() < restsUntilPlace)
+            .map(Replica::primary)
+            .anyMatch(primary -> primary != null && primary.writeWaitNanos() > BEHIND_NANOS);
   }
 
   private void onGathered() {
@@ -189,7 +190,8 @@ final class ReadTurns {
     long end = first + stretchBytes;
     stretchEnd = end;
     // However busy the node stays, the crowd must gain on the log's end.
-    restsUntilPlace = waiting.keySet().iterator().next().replica().log.endPlace() + stretchBytes * 2 / 3;
+    restsUntilPlace =
+        waiting.keySet().iterator().next().replica().log.endPlace() + stretchBytes * 2 / 3;
     List<Reader> within = new ArrayList<>();
     waiting.forEach(
         (reader, place) -> {
