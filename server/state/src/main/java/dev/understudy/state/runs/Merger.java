@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Merger {
   private static final long LARGE_BYTES = 16 << 20;
   private static final long SHARED_FILE_BYTES = 32 << 20;
+  private static final int FREE_SHARE = 8;
   private static final long GATHERING_NANOS = 100_000_000;
   private static final long RETRY_NANOS = 5_000_000_000L;
 
@@ -74,7 +75,9 @@ final class Merger {
 
     private void start() {
       List<Rewrite> rewrites = new ArrayList<>();
-      long room = this == large ? 1 : SHARED_FILE_BYTES;
+      // Its last merge may take half of what is free on top of this.
+      long sharedBytes = Math.min(SHARED_FILE_BYTES, 1 + engine.sweeper.freeBytes() / FREE_SHARE);
+      long room = this == large ? 1 : sharedBytes;
       for (Iterator<RunState> next = waiting.iterator(); room > 0 && next.hasNext(); ) {
         RunState state = next.next();
         next.remove();

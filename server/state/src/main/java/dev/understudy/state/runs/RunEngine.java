@@ -26,6 +26,9 @@ public final class RunEngine implements Engine {
   /** With a larger surplus in one partition, writes wait for the merges. */
   private static final int MOST_RUNS = 25;
 
+  private static final int UNWRITTEN_SHARE = 8;
+  private static final long LEAST_UNWRITTEN_BYTES = 256 << 10;
+
   final Host host;
   final Trouble trouble;
   final Catalog catalog;
@@ -161,6 +164,11 @@ public final class RunEngine implements Engine {
   /** Has the deletions that wait in memtables reach the files. */
   void flushDeletions() {
     workers.forEach(RunWorker::freezeDeletions);
+  }
+
+  /** How much a worker's memtables may hold. The gauge of free space does not see them. */
+  long diskRoomOfAWorker() {
+    return Math.max(LEAST_UNWRITTEN_BYTES, sweeper.freeBytes() / UNWRITTEN_SHARE) / workers.size();
   }
 
   long hour() {

@@ -43,6 +43,7 @@ final class RunWorker implements WorkQueue.Batches {
   private final RunEngine engine;
   private final Environment env;
   private final long roomBytes;
+  private volatile long diskRoomBytes = Long.MAX_VALUE;
 
   // These belong to the worker.
   private final PagePool pages;
@@ -139,8 +140,9 @@ final class RunWorker implements WorkQueue.Batches {
 
   @Override
   public Runnable end() {
-    if (activeBytes > roomBytes) {
-      freezeOldest(activeBytes - roomBytes + roomBytes / FROZEN_TOGETHER, Long.MAX_VALUE);
+    long mostBytes = Math.min(roomBytes, diskRoomBytes);
+    if (activeBytes > mostBytes) {
+      freezeOldest(activeBytes - mostBytes + mostBytes / FROZEN_TOGETHER, Long.MAX_VALUE);
     }
     List<Freeze> frozen = newlyFrozen.isEmpty() ? List.of() : newlyFrozen;
     if (!frozen.isEmpty()) {
@@ -167,6 +169,7 @@ final class RunWorker implements WorkQueue.Batches {
 
   private void onBatch(List<Freeze> frozen, boolean full, boolean hasChanges) {
     engine.flusher.add(frozen);
+    diskRoomBytes = engine.diskRoomOfAWorker();
     fullSinceNanos = !full ? 0 : fullSinceNanos == 0 ? env.nanos() : fullSinceNanos;
     if (hasChanges && !agingIsDue) {
       agingIsDue = true;

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import org.jspecify.annotations.Nullable;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Space;
 import dev.understudy.env.Stroll;
@@ -26,6 +27,9 @@ final class Sweeper {
   /** The disk is short of space with less than this share of the store free, as a divisor. */
   private static final int SHORT_SHARE = 5;
 
+  /** Each reading of the space has the directory measured anew. */
+  private static final long SPACE_NANOS = 200_000_000;
+
   private static final long HURRY_GAP_NANOS = 3_000_000_000L;
   private static final long SMALL_FILE_BYTES = 1 << 20;
   private static final int MOST_SMALL_FILES = 64;
@@ -36,6 +40,8 @@ final class Sweeper {
   private long staleHours = MergeRule.staleHours(Long.MAX_VALUE);
   private long storeBytes;
   private boolean wasTight;
+  private @Nullable Space space;
+  private long nextSpaceNanos;
   private long reviewedHour = Long.MIN_VALUE;
 
   Sweeper(RunEngine engine) {
@@ -61,9 +67,16 @@ final class Sweeper {
     }
   }
 
+  long freeBytes() {
+    if (env.nanos() >= nextSpaceNanos) {
+      nextSpaceNanos = env.nanos() + SPACE_NANOS;
+      space = env.disk().space();
+    }
+    return space == null ? Long.MAX_VALUE : space.freeBytes();
+  }
+
   MergeRule.Conditions conditions() {
-    Space space = env.disk().space();
-    long freeBytes = space == null ? Long.MAX_VALUE : space.freeBytes();
+    long freeBytes = freeBytes();
     return new MergeRule.Conditions(
         engine.hour(), staleHours, freeBytes / 2, freeBytes < storeBytes / SHORT_SHARE);
   }

@@ -129,6 +129,18 @@ class SpaceTest implements Host.Events {
   }
 
   @Test
+  void neitherMergesNorMemtablesUseUpWhatIsLeftOfADisk() {
+    machine.drive().resize(4 << 20);
+    for (int row = 0; machine.drive().space().freeBytes() > 600 << 10; row++) {
+      byte[] key = Rows.key(row);
+      change(row % 64, changes -> changes.put(GROUP, key, new byte[500]));
+    }
+    world.runFor(ofDays(2));
+    double fullest = machine.drive().takeFullest();
+    assertTrue(fullest < 0.97, fullest + " full");
+  }
+
+  @Test
   void aRowIsWrittenAboutFourTimes() {
     Random random = new Random(1);
     int rows = 60_000;
