@@ -13,7 +13,7 @@ public interface BlockingReads {
   int read(String name, long position, byte[] into, int offset, int length) throws IOException;
 
   /**
-   * Whether reads have lately waited for the device, so that they had better not block a worker.
+   * Whether the device is so slow, or this thread has waited so much for it, that another should read.
    */
   default boolean areSlow() {
     return false;

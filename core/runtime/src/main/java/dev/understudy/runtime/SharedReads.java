@@ -34,27 +34,12 @@ final class SharedReads implements BlockingReads {
 
   private static final long RETRY_NANOS = 1_000_000_000;
 
-  /** A read from the page cache takes a few microseconds, and one from a fast disk this long. */
-  private static final long SLOW_NANOS = 40_000;
-
-  /** Longer reads are slow from memory too. */
-  private static final int JUDGED_BYTES = 16 << 10;
-
-  /** With this weight, reads are slow once about one in nine is. */
-  private static final int SLOW_WEIGHT = 8;
-
-  private static final int SLOW_SCORE = 64;
-  private static final int HIGHEST_SCORE = 1024;
-  private static final long MEMORY_NANOS = 100_000_000;
-
   private final Function<String, Path> paths;
   private final Map<String, FileChannel> open = new ConcurrentHashMap<>();
   private Iterator<String> nextToClose = Collections.emptyIterator();
   private volatile boolean closed;
 
-  // Threads race for these two, which only blurs a judgement.
-  private volatile int score;
-  private volatile long lastSlowNanos;
+  private final ReadTimes times = new ReadTimes();
 
   SharedReads(Function<String, Path> paths) {
     this.paths = paths;
@@ -94,7 +79,7 @@ final class SharedReads implements BlockingReads {
         try {
           long start = System.nanoTime();
           int count = channel.read(into.mark(), position);
-          judge(start, count);
+          times.onRead(start, System.nanoTime(), count);
           return count;
         } catch (ClosedChannelException underfoot) {
           into.reset();
@@ -105,17 +90,6 @@ final class SharedReads implements BlockingReads {
       if (interrupted) {
         Thread.currentThread().interrupt();
       }
-    }
-  }
-
-  @SuppressWarnings("NonAtomicVolatileUpdate")
-  private void judge(long startNanos, int bytes) {
-    long now = System.nanoTime();
-    if (bytes <= JUDGED_BYTES && now - startNanos > SLOW_NANOS) {
-      score = Math.min(HIGHEST_SCORE, score + SLOW_WEIGHT);
-      lastSlowNanos = now;
-    } else if (score > 0) {
-      score = score - 1;
     }
   }
 
@@ -150,7 +124,7 @@ final class SharedReads implements BlockingReads {
 
   @Override
   public boolean areSlow() {
-    return score >= SLOW_SCORE && System.nanoTime() - lastSlowNanos < MEMORY_NANOS;
+    return times.areSlow(System.nanoTime());
   }
 
   synchronized void close() throws IOException {

@@ -90,7 +90,7 @@ class StoreFaultsTest {
         Story.withSmallLog(
             1, "disk", "64KB", "fleet.partitions", 1, "settings.inbox_state", inboxState)) {
       List<String> users = IntStream.range(0, 60).mapToObj(number -> "u" + number).toList();
-      users.forEach(user -> story.client.send("append", user, "for " + user).result());
+      users.forEach(user -> story.client.send("append", user, "x".repeat(200) + " for " + user).result());
       story.run(ofSeconds(30));
       IntStream.range(0, 3).forEach(each -> story.stop(each, Machine::kill));
       IntStream.range(0, 3).forEach(story::start);
@@ -105,6 +105,32 @@ class StoreFaultsTest {
       }
       long millis = (story.world.nanos() - start) / 1_000_000;
       assertTrue(millis >= 10 && millis < 10 * users.size() / 3, millis + " ms");
+    }
+  }
+
+  /** Each user has deleted a message, so an append must look for the oldest one. */
+  @Test
+  void soDoAppendsThatScanFullInboxes() {
+    try (Story story = Story.withSmallLog(1, "disk", "64KB", "workload.keep", 4)) {
+      List<String> users = IntStream.range(0, 100).mapToObj(number -> "u" + number).toList();
+      for (String user : users) {
+        messages(5).forEach(body -> story.client.send("append", user, body).result());
+        story.client.send("delete", user, 5L).result();
+        story.client.send("append", user, message(5)).result();
+      }
+      story.run(ofSeconds(90));
+      IntStream.range(0, 3).forEach(each -> story.stop(each, Machine::kill));
+      IntStream.range(0, 3).forEach(story::start);
+      assertEquals(0, story.client.send("unread", "nobody").result());
+
+      story.node(story.primary()).slowBlockingReads(ofMillis(10).toNanos());
+      long start = story.world.nanos();
+      users.stream()
+          .map(user -> story.client.send("append", user, "new"))
+          .toList()
+          .forEach(append -> assertEquals(7L, append.result()));
+      long millis = (story.world.nanos() - start) / 1_000_000;
+      assertTrue(millis >= 10 && millis < 10 * users.size() / 2, millis + " ms");
     }
   }
 

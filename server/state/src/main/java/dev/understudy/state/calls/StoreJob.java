@@ -14,8 +14,8 @@ public abstract class StoreJob implements WorkQueue.Task {
   private static final int LINE_BYTES = 64;
   private static final int WARMED_BYTES = 4096;
 
-  /** Whether another call's fetch has brought what this one will probably read. */
-  public boolean isGuessedFor;
+  /** How many of its likely reads another call's fetch has made. */
+  public byte guessedReads;
 
   final StoreCalls calls;
   private final Track track;

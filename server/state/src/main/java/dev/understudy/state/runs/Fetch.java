@@ -24,37 +24,41 @@ final class Fetch extends Miss {
   /** What the call wanted, if that was its first read and of one row. */
   final byte @Nullable [] firstKey;
 
-  final boolean descends;
+  /** 1 if the call ascended, -1 if it descended, and 0 if it wanted one row. */
+  final int step;
 
   private final RunWorker worker;
 
   /** The call's own, and then the guesses. */
   private final List<Consumer<BlockSource>> reads = new ArrayList<>();
 
-  /** The hashes of the groups whose row, and the complements of those whose end, it reads. */
+  /** The hashes of the groups that it reads, changed for each of their ends. */
   private final Set<Integer> covered = new HashSet<>();
 
   private int partsLeft;
 
-  Fetch(GroupRows group, byte @Nullable [] firstKey, boolean descends, Consumer<BlockSource> read) {
+  Fetch(GroupRows group, byte @Nullable [] firstKey, int step, Consumer<BlockSource> read) {
     this.group = group;
     this.firstKey = firstKey;
-    this.descends = descends;
+    this.step = step;
     worker = group.layers.worker;
     reads.add(read);
-    covered.add(descends ? ~group.hash : group.hash);
+    covered.add(step < 0 ? ~group.hash : group.hash);
   }
 
   @Override
   public void expect(byte[] name, byte[] key) {
-    expect(name, key, false);
+    expect(name, key, false, false);
   }
 
-  /** Also reads that row of one of the partition's groups, and perhaps its highest rows. */
-  void expect(byte[] name, byte @Nullable [] key, boolean highest) {
+  /** Also reads that row of one of the partition's groups, and perhaps its ends. */
+  void expect(byte[] name, byte @Nullable [] key, boolean lowest, boolean highest) {
     GroupRows other = new GroupRows(group.layers, name);
     if (key != null && covered.add(other.hash)) {
       reads.add(source -> other.fetchRow(key, source));
+    }
+    if (lowest && covered.add(other.hash >>> 1)) {
+      reads.add(other::fetchLowest);
     }
     if (highest && covered.add(~other.hash)) {
       int rows = worker.likelyRows(true);

@@ -59,6 +59,14 @@ final class GroupRows implements Rows {
     skim(merge(Cut.after(Rows.key(-1)), Cut.before(new byte[0]), true, source), Math.max(1, rows));
   }
 
+  /** The same for the first row past a summary. A queue's follows its latest deletions. */
+  void fetchLowest(BlockSource source) {
+    Cut start = Cut.before(new byte[0]);
+    Cut end = Cut.after(Rows.key(-1));
+    Cut deleted = merge(start, end, false, source).newestLeadingDeletion();
+    skim(merge(deleted == null ? start : deleted, end, false, source), deleted == null ? 2 : 1);
+  }
+
   private boolean isInMemory(Cut row, Item into) {
     if (isIn(layers.active, row, into)) {
       return true;
@@ -83,7 +91,7 @@ final class GroupRows implements Rows {
     } catch (CachedReader.Uncached uncached) {
       Cut kept = row.copy();
       throw new Fetch(
-          this, isFirst ? kept.bytes : null, false, source -> isStored(kept, source, new Item()));
+          this, isFirst ? kept.bytes : null, 0, source -> isStored(kept, source, new Item()));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;
@@ -204,7 +212,7 @@ final class GroupRows implements Rows {
       int more = Math.max(1, worker.likelyRows(descending) - rows);
       Cut from = lastRow.copy();
       throw new Fetch(
-          this, null, descending, source -> skim(merge(from, limit, descending, source), more));
+          this, null, descending ? -1 : 1, source -> skim(merge(from, limit, descending, source), more));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;

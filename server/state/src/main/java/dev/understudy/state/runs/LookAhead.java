@@ -20,11 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class LookAhead {
   private static final int MOST_TASKS = 256;
 
+  /** Often only some calls of a method ascend, so that guess is kept for so long a queue. */
+  private static final int BACKLOG_TASKS = 16;
+
   /** Only a method of the service gets as far as a miss, so they are few. */
   private final Map<Integer, Habit> habits = new HashMap<>();
 
   private static final class Habit {
     byte @Nullable [] firstKey;
+    boolean ascends;
     boolean descends;
   }
 
@@ -36,21 +40,28 @@ final class LookAhead {
     }
     Habit learnt = habits.computeIfAbsent(methodOf(missed), any -> new Habit());
     learnt.firstKey = fetch.firstKey == null ? learnt.firstKey : fetch.firstKey;
-    learnt.descends |= fetch.descends;
-    expect(fetch, missed);
+    learnt.descends |= fetch.step < 0;
+    learnt.ascends |= fetch.step > 0;
+    boolean isBehind = parked.size() >= BACKLOG_TASKS;
+    expect(fetch, missed, isBehind);
     for (Task task : parked.subList(1, Math.min(MOST_TASKS, parked.size()))) {
-      if (task.isCall() && task instanceof StoreJob job && !job.isGuessedFor) {
-        expect(fetch, job);
+      if (task.isCall() && task instanceof StoreJob job) {
+        expect(fetch, job, isBehind);
       }
     }
   }
 
-  private void expect(Fetch fetch, StoreJob job) {
+  private void expect(Fetch fetch, StoreJob job, boolean isBehind) {
     Habit habit = habits.get(methodOf(job));
-    byte[] name = job.likelyGroup();
-    if (habit != null && name.length <= GuardedStore.MAX_KEY_BYTES) {
-      job.isGuessedFor = true;
-      fetch.expect(name, habit.firstKey, habit.descends);
+    if (habit == null) {
+      return;
+    }
+    boolean ascends = habit.ascends && isBehind;
+    int reads = (habit.firstKey == null ? 0 : 1) + (ascends ? 1 : 0) + (habit.descends ? 1 : 0);
+    byte[] name = reads > job.guessedReads ? job.likelyGroup() : null;
+    if (name != null && name.length <= GuardedStore.MAX_KEY_BYTES) {
+      job.guessedReads = (byte) reads;
+      fetch.expect(name, habit.firstKey, ascends, habit.descends);
     }
   }
 

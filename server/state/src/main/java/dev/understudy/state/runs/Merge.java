@@ -38,6 +38,20 @@ final class Merge {
     far.set(start);
   }
 
+  /** Looks at each layer's first two items, and spoils the walk. */
+  @Nullable Cut newestLeadingDeletion() {
+    for (int i = 0; i < count; i++) {
+      Cursor cursor = cursors[i];
+      if (cursor.valid && cursor.kind == Item.ROW) {
+        cursor.advance();
+      }
+      if (cursor.valid && (cursor.kind == Item.DELETED || cursor.kind == Item.GAP)) {
+        return cursor.near;
+      }
+    }
+    return null;
+  }
+
   Cursor item() {
     return Objects.requireNonNull(item);
   }

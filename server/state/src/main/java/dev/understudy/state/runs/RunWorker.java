@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.state.rows.Miss;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
 import dev.understudy.state.calls.CallHost;
@@ -50,6 +51,7 @@ final class RunWorker implements WorkQueue.Batches {
   private final LinkedHashSet<Layers> changed = new LinkedHashSet<>();
   private List<Freeze> newlyFrozen = new ArrayList<>();
   private final Prefetch prefetch = new Prefetch(new Warming(this));
+  private final LookAhead guesses = new LookAhead();
   private int ascendedRows;
   private int descendedRows;
   private long activeBytes;
@@ -136,6 +138,11 @@ final class RunWorker implements WorkQueue.Batches {
   @Override
   public void lookAhead(List<WorkQueue.Task> tasks, int next) {
     prefetch.before(tasks, next);
+  }
+
+  @Override
+  public void onMissed(Miss miss, List<WorkQueue.Task> parked) {
+    guesses.extend((Fetch) miss, parked);
   }
 
   @Override

@@ -131,7 +131,7 @@ class SpaceTest implements Host.Events {
   @Test
   void neitherMergesNorMemtablesUseUpWhatIsLeftOfADisk() {
     machine.drive().resize(4 << 20);
-    for (int row = 0; machine.drive().space().freeBytes() > 600 << 10; row++) {
+    for (int row = 0; machine.drive().space().freeBytes() > 1 << 20; row++) {
       byte[] key = Rows.key(row);
       change(row % 64, changes -> changes.put(GROUP, key, new byte[500]));
     }

@@ -1,0 +1,52 @@
+package dev.understudy.runtime;
+
+/**
+ * Says whether a thread should hand its next read to another. That takes two turns of the loop,
+ * which is far longer than most reads, so it pays only if the thread would do little but wait.
+ */
+final class ReadTimes {
+  /** A read from the page cache takes a few microseconds, and one from a fast disk this long. */
+  private static final long DEVICE_NANOS = 40_000;
+
+  /** The thread's other work should not wait for a device that usually takes longer. */
+  private static final long SLOW_NANOS = 2_000_000;
+
+  private static final int AVERAGED_READS = 16;
+  private static final long MEMORY_NANOS = 1_000_000_000;
+
+  /** Longer reads are slow on any device. */
+  private static final int JUDGED_BYTES = 16 << 10;
+
+  /** A thread may wait for this share of its time, as a divisor, and for so long at a stretch. */
+  private static final int WAITING_SHARE = 2;
+
+  private static final long STRETCH_NANOS = 4_000_000;
+
+  /** When each thread's waits will have been made up for. */
+  private final ThreadLocal<long[]> evenAtNanos =
+      ThreadLocal.withInitial(() -> new long[] {Long.MIN_VALUE});
+
+  // Threads race for these two, which only blurs a judgement.
+  private volatile long usualNanos;
+  private volatile long judgedAtNanos;
+
+  void onRead(long startNanos, long endNanos, int bytes) {
+    long nanos = endNanos - startNanos;
+    if (nanos < DEVICE_NANOS) {
+      return;
+    }
+    long[] evenAt = evenAtNanos.get();
+    evenAt[0] = Math.max(evenAt[0], startNanos) + WAITING_SHARE * nanos;
+    if (bytes <= JUDGED_BYTES) {
+      long usual = usualNanos;
+      // A pause of the process in the middle of one read says nothing of the device.
+      usualNanos = usual + (Math.min(nanos, 4 * SLOW_NANOS) - usual) / AVERAGED_READS;
+      judgedAtNanos = endNanos;
+    }
+  }
+
+  boolean areSlow(long nowNanos) {
+    return evenAtNanos.get()[0] > nowNanos + STRETCH_NANOS
+        || (usualNanos > SLOW_NANOS && nowNanos - judgedAtNanos < MEMORY_NANOS);
+  }
+}

@@ -1,0 +1,43 @@
+package dev.understudy.runtime;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.Test;
+
+class ReadTimesTest {
+  private static final long MILLI = 1_000_000;
+
+  private final ReadTimes times = new ReadTimes();
+  private long now;
+
+  /** Wants a read after each pause for a second, and returns for how many ms it has waited. */
+  private long waitedMillis(long readNanos, long pauseNanos) {
+    long waited = 0;
+    for (long end = now + 1000 * MILLI; now < end; now += pauseNanos) {
+      if (!times.areSlow(now)) {
+        times.onRead(now, now + readNanos, 4096);
+        now += readNanos;
+        waited += readNanos;
+      }
+    }
+    return waited / MILLI;
+  }
+
+  @Test
+  void aThreadMakesAThousandQuickReadsASecondItself() {
+    assertEquals(400, waitedMillis(400_000, 600_000));
+  }
+
+  @Test
+  void itWaitsForHalfOfItsTimeAtMost() {
+    assertEquals(500, (double) waitedMillis(400_000, 10_000), 5);
+  }
+
+  @Test
+  void aSlowDeviceIsLeftToOthersUntilItHasBeenQuiet() {
+    assertTrue(waitedMillis(10 * MILLI, 20 * MILLI) <= 50);
+    assertFalse(times.areSlow(now + 1000 * MILLI));
+  }
+}
