@@ -13,7 +13,8 @@ public interface BlockingReads {
   int read(String name, long position, byte[] into, int offset, int length) throws IOException;
 
   /**
-   * Whether the device is so slow, or this thread has waited so much for it, that another should read.
+   * Whether the device is so slow, or this thread has waited so much for it, that another should
+   * read.
    */
   default boolean areSlow() {
     return false;

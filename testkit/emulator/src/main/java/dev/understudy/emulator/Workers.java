@@ -18,6 +18,7 @@ final class Workers {
   private final Worker bulk;
   private Worker running;
   private int runningNumber;
+  private int lastReader;
 
   Workers(EmulatedProcess process) {
     this.process = process;
@@ -42,7 +43,9 @@ final class Workers {
     if (readers.size() < READERS) {
       readers.add(new Worker(process));
     }
-    Worker reader = readers.stream().filter(Worker::isFree).findFirst().orElse(readers.get(0));
+    lastReader = (lastReader + 1) % readers.size();
+    Worker reader =
+        readers.stream().filter(Worker::isFree).findFirst().orElse(readers.get(lastReader));
     offload(reader, Machine.READER, work, then);
   }
 

@@ -90,7 +90,8 @@ class StoreFaultsTest {
         Story.withSmallLog(
             1, "disk", "64KB", "fleet.partitions", 1, "settings.inbox_state", inboxState)) {
       List<String> users = IntStream.range(0, 60).mapToObj(number -> "u" + number).toList();
-      users.forEach(user -> story.client.send("append", user, "x".repeat(200) + " for " + user).result());
+      users.forEach(
+          user -> story.client.send("append", user, "x".repeat(200) + " for " + user).result());
       story.run(ofSeconds(30));
       IntStream.range(0, 3).forEach(each -> story.stop(each, Machine::kill));
       IntStream.range(0, 3).forEach(story::start);

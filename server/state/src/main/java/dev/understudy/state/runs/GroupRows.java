@@ -212,7 +212,10 @@ final class GroupRows implements Rows {
       int more = Math.max(1, worker.likelyRows(descending) - rows);
       Cut from = lastRow.copy();
       throw new Fetch(
-          this, null, descending ? -1 : 1, source -> skim(merge(from, limit, descending, source), more));
+          this,
+          null,
+          descending ? -1 : 1,
+          source -> skim(merge(from, limit, descending, source), more));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
       throw failure;

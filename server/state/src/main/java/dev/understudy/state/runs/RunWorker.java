@@ -1,11 +1,11 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.state.rows.Miss;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Work;
 import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.calls.Prefetch;
 import dev.understudy.state.engine.Host;
+import dev.understudy.state.rows.Miss;
 import dev.understudy.state.work.Backpressure;
 import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayDeque;

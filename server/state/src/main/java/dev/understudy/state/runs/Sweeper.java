@@ -1,11 +1,11 @@
 package dev.understudy.state.runs;
 
-import org.jspecify.annotations.Nullable;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Space;
 import dev.understudy.env.Stroll;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives space back. A shared file goes only with its last run, so this dooms those that hold too
