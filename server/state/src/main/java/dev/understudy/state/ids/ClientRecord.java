@@ -111,6 +111,10 @@ final class ClientRecord {
     return Arrays.copyOfRange(record, at + RESULT, next(record, at));
   }
 
+  static int weightWithOne(int resultBytes) {
+    return HEADER + RESULT + resultBytes;
+  }
+
   /** What a result adds to the weight. */
   static int weightOf(byte[] result) {
     return RESULT + result.length;

@@ -1,5 +1,6 @@
 package dev.understudy.state.ids;
 
+import java.util.stream.LongStream;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
@@ -46,10 +47,16 @@ public final class RequestIds {
 
   private static final int FEW_SLOTS = 16;
 
+  /** Fewer are not worth packing. */
+  private static final int FEW_CLIENTS = 4;
+
   private int windowMillis;
   private byte[] @Nullable [] table = new byte[4][];
   private int clients;
   private long weight;
+
+  /** Further clients, which count in the weight. Null if there are none. */
+  private @Nullable LoneIds lone;
 
   /** The latest time of issue among the ids evicted. */
   private long horizonMillis = Long.MIN_VALUE;
@@ -103,8 +110,7 @@ public final class RequestIds {
   public void useSecondRules() {
     if (times == null) {
       long latest =
-          Arrays.stream(table)
-              .filter(Objects::nonNull)
+allClients().mapToObj(this::recordOf)
               .mapToLong(ClientRecord::latestIssue)
               .reduce(horizonMillis, Math::max);
       times = IssueTimes.upTo(latest, horizonMillis);
@@ -119,7 +125,7 @@ public final class RequestIds {
     if (restoration != null) {
       return restoration;
     }
-    boolean isEmpty = clients == 0 && horizonMillis == Long.MIN_VALUE;
+    boolean isEmpty = weight == 0 && horizonMillis == Long.MIN_VALUE;
     return Restoration.none(isEmpty ? Restoration.Stage.EMPTY : Restoration.Stage.USED);
   }
 
@@ -159,7 +165,7 @@ public final class RequestIds {
 
   /** Judges a write's id, and takes note of what its client has confirmed. */
   public Verdict check(Write write, long wallMillis) {
-    slot = slotOf(write.client());
+    findSlot(write.client());
     byte[] record = table[slot];
     if (record != null) {
       weight -= ClientRecord.confirm(record, confirmedBelow(write));
@@ -174,8 +180,35 @@ public final class RequestIds {
 
   /** Judges the id of a write that is not yet committed, which must leave no mark here. */
   public Verdict preview(Write write, long wallMillis) {
-    slot = slotOf(write.client());
+    findSlot(write.client());
     return judge(table[slot], write, wallMillis);
+  }
+
+  private void findSlot(long client) {
+    slot = slotOf(client);
+    byte[] unpacked = lone == null || table[slot] != null ? null : lone.take(client);
+    if (unpacked != null) {
+      table[slot] = unpacked;
+      onNewClient();
+      slot = slotOf(client);
+    }
+  }
+
+  private void onNewClient() {
+    if (++clients > table.length / 4 * 3) {
+      rehash();
+    }
+  }
+
+  private LongStream allClients() {
+    return LongStream.concat(
+        Arrays.stream(table).filter(Objects::nonNull).mapToLong(ClientRecord::client),
+        lone == null ? LongStream.empty() : lone.clients());
+  }
+
+  private byte[] recordOf(long client) {
+    byte[] record = table[slotOf(client)];
+    return record != null ? record : Objects.requireNonNull(lone).copyOf(client);
   }
 
   private Verdict judge(byte @Nullable [] record, Write write, long wallMillis) {
@@ -229,6 +262,15 @@ public final class RequestIds {
       restoration = restoration.used();
     }
     byte[] old = table[slot];
+    if (old == null
+        && clients >= FEW_CLIENTS
+        && write.confirmedBelow() == 0
+        && result.length <= LoneIds.MOST_RESULT_BYTES) {
+      lone = lone == null ? new LoneIds() : lone;
+      lone.add(write.client(), write.sequence(), write.issuedMillis(), elapsedMillis, result);
+      weight += ClientRecord.weightWithOne(result.length);
+      return;
+    }
     byte[] record = old;
     if (record == null) {
       record = ClientRecord.create(write.client(), 0);
@@ -244,8 +286,8 @@ public final class RequestIds {
     if (record != old) {
       table[slot] = record;
     }
-    if (old == null && ++clients > table.length / 4 * 3) {
-      rehash();
+    if (old == null) {
+      onNewClient();
     }
   }
 
@@ -277,7 +319,7 @@ public final class RequestIds {
   /** Reads where the client's next write will look first. The caller must keep the sum. */
   public int warm(long client) {
     byte[] record = table[homeOf(client)];
-    return record == null ? 0 : ClientRecord.weight(record);
+    return (record == null ? 0 : ClientRecord.weight(record)) + (lone == null ? 0 : lone.warm(client));
   }
 
   /** Reads where it will look next. */
@@ -303,11 +345,11 @@ public final class RequestIds {
   /** Equal histories give equal bytes. */
   public byte[] encode() {
     Encoder out = new Encoder((int) weight + 32);
-    out.putLong(horizonMillis).putInt(elapsedMillis).putInt(sweptAtMillis).putVar(clients);
-    Arrays.stream(table)
-        .filter(Objects::nonNull)
-        .sorted(Comparator.comparingLong(ClientRecord::client))
-        .forEach(record -> ClientRecord.encode(record, out));
+    long[] all = allClients().sorted().toArray();
+    out.putLong(horizonMillis).putInt(elapsedMillis).putInt(sweptAtMillis).putVar(all.length);
+    for (long client : all) {
+      ClientRecord.encode(recordOf(client), out);
+    }
     if (closed != null) {
       closed.encode(out.putVar(HAS_FORMAT).putVar(FORMAT_WITH_CLOSED_KEYS));
     }
@@ -365,8 +407,9 @@ public final class RequestIds {
     long issuedBefore = wallMillis - window;
     int clientsBefore = clients;
     heldSequences = null;
-    long latestEvicted = Long.MIN_VALUE;
-    weight = 0;
+    long latestEvicted = lone == null ? Long.MIN_VALUE : lone.evict(appliedThrough, issuedBefore);
+    weight = loneWeight();
+    lone = weight == 0 ? null : lone;
     for (int at = 0; at < table.length; at++) {
       byte[] record = table[at];
       if (record == null) {
@@ -401,7 +444,7 @@ public final class RequestIds {
         ;
         age = Math.max(SHORTEST_WINDOW_MILLIS, age / 2)) {
       long largeBytes = 0;
-      weight = 0;
+      weight = loneWeight();
       for (int at = 0; at < table.length; at++) {
         byte[] record = table[at];
         if (record != null) {
@@ -416,6 +459,10 @@ public final class RequestIds {
         return largeBytes;
       }
     }
+  }
+
+  private long loneWeight() {
+    return lone == null ? 0 : lone.weight();
   }
 
   private void rehash() {
