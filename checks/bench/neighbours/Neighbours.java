@@ -38,7 +38,10 @@ public final class Neighbours {
       Neighbours run = new Neighbours(same);
       Function<Inbox, Object> append = inbox -> inbox.append(HOT, BODY);
       Function<Inbox, Object> list = inbox -> inbox.list(HOT, 1000);
-      run.phase("warm-up", own, 4096, append);
+      // A store's first flushes and merges run cold code, whichever keys have caused them.
+      for (int round = 0; round < 3; round++) {
+        run.phase("warm-up", own, 4096, append);
+      }
       run.phase("warm-up", own, 256, list);
       run.phase("none", own, 0, append);
       run.phase("appends, another client", own, 4096, append);

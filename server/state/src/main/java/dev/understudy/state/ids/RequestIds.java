@@ -1,6 +1,5 @@
 package dev.understudy.state.ids;
 
-import java.util.stream.LongStream;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
@@ -8,9 +7,9 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +109,8 @@ public final class RequestIds {
   public void useSecondRules() {
     if (times == null) {
       long latest =
-allClients().mapToObj(this::recordOf)
+          allClients()
+              .mapToObj(this::recordOf)
               .mapToLong(ClientRecord::latestIssue)
               .reduce(horizonMillis, Math::max);
       times = IssueTimes.upTo(latest, horizonMillis);
@@ -319,7 +319,8 @@ allClients().mapToObj(this::recordOf)
   /** Reads where the client's next write will look first. The caller must keep the sum. */
   public int warm(long client) {
     byte[] record = table[homeOf(client)];
-    return (record == null ? 0 : ClientRecord.weight(record)) + (lone == null ? 0 : lone.warm(client));
+    return (record == null ? 0 : ClientRecord.weight(record))
+        + (lone == null ? 0 : lone.warm(client));
   }
 
   /** Reads where it will look next. */
