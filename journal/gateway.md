@@ -77,3 +77,19 @@ Reads were the difficulty: one whose answer is lost is run again, and would see 
 A lone command, and a run of nothing but reads, stay outside chains and cost what they did. A heap service's writes are judged after they are logged, by each replica, so it gets no chains.
 
 With chains, the audit's longest wait under 0.8 s syncs and a failover fell from 27 s to 16.3 s. A connection could have only 1,024 commands open, which at two slow round trips each was hardly more than arrived, so what gathered in the failover drained for 15 s more. With 8,192 it was 12.8 s. One run each.
+
+## What a write through the gateway costs
+
+Against the typed client the gateway reached 0.47 to 0.50 with the memory store, and 0.64 to 0.69 with the disk store. Shares are from profiles on a busy machine.
+
+| Finding | Change | By itself |
+|---|---|---|
+| A second write on a key waited a round trip for the first, and held up all of its connection's replies. | Once a connection has used a chain, each of its writes begins one. | With the next row, 0.50 to 0.58 and 0.61 to 0.69: the gateway's one thread was the limit. |
+| A pattern for the UUID took 6% of that thread, and each command made a map. | Both went. | |
+| On four cores it had one thread. | One for every two cores. | Not timed alone. |
+| Each UUID is a client of its own, and so was an array on a node's heap for the whole window. | `LoneIds` packs them into one array for each partition. The stored form is the same. | The collector fell from 22% of a node's time to 2%. |
+
+Beginning a chain with every write from the start was built first. It costs a node an entry for writes that no other follows, and a command behind a failed one then ends as `UNKNOWN` where it was `REFUSED`.
+
+Netty's decoder and gathering its pieces are 27% of the gateway's thread. Giving it a buffer on the heap, with no counting of references, left that at 28%. Only a parser of our own would remove it.
+A checkpoint still sorts and writes all the ids on the worker, which was 4% of a node under this load.

@@ -92,7 +92,8 @@ final class LoneIds {
       long issued = packed.getLong(at + ISSUED);
       if (isTaken(at)) {
         continue;
-      } else if (appliedThrough - packed.getInt(at + APPLIED) >= 0 && issued < issuedBefore) {
+      }
+      if (appliedThrough - packed.getInt(at + APPLIED) >= 0 && issued < issuedBefore) {
         latestEvicted = Math.max(latestEvicted, issued);
       } else {
         indexed++;

@@ -66,7 +66,7 @@ class LoneIdsTest {
     Write old = sent.get(random.nextInt(Math.max(0, sent.size() - 500), sent.size()));
     return random.nextBoolean()
         ? old
-        : new Write(old.client(), old.sequence() + 1, now, random.nextInt(2) * 50, new byte[0]);
+        : new Write(old.client(), old.sequence() + 1, now, random.nextInt(2) * 50L, new byte[0]);
   }
 
   private static byte[] resultOf(Write write) {
