@@ -59,6 +59,7 @@ public final class WorkQueue {
   private long callBytes;
   private long progressNanos;
   private long unripeBytes;
+  private int unripeTasks;
 
   private int slicesOut;
   private boolean gatheringEnds;
@@ -157,7 +158,9 @@ public final class WorkQueue {
     gathering.add(Objects.requireNonNull(task.track()), task);
     bytes += task.weightBytes();
     unripeBytes += task.weightBytes();
-    if (unripeBytes > fullBytes / 32) {
+    unripeTasks++;
+    // Entries that wait for more than a slice of others leave the processor's cache.
+    if (unripeTasks >= LEAST_SLICE_COST || unripeBytes > fullBytes / 32) {
       ripenAll();
     } else if (!gatheringEnds) {
       gatheringEnds = true;
@@ -173,6 +176,7 @@ public final class WorkQueue {
   private void ripenAll() {
     gathering.ripenAll();
     unripeBytes = 0;
+    unripeTasks = 0;
     sendSoon();
   }
 
