@@ -1,11 +1,11 @@
 package dev.understudy.service;
 
-import java.util.function.Consumer;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.Objects;
+import java.util.function.Consumer;
 
 /** The encoding of what a method returned or threw. */
 final class Results {

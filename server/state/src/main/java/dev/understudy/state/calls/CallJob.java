@@ -142,7 +142,7 @@ abstract class CallJob extends StoreJob {
       // It may have been revoked for that alone, and can be tried on the next primary.
       return;
     } else if (failure instanceof Miss missed) {
-      by.discard(ended);
+      by.discardMissed(ended);
       onMiss(missed);
       return;
     }

@@ -51,6 +51,13 @@ final class Instance {
     rows = new Uncommitted(applied, pending, shared.tableSeed, () -> call().changes());
   }
 
+  /** Follows one whose call has ended in a miss, and keeps nothing of its service. */
+  Instance(Instance missed) {
+    shared = missed.shared;
+    service = missed.service;
+    rows = missed.rows.withoutRunning(() -> call().changes());
+  }
+
   void listParts(List<Object> found) {
     Collections.addAll(found, this, rows, store);
     if (machine != null) {

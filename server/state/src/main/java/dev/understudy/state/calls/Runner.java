@@ -167,7 +167,16 @@ final class Runner {
     }
   }
 
-  /** The same, and gives its outcome. */
+  /** The same for one that will run again once its rows have been fetched. */
+  void discardMissed(RowCall call) {
+    boolean isCurrent = call.instance == instance;
+    discard(call);
+    if (isCurrent && call.hasReturned()) {
+      instance = new Instance(call.instance);
+    }
+  }
+
+  /** Discards a call, and gives its outcome. */
   Effect drop(PartitionMachine machine, RowCall call, Request request, Throwable failure) {
     discard(call);
     return afterDrop(machine, request, verdictOn(request, failure));

@@ -53,6 +53,23 @@ final class Uncommitted {
     unlayeredGroups = pending.isEmpty() ? 0 : ALL_GROUPS;
   }
 
+  /**
+   * What takes its place once the running call has been given up. A backlog's calls may each miss,
+   * and layering all pending writes again for each would take quadratic time.
+   */
+  Uncommitted withoutRunning(Supplier<Changes> nextRunning) {
+    Uncommitted next = new Uncommitted(applied, pending, tableSeed, nextRunning);
+    if (!runningIsLayered) {
+      next.layer = layer;
+      next.layered = layered;
+      next.layeredGroups = layeredGroups;
+      next.unlayeredGroups = unlayeredGroups;
+      next.layeredBytes = layeredBytes;
+      next.appliedBytes = appliedBytes;
+    }
+    return next;
+  }
+
   static long bitsOf(byte[] name) {
     int hash = Arrays.hashCode(name) * 0x9E3779B9;
     return 1L << (hash >>> 26) | 1L << (hash >>> 20);

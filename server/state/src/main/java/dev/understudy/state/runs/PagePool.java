@@ -1,8 +1,8 @@
 package dev.understudy.state.runs;
 
-import java.util.stream.Stream;
-import java.util.List;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One worker's pages for {@link Memtable}s. They are reused, so the collector seldom copies one.

@@ -13,7 +13,6 @@ final class Pages {
   /** Anything longer gets an array of its own, so that no page is left half empty. */
   private static final int LONGEST_SHARED = PagePool.PAGE_BYTES / 3;
 
-
   private static final byte[][] NO_PAGES = {};
 
   private final PagePool pool;

@@ -23,6 +23,16 @@ class UncommittedRowsTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3, 200})
   void aCallSeesEveryEarlierChange(int groups) {
+    runCalls(groups, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 200})
+  void aCallThatMissedLeavesNoTrace(int groups) {
+    runCalls(groups, true);
+  }
+
+  private void runCalls(int groups, boolean withMisses) {
     Random random = new Random(groups);
     for (long index = 1; index <= 30_000; index++) {
       long sequence = random.nextInt(20) == 0 ? -index : index;
@@ -46,7 +56,25 @@ class UncommittedRowsTest {
       if (random.nextInt(500) == 0) {
         rows = new Uncommitted(applied, pending, 3, () -> changes);
       }
+      if (withMisses && random.nextInt(4) == 0) {
+        miss(random, Rows.key(random.nextInt(groups)));
+      }
     }
+  }
+
+  /** A call changes a row, perhaps reads before or after that, and is given up. */
+  private void miss(Random random, byte[] name) {
+    long bits = Uncommitted.bitsOf(name);
+    changes = new Changes();
+    if (random.nextBoolean()) {
+      rows.latest(name, bits, applied.rows(name));
+    }
+    changes.put(name, Rows.key(random.nextInt(4)), new byte[10]);
+    rows.onChanged(bits);
+    if (random.nextInt(4) == 0) {
+      rows.latest(name, bits, applied.rows(name));
+    }
+    rows = rows.withoutRunning(() -> changes);
   }
 
   private void takeStep(Random random, byte[] name) {
