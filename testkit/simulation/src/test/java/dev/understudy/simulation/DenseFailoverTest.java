@@ -64,19 +64,19 @@ class DenseFailoverTest {
     }
   }
 
-  /** Configurations come after 290 and 530 ms. Taken as they came, calls waited 438 and 787. */
+  /** Taken as they came, calls waited 438, 787 and 728 ms. */
   @ParameterizedTest
-  @CsvSource({"power_loss, 390", "stall_disk, 700"})
-  void busySurvivorsAnswerTheOldestCallsFirst(String fault, int mostMillis) {
+  @CsvSource({"power_loss, 7200, 360", "stall_disk, 7200, 640", "stall_disk, 96, 660"})
+  void busySurvivorsAnswerTheOldestCallsFirst(String fault, int partitions, int mostMillis) {
     String scenario =
         """
-        fleet = { nodes = 3, racks = 3, partitions = 7200 }
+        fleet = { nodes = 3, racks = 3, partitions = %d }
         workload = { users = 100_000, zipf = 0.8, clients = 4, rate = 60_000, preload = 0, warmup = "300ms", duration = "800ms" }
         settings = { cpu_role = "8us" }
         fault = [{ at = "0s", do = "%s", target = "node:2" }]
         expect = { longest_write_wait_ms = %d }
         """
-            .formatted(fault, mostMillis);
+            .formatted(partitions, fault, mostMillis);
 
     Report report = new Simulation(Scenario.parse(scenario), Subject.inbox(), 1).run().report();
 

@@ -8,12 +8,12 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Config;
 import java.util.PriorityQueue;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The work that a failure has left: configurations to take, and the calls that clients bring from
- * the failed node. It is done oldest first, and new calls queue behind it until it is gone. So no
- * call waits much longer than the outage itself, however many partitions have to change.
+ * The work that a failure has left: configurations to take, writes to commit, and the calls that
+ * clients bring from the failed node. It is done oldest first, and new calls queue behind it until
+ * it is gone. So no call waits much longer than the outage itself, however many partitions have to
+ * change.
  */
 final class Arrears {
   /**
@@ -23,7 +23,23 @@ final class Arrears {
   private static final int FIRST_TURN_CALLS = 48;
 
   private static final int MORE_CALLS_PER_TURN = 8;
+
+  /**
+   * Work is ripe at the pace at which it came, and then ever sooner: after this time it has gained
+   * as much. Begun at once, younger calls would fill the worker's queue and the peers' turns while
+   * the oldest wait for their takeovers.
+   */
+  private static final long GAINING_NANOS = 50_000_000;
+
+  /** So that one very old call holds new ones back for under 200 ms. */
+  private static final long LONGEST_LAG_NANOS = 600_000_000;
+
+  /** So many go after each pause in any case, and small arrears hold up nothing. */
+  private static final int UNRIPE_CALLS = 24;
+
+  private static final long PAUSE_NANOS = 1_000_000;
   private static final int CALLS_PER_CONFIG = 4;
+  private static final int STRETCH_ENTRIES = 16;
 
   /** An id may have any date. */
   private static final long OLDEST_MILLIS = 10_000;
@@ -36,6 +52,10 @@ final class Arrears {
   private final Runnable workOff = this::workOff;
   private long serial;
   private long bytes;
+  private long beganNanos;
+
+  /** How old the oldest work was then. */
+  private long lagNanos;
 
   /** When the last write was made, by its id. Clients send in order, so a read is about as old. */
   private long madeNanos;
@@ -43,14 +63,12 @@ final class Arrears {
   private int turnCalls = FIRST_TURN_CALLS;
   private boolean isDue;
 
-  /** A call, or without one the partition's configuration. */
-  private record Item(
-      long sinceNanos,
-      long serial,
-      int partition,
-      @Nullable Caller caller,
-      @Nullable Request request)
-      implements Comparable<Item> {
+  /** Returns what it has cost, counted in calls. */
+  private interface Job {
+    int run(Arrears arrears);
+  }
+
+  private record Item(long sinceNanos, long serial, Job job) implements Comparable<Item> {
     @Override
     public int compareTo(Item other) {
       return sinceNanos == other.sinceNanos
@@ -72,17 +90,41 @@ final class Arrears {
   void begin() {
     if (!isDue) {
       turnCalls = FIRST_TURN_CALLS;
-      madeNanos = node.parts.clock().turnNanos();
+      beganNanos = node.parts.clock().turnNanos();
+      madeNanos = beganNanos;
+      lagNanos = 0;
     }
   }
 
   /** Has the partition's configuration taken in the turn of a call that was made at that time. */
   void addConfig(int partition, long sinceNanos) {
-    add(new Item(sinceNanos, serial++, partition, null, null));
+    add(sinceNanos, new TakeConfig(partition));
   }
 
-  private void add(Item item) {
-    items.add(item);
+  /**
+   * Has a primary that can commit again do so in stretches, each in the turn of its age. A busy
+   * partition's youngest writes would otherwise go ahead of other partitions' oldest.
+   */
+  void addCommits(Primary primary) {
+    long committed = primary.replica.commitIndex();
+    long waiting = primary.replica.log.lastIndex() - committed;
+    long oldestNanos = primary.writes.oldestNanos();
+    if (waiting <= STRETCH_ENTRIES || oldestNanos == 0) {
+      return;
+    }
+    begin();
+    long gapNanos = (node.parts.clock().turnNanos() - oldestNanos) / waiting;
+    primary.commitLimit = committed + STRETCH_ENTRIES;
+    for (long done = STRETCH_ENTRIES; done < waiting; done += STRETCH_ENTRIES) {
+      long next = done + STRETCH_ENTRIES;
+      long limit = next < waiting ? committed + next : Long.MAX_VALUE;
+      add(oldestNanos + done * gapNanos, new Commit(primary, limit));
+    }
+  }
+
+  private void add(long sinceNanos, Job job) {
+    lagNanos = Math.max(lagNanos, Math.min(LONGEST_LAG_NANOS, beganNanos - sinceNanos));
+    items.add(new Item(sinceNanos, serial++, job));
     if (!isDue) {
       isDue = true;
       env.atEndOfTurn(workOff);
@@ -103,7 +145,7 @@ final class Arrears {
       long ageMillis = Math.min(OLDEST_MILLIS, clock.wallMillis() - sent.write().issuedMillis());
       madeNanos = clock.turnNanos() - Math.max(0, ageMillis) * 1_000_000;
     }
-    add(new Item(madeNanos, serial++, request.partition(), caller, request));
+    add(madeNanos, new Call(caller, request));
     bytes += weightOf(request);
     while (bytes > MOST_BYTES) {
       doOldest();
@@ -112,29 +154,52 @@ final class Arrears {
   }
 
   private void workOff() {
-    int left = turnCalls;
-    turnCalls += MORE_CALLS_PER_TURN;
-    while (left > 0 && !items.isEmpty()) {
-      left -= doOldest();
+    long now = env.nanos();
+    long passedNanos = Math.min(now - beganNanos, LONGEST_LAG_NANOS);
+    long ripeNanos = now - lagNanos + passedNanos * passedNanos / GAINING_NANOS;
+    int done = 0;
+    while (!items.isEmpty()
+        && done < (items.element().sinceNanos <= ripeNanos ? turnCalls : UNRIPE_CALLS)) {
+      done += doOldest();
     }
+    boolean isBehind = done >= turnCalls;
+    turnCalls += isBehind ? MORE_CALLS_PER_TURN : 0;
     isDue = !items.isEmpty();
     if (isDue) {
-      env.schedule(0, workOff);
+      env.schedule(isBehind ? 0 : PAUSE_NANOS, workOff);
     }
     node.pushedConfigs.announceIfEmpty();
   }
 
-  /** Returns what it has cost. */
   private int doOldest() {
-    Item item = items.remove();
-    if (item.caller == null || item.request == null) {
-      return node.pushedConfigs.take(item.partition) ? CALLS_PER_CONFIG : 0;
+    return items.remove().job.run(this);
+  }
+
+  private record TakeConfig(int partition) implements Job {
+    @Override
+    public int run(Arrears arrears) {
+      return arrears.node.pushedConfigs.take(partition) ? CALLS_PER_CONFIG : 0;
     }
-    bytes -= weightOf(item.request);
-    if (!node.offerNow(item.caller, item.request)) {
-      item.caller.redirect(item.request.tag(), item.partition, Status.NOT_PRIMARY);
+  }
+
+  private record Commit(Primary primary, long limit) implements Job {
+    @Override
+    public int run(Arrears arrears) {
+      primary.commitLimit = Math.max(primary.commitLimit, limit);
+      primary.advance();
+      return STRETCH_ENTRIES / 2;
     }
-    return 1;
+  }
+
+  private record Call(Caller caller, Request request) implements Job {
+    @Override
+    public int run(Arrears arrears) {
+      arrears.bytes -= weightOf(request);
+      if (!arrears.node.offerNow(caller, request)) {
+        caller.redirect(request.tag(), request.partition(), Status.NOT_PRIMARY);
+      }
+      return 1;
+    }
   }
 
   private static int weightOf(Request request) {

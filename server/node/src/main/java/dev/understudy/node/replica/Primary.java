@@ -87,6 +87,9 @@ final class Primary implements Role {
   private long openedNanos;
   private long firstIndex = Long.MAX_VALUE;
 
+  /** Entries beyond it wait for their turn among the {@link Arrears}. */
+  long commitLimit = Long.MAX_VALUE;
+
   /** Whether this partition is in the node's list of those that need ticks. */
   boolean watched;
 
@@ -305,6 +308,7 @@ final class Primary implements Role {
     isDropUnsynced |= staying < members.size() && staying == config.members().size();
     if (failed && replica.commitIndex() < replica.log.lastIndex()) {
       noteApplied();
+      replica.node.arrears.addCommits(this);
     }
   }
 
@@ -439,7 +443,7 @@ final class Primary implements Role {
     // No other log would show that this one's last batch was damaged, and not torn.
     long ownIndex =
         replica.config().alone() ? replica.log.sealedIndex() : replica.log.durableIndex();
-    long index = Math.min(ownIndex, followers.ackedByAll());
+    long index = Math.min(Math.min(ownIndex, commitLimit), followers.ackedByAll());
     isDropUnsynced = isDropUnsynced && !replica.log.isNoteDurable();
     // An entry of an earlier term is safe only under one of this term.
     if (index < firstIndex
