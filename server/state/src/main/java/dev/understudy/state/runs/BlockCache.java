@@ -14,8 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class BlockCache {
   private static final int LEAST_CHUNK_BYTES = 256 << 10;
 
-  /** Only a chunk of several megabytes gets huge pages. */
-  private static final int MOST_CHUNK_BYTES = 16 << 20;
+  /**
+   * One huge page. A call waits while a new chunk is zeroed, which is slow in a virtual machine.
+   */
+  private static final int MOST_CHUNK_BYTES = 2 << 20;
+
+  /** With what the allocator adds, a chunk fills its pages exactly, so Linux aligns it to them. */
+  private static final int ALLOCATOR_BYTES = 64;
 
   private static final int FEWEST_LARGE_CHUNKS = 16;
   private static final int LONGEST_BLOCK = LEAST_CHUNK_BYTES / 4;
@@ -69,7 +74,8 @@ final class BlockCache {
       slots = new long[Integer.highestOneBit((int) Math.min(1 << 28, capacity / BYTES_FOR_A_SLOT))];
     }
     int size = HEAD_BYTES + length;
-    long address = offsetOf(next) + size > chunkBytes ? (next | (chunkBytes - 1)) + 1 : next;
+    long address =
+        offsetOf(next) + size > chunkBytes - ALLOCATOR_BYTES ? (next | (chunkBytes - 1)) + 1 : next;
     next = address + size;
     int start = offsetOf(address);
     chunkAt(address)
@@ -123,7 +129,7 @@ final class BlockCache {
     int number = (int) ((address >>> chunkBits) % chunks.length);
     ByteBuffer chunk = chunks[number];
     if (chunk == null) {
-      chunk = ByteBuffer.allocateDirect(chunkBytes);
+      chunk = ByteBuffer.allocateDirect(chunkBytes - ALLOCATOR_BYTES);
       chunks[number] = chunk;
     }
     return chunk;

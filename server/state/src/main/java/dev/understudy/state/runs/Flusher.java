@@ -15,6 +15,7 @@ final class Flusher {
   private static final long GATHERING_NANOS = 10_000_000;
 
   private static final long RETRY_NANOS = 1_000_000_000;
+  private static final long USUAL_BYTES = 20 << 20;
 
   private final RunEngine engine;
   private final Environment env;
@@ -25,15 +26,19 @@ final class Flusher {
 
   private boolean due;
 
+  /** Whether the flush under way is of the usual size, and nothing has been frozen since. */
+  private boolean isAtEase;
+
   Flusher(RunEngine engine) {
     this.engine = engine;
     env = engine.host.env();
-    scribe = new Scribe(env, engine.catalog, () -> false);
+    scribe = new Scribe(env, engine.catalog, () -> isAtEase);
   }
 
   void add(List<Freeze> frozen) {
     for (Freeze each : frozen) {
       waiting.computeIfAbsent(each.state(), none -> new ArrayList<>(1)).add(0, each);
+      isAtEase = false;
     }
     startAfter(GATHERING_NANOS);
   }
@@ -57,6 +62,9 @@ final class Flusher {
     if (rewrites.isEmpty()) {
       onEnded(rewrites, null);
     } else {
+      isAtEase =
+          waiting.values().stream().flatMap(List::stream).mapToLong(Freeze::bytes).sum()
+              <= USUAL_BYTES;
       scribe.write(rewrites, failure -> onEnded(rewrites, failure));
     }
   }

@@ -29,12 +29,12 @@ final class RunOutput {
     builder = new RunBuilder(file, buffer);
   }
 
-  /** Writes what the builder has made. After the last write all of it is synced. */
-  void write(boolean isLast, Completion done) {
-    catalog.whenItExists(orFail(() -> writeNow(isLast, done), done));
+  /** Writes what the builder has made. It syncs when told to, or when much is unsynced. */
+  void write(boolean sync, Completion done) {
+    catalog.whenItExists(orFail(() -> writeNow(sync, done), done));
   }
 
-  private void writeNow(boolean isLast, Completion done) {
+  private void writeNow(boolean sync, Completion done) {
     if (closed) {
       return;
     }
@@ -47,7 +47,7 @@ final class RunOutput {
           done.onComplete(failure);
         };
     file.length = builder.outputOffset() + out.length();
-    if (isLast || file.length - syncedLength >= UNSYNCED_BYTES) {
+    if (sync || file.length - syncedLength >= UNSYNCED_BYTES) {
       syncedLength = file.length;
       target.writeAndSync(builder.outputOffset(), out.array(), out.length(), written);
     } else {

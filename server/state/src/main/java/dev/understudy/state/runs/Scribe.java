@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Scribe {
   private static final int STEP_BYTES = 1 << 20;
 
+  /** A step that took longer was mostly waiting, and the work may become urgent in a long rest. */
+  private static final long LONGEST_BUSY_NANOS = 10_000_000;
+
   private final Environment env;
   private final Catalog catalog;
   private final BlockingReads reads;
@@ -23,7 +26,10 @@ final class Scribe {
   private final Encoder buffer = new Encoder(0);
   private boolean busy;
 
-  /** While it may rest, it takes at most half of the time, and leaves the cores to requests. */
+  /**
+   * While it may rest, it takes about a quarter of a core, and syncs in pieces too small to hold up
+   * the log.
+   */
   Scribe(Environment env, Catalog catalog, BooleanSupplier mayRest) {
     this.env = env;
     this.catalog = catalog;
@@ -62,7 +68,10 @@ final class Scribe {
       long startNanos = env.nanos();
       env.offloadBulk(
           this::fill,
-          isLast -> output.write(isLast, failure -> onWritten(isLast, startNanos, failure)));
+          isLast ->
+              output.write(
+                  isLast || mayRest.getAsBoolean(),
+                  failure -> onWritten(isLast, startNanos, failure)));
     }
 
     private boolean fill() {
@@ -79,7 +88,8 @@ final class Scribe {
         done.onComplete(failure);
         output.close();
       } else if (mayRest.getAsBoolean()) {
-        env.schedule(env.nanos() - startNanos, this::step);
+        long tookNanos = env.nanos() - startNanos;
+        env.schedule(tookNanos + 2 * Math.min(tookNanos, LONGEST_BUSY_NANOS), this::step);
       } else {
         step();
       }
