@@ -143,6 +143,26 @@ It helps most while partitions arrive in ascending order. A table that spans the
 
 The pace also no longer yields while the tail is under 5 ms, since any copy stretches a lightly loaded node's tail by half. That was not timed by itself. A floor of 2 MB for the windows gave 105 MB/s with pacing, beside 113 without either, and was not kept.
 
+## At the hardware's speed
+
+With the store of runs, the receiver's profile had under a seventh of its time in turning rows into a run. Shipping blocks as they lie would save little, and lose one format for both stores, so it was not built. The limits were waits:
+
+- A window allowed 0.5 ms of queue, less than a busy loop's turn. It now allows a quarter of the tail of the sender's writes, or 1 ms.
+- A late timer made up for only 1 ms, so a busy loop fell short of its pace, which then fell to match.
+- Each block took a trip to the bulk worker and one to the disk. Now a megabyte shares them.
+- The spool wrote each byte a second time. A first attempt that should end within a minute, at the rate measured, keeps none.
+- A high tail at the floor, which no copy causes, ended the quick climb. Tails under 8 ms now count as harmless.
+
+They went in together. Three nodes of two cores on one quiet machine and one disk held 4 to 5 GB of 380-byte messages in 225 partitions. A node was wiped under each load, and its first 9 to 19 s of copying count. No call failed; answers were not checked.
+
+| MB/s (write p99 of the median and the worst second, ms) | 54dc39f7 | 7a1f460c's changes |
+|---|---|---|
+| 2,400 calls/s | 239 (7, 10); 247 (7, 11); 284 (7, 9) | 351 (11, 15); 374 (10, 13); 367 (11, 16) |
+| 60,000 calls/s, of a peak of 120,000 to 160,000 | 157 (16, 30); 185 (12, 17); 49 (13, 19) | 199 (19, 111); 166 (13, 41); 170 (16, 74) |
+
+So most of the gain over RocksDB's 110 is the store's, and the rest is paid for in the tail. Only two runs had settled before the wipe, at a p99 of 11 to 12 ms; both then had 13.
+`rebuild-a-rack.toml` gave 4.19 ms and 156 s, before the last of these changes.
+
 ## Limits
 
 - Only a primary measures latency. A node that leads nothing, such as one that was just wiped, is paced by its senders and its windows.
