@@ -121,10 +121,10 @@ final class Applier implements ReadTurns.Reader {
   @Override
   public void readBatch(int maxBytes, @Nullable Stretch stretch) {
     isFarBehind = stretch != null && stretch.endPlace() < log.endPlace();
-    log.readRuns(state.appliedIndex() + 1, maxBytes, stretch, this::onRead);
+    log.readRuns(state.appliedIndex() + 1, maxBytes, stretch, runs -> onRead(runs, stretch != null));
   }
 
-  private void onRead(List<Entries> runs) {
+  private void onRead(List<Entries> runs, boolean inStretch) {
     reading = false;
     hasTurn = true;
     replica.node.replays.onRead(runs.stream().mapToLong(Entries::weightBytes).sum());
@@ -135,7 +135,8 @@ final class Applier implements ReadTurns.Reader {
             .filter(run -> run.firstIndex() <= commitIndex)
             .map(run -> run.through(Math.min(run.lastIndex(), commitIndex)))
             .toList();
-    if (readBack.isEmpty() || replica.isRemoved()) {
+    // A state that has stopped would keep its turn for good, unless a stretch's end takes it.
+    if (!inStretch || readBack.isEmpty() || replica.isRemoved()) {
       replica.node.replays.leave(this);
     }
     replica.onReady();
