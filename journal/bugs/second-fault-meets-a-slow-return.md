@@ -2,7 +2,11 @@
 
 **Found by** `checks/bench/failovers many-users`: three nodes with 7,200 partitions. A pause 17 s after a killed node was started cost writes 4.2 to 5.3 s, and a planned restart 6.0 to 7.4 s.
 
-**Seen** in one drill on a busy machine, at 25,000 calls/s. The killed node registered 13 s after its start, and no partition had its three replicas 4 s later, when the planned stop began. So each had two members, and one of them was leaving.
-Some partitions then did not serve for about 4 s. That is close to the 5 s for which a leaving member waits for a third, but the link was not traced.
+**Causes.** Each partition had two members and a learner.
 
-**Not fixed.** The start and the catch-up must be quicker, and a partition should go on serving while its leaving member waits. No test shows it.
+- A planned stop was gradual only in when its reviews were due. The other node's registration had every partition reviewed, so all roles moved at once. Five seconds later all took the cold learner as a stand-in, also at once.
+- After a pause, writes need the learner's log. Its primary read its own log once for every 512 partitions, with 1 MB under way. After 6 s it gave up, and sent full copies.
+
+**Fix.** [Turns that every review respects, and one pass over the log](../leaving-and-returning.md). After a sudden second fault, writes still wait for whatever the learner has yet to be sent.
+
+**Test.** `SecondFaultTest`. Without the fix, its writes wait 1.5 and 6.0 s.

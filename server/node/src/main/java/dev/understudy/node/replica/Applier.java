@@ -121,7 +121,8 @@ final class Applier implements ReadTurns.Reader {
   @Override
   public void readBatch(int maxBytes, @Nullable Stretch stretch) {
     isFarBehind = stretch != null && stretch.endPlace() < log.endPlace();
-    log.readRuns(state.appliedIndex() + 1, maxBytes, stretch, runs -> onRead(runs, stretch != null));
+    log.readRuns(
+        state.appliedIndex() + 1, maxBytes, stretch, runs -> onRead(runs, stretch != null));
   }
 
   private void onRead(List<Entries> runs, boolean inStretch) {
