@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job over all keys, while its operator's machine and the nodes fail. */
 class KeyJobTest implements KeyJob.Listener {
@@ -33,6 +34,7 @@ class KeyJobTest implements KeyJob.Listener {
   private static final List<String> USERS =
       IntStream.range(0, 300).mapToObj(at -> "u" + at).sorted().toList();
 
+  private List<String> users = USERS;
   private boolean hasFinished;
   private int passedEarlier;
 
@@ -90,6 +92,26 @@ class KeyJobTest implements KeyJob.Listener {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "partition 0 learns of a run only from its own keys",
+      withExceptions = AssertionError.class)
+  void aLaterRunStartsOverThoughTheFirstPartitionHasNoKeys() {
+    users = USERS.stream().filter(user -> Partitioning.partitionOf(user, PARTITIONS) > 0).toList();
+    try (Story story = new Story(1, "fleet.partitions", PARTITIONS, "workload.keep", 1)) {
+      Machine operator = story.world.add("operator");
+      start(story, operator, "first", false);
+      story.await(() -> hasFinished);
+      operator.kill();
+      start(story, operator, "given up", false);
+      story.run(ofMillis(100));
+      operator.kill();
+      start(story, operator, "again", true);
+      story.await(() -> hasFinished);
+      assertEquals(0, passedEarlier, "keys that were skipped");
+    }
+  }
+
   private void start(Story story, Machine operator, String body, boolean startsOver) {
     hasFinished = false;
     Environment env = operator.start();
@@ -120,7 +142,7 @@ class KeyJobTest implements KeyJob.Listener {
 
   @Override
   public List<String> keysOf(int partition) {
-    return USERS.stream()
+    return users.stream()
         .filter(user -> Partitioning.partitionOf(user, PARTITIONS) == partition)
         .toList();
   }
