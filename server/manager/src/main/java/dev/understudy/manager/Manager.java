@@ -109,7 +109,7 @@ public final class Manager {
             counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     raft = Raft.start(env, switchboard, options.raft(), new Log());
-    hearing = new Hearing(env, raft, options.id());
+    hearing = new Hearing(env, raft, options.id(), node -> state.isDown(node));
     rebuilds =
         new Rebuilds(
             new Coordinator(env, options.id(), options.address(), raft, links, this::memory));

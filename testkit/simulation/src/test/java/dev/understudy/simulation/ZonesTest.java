@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static dev.understudy.simulation.Seen.copyReceived;
 import static dev.understudy.simulation.Seen.decided;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -20,8 +21,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ZonesTest {
   private static Story inThreeZones(long seed) {
+    return inThreeZones(seed, "1ms");
+  }
+
+  private static Story inThreeZones(long seed, String zoneLatency) {
     return new Story(
         seed,
+        "fleet.zone_latency",
+        zoneLatency,
         "fleet.nodes",
         18,
         "fleet.racks",
@@ -49,6 +56,45 @@ class ZonesTest {
       story.world.heal();
       operator.awaitWhole();
       assertEquals(0, story.count(copyReceived()));
+    }
+  }
+
+  /** Connections come back one by one, each at its next attempt. */
+  @ParameterizedTest
+  @ValueSource(ints = {10_000, 10_300, 10_600, 10_900, 11_200, 11_500})
+  void aZoneThatComesBackMovesNoLeadership(int awayMillis) {
+    try (Story story = inThreeZones(1)) {
+      int leader = story.cluster.managerLeader();
+      zone(story, (leader + 1) % 3).forEach(Machine::isolate);
+      story.run(ofMillis(awayMillis));
+      long elections = story.count(decided(Event.Kind.MANAGER_ELECTED));
+
+      story.world.heal();
+      story.run(ofSeconds(10));
+
+      assertEquals(elections, story.count(decided(Event.Kind.MANAGER_ELECTED)));
+    }
+  }
+
+  /** Its nodes reach the managers before their peers, and take 40 ms to answer a probe. */
+  @Test
+  void aZoneThatComesBackIsNotGivenUpAgain() {
+    try (Story story = inThreeZones(1, "20ms")) {
+      int leader = story.cluster.managerLeader();
+      List<Machine> away = zone(story, (leader + 1) % 3).subList(0, 6);
+      List<Machine> peers = story.nodes().stream().filter(each -> !away.contains(each)).toList();
+      Runnable mendPeers = story.world.cut(away, peers);
+      Runnable mendManagers = story.world.cut(away, story.managers());
+      story.run(ofSeconds(10));
+      long verdicts = story.count(decided(Event.Kind.NODE_SILENT));
+
+      mendManagers.run();
+      story.awaitEvent(decided(Event.Kind.NODE_BACK));
+      story.run(ofMillis(500));
+      mendPeers.run();
+      new StoryOperator(story).awaitWhole();
+
+      assertEquals(verdicts, story.count(decided(Event.Kind.NODE_SILENT)));
     }
   }
 

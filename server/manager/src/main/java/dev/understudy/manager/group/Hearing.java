@@ -7,6 +7,8 @@ import dev.understudy.raft.Seat;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.IntPredicate;
 
 /**
  * Moves the leadership to a manager that more nodes reach. A follower offers to lead when it hears
@@ -29,25 +31,35 @@ public final class Hearing {
 
   private static final long RECENT_NANOS = 60_000_000_000L;
 
+  /** After an outage a node's connections come back one by one, as their dials are repeated. */
+  private static final long REDIAL_NANOS = 2_500_000_000L;
+
   private final Environment env;
   private final Raft raft;
   private final int id;
+  private final IntPredicate isDown;
   private final Map<Integer, Said> byNode = new TreeMap<>();
   private final ArrayDeque<Long> leaderChangesNanos = new ArrayDeque<>();
   private long leaderTerm;
+  private boolean led;
+  private long ledSinceNanos;
   private long handingOverUntilNanos;
   private boolean weighingDue;
 
   /** The first time is since when it has reached those managers. */
   private record Said(ReportMessage.Reach reach, long sinceNanos, long atNanos) {}
 
-  public Hearing(Environment env, Raft raft, int id) {
+  /** The last argument says of a node whether the managers have given it up. */
+  public Hearing(Environment env, Raft raft, int id, IntPredicate isDown) {
     this.env = env;
     this.raft = raft;
     this.id = id;
+    this.isDown = isDown;
   }
 
   public void onGroupChanged() {
+    ledSinceNanos = led ? ledSinceNanos : env.nanos();
+    led = raft.leader() != null;
     if (raft.leader() != null && raft.term() != leaderTerm) {
       leaderTerm = raft.term();
       leaderChangesNanos.add(env.nanos());
@@ -72,7 +84,7 @@ public final class Hearing {
   /** The weight is that of the nodes which reach the follower, and not this leader. */
   public void onOffer(int follower, long weight) {
     if (env.nanos() >= handingOverUntilNanos
-        && weight > weightCutFrom(follower, 0)
+        && weight > weightCutFrom(follower, (node, said) -> true)
         && raft.transferLeadership(follower)) {
       handingOverUntilNanos = env.nanos() + HANDOVER_NANOS;
       env.reached("manager: the leadership moves to where the nodes reach it");
@@ -92,23 +104,31 @@ public final class Hearing {
   private void weigh() {
     weighingDue = false;
     Seat leader = raft.leader();
-    if (leader == null || leader.id() == id || weightCutFrom(leader.id(), 0) == 0) {
+    if (leader == null || leader.id() == id || weightCutFrom(leader.id(), (node, said) -> true) == 0) {
       return;
     }
-    long weight = weightCutFrom(leader.id(), patienceNanos());
+    long weight = weightCutFrom(leader.id(), this::hasLasted);
     if (weight > 0) {
       raft.offerToLead(weight);
     }
     weighAfter(weight > 0 ? Math.max(OFFER_EVERY_NANOS, patienceNanos()) : FIRST_PATIENCE_NANOS);
   }
 
-  /** Of the nodes that reach this manager, and for so long have not reached that one. */
-  private long weightCutFrom(int manager, long forNanos) {
+  /** A node that was given up may be on its way back, and this manager may have been with it. */
+  private boolean hasLasted(int node, Said said) {
+    long now = env.nanos();
+    return now - said.sinceNanos >= patienceNanos()
+        && (!isDown.test(node) || now - Math.max(said.sinceNanos, ledSinceNanos) >= REDIAL_NANOS);
+  }
+
+  /** Of the counted nodes that reach this manager, and not that one. */
+  private long weightCutFrom(int manager, BiPredicate<Integer, Said> counted) {
     long now = env.nanos();
     byNode.values().removeIf(said -> now - said.atNanos > said.reach.lapseNanos());
-    return byNode.values().stream()
+    return byNode.entrySet().stream()
+        .filter(each -> counted.test(each.getKey(), each.getValue()))
+        .map(Map.Entry::getValue)
         .filter(said -> !said.reach.managers().contains(manager))
-        .filter(said -> now - said.sinceNanos >= forNanos)
         .mapToLong(said -> weightOf(said.reach))
         .sum();
   }

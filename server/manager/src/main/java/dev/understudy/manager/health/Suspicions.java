@@ -193,7 +193,9 @@ public final class Suspicions {
     if (suspect.heardNanos < since) {
       fleet.probe(suspect);
       boolean dead = says(open, Suspicion.Reason.DEAD);
-      long patience = dead || areIndependent(standing, suspect) ? BRIEF_NANOS : LONE_NANOS;
+      // The peers of a node that is just back may all be waiting for their next dial.
+      boolean sure = dead || (areIndependent(standing, suspect) && !isJustBack(suspect));
+      long patience = sure ? BRIEF_NANOS : LONE_NANOS;
       if (fleet.isLenient() || now - Math.max(since, suspect.askedNanos) < patience) {
         return false;
       }

@@ -455,6 +455,11 @@ public final class ClusterState {
     return Collections.unmodifiableCollection(removed.values());
   }
 
+  public boolean isDown(int node) {
+    NodeEntry entry = find(node);
+    return entry != null && entry.record().health() == Health.DOWN;
+  }
+
   public NodeEntry entry(int node) {
     return Objects.requireNonNull(nodes.get(node));
   }
