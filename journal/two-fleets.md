@@ -13,3 +13,5 @@ Both with default settings, the disk store, TLS and every answer checked. One ma
 | 200 nodes with `--small` | 15,000 | Overloaded, while the host took a fifth of the time. Cold nodes made writes wait 16 s, and later waits were 1 to 8 s. | 4,000 processes do not fit. Nor do the managers' and clients' 4,000 connections each. |
 
 So a slice of 12 server machines comes first, to size both fleets, and then each fleet once.
+
+The first fleet's first run collapsed, so it runs again: is that mended, also when the store outgrows the page cache?

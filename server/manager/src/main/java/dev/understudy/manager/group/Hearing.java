@@ -104,7 +104,9 @@ public final class Hearing {
   private void weigh() {
     weighingDue = false;
     Seat leader = raft.leader();
-    if (leader == null || leader.id() == id || weightCutFrom(leader.id(), (node, said) -> true) == 0) {
+    if (leader == null
+        || leader.id() == id
+        || weightCutFrom(leader.id(), (node, said) -> true) == 0) {
       return;
     }
     long weight = weightCutFrom(leader.id(), this::hasLasted);
