@@ -56,7 +56,7 @@ Any one instant satisfies that, so a backup with an outbox archives until a mome
 
 ## Speed
 
-The aims were deliveries at half the peak of appends, and a p99 of 100 ms for a group of 1,000 and for timers. [The figures](../docs/performance.md#messages-and-timers) are of e02905ee.
+The aims were deliveries at half the peak of appends, and a p99 of 100 ms for a group of 1,000 and for timers. At e02905ee, with four clusters on one disk, deliveries were 0.35 to 0.63 of appends, the p99 of a group 388 to 941 ms, and that of timers 139 to 1,684 ms.
 With 24 partitions in place of 225, deliveries were 69,000, 96,000 and 75,000 a second. So a parcel's cost matters little, and a delivery's own is the limit.
 
 On a busy machine, the worker took about 28 us for a delivery on all replicas, and 14 for an append. Reading the mark was 17% of its samples, since that searches the writes that are not yet applied.
@@ -64,6 +64,31 @@ Remembering marks made that 10%. Writing the mark last, so that backups fetch th
 Not tried: one entry for a whole batch, which would write one mark and share a group's body. It needs a way to drop one call of an entry.
 
 The plain inbox on the memory store, before and after messages came (236dee81 and 4839cfe1), six runs each side by side: 159,000 to 189,000 writes/s, and 172,000 to 201,000.
+
+## Speed, a second time
+
+Three alternate runs on a quiet machine, with three clusters on one disk. This time no cluster was at its peak while another timed its tail, and that alone took the old commit's tails close to the aims. The [store of runs](store-of-runs.md) came between the two, and the runs cannot tell its part from that of the changes below.
+
+| | 4871a9af | adc60a9c |
+|---|---|---|
+| Thousand appends a second | 154, 228, 199 | 219, 225, 210 |
+| Thousand deliveries, to groups | 108, 123, 98 | 164, 170, 151 |
+| The same in pairs | 53, 48, 53 | 60, 64, 53 |
+| A group's p99, ms | 105, 91, 78 | 39, 45, 53 |
+| After a kill at half of that peak, ms | 408, 513, 536 | 593, 466, 614 |
+| Timers' p99, ms | 28, 58, 59 | 6, 7, 12 |
+
+| Change | By itself |
+|---|---|
+| Deliveries, timers and reads of events wait aside for the disk, and one miss fetches a whole listing | In the emulator, with reads of 30 ms, a call to another partition waited 30 to 65 ms, and now does not. |
+| A delivery remembers that no message is put off | That look was a tenth of the worker's samples. |
+| No group is guessed for a command without a call | The guess threw an exception: 5% of the worker's samples with timers. |
+| Timers start in many small rounds, partitions that are behind have their own line, and a round waits for no commit | With 7,200 partitions and 15,000 timers a second on three busy cores, the p99 fell from 14.9 s to 0.7 s. Four rounds a millisecond had given a busy partition 32 timers in 600 ms. The benchmark's 225 partitions hid that. |
+| A batch follows a new route at once, and a node that has been silent gets 30 ms, not 200 | Shown in the emulator. The time after a kill did not fall, though its load is now half as high again. |
+| Fewer probes while thousands of partitions are searched for | Nothing that three busy runs could show (0.6 to 1.5 s against 0.8 to 1.0), and a long outage would slow other searches. It is reverted: see "Space out probes" in the history. |
+
+One entry for a batch was not built. With 225 partitions a group's batch has four messages, and with a fleet's partitions one. The profile's largest parts are rows and the service's own call, which it would keep.
+Pairs stay at 0.27 of appends, where two writes allow 0.5. Each pays for a parcel's row and a backlog's, put and deleted.
 
 ## What went wrong
 
