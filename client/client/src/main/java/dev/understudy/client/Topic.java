@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * What a client has asked a primary to push: the keys of one hash, of which there is one, mostly.
  */
 final class Topic {
+  private static final long KEEPING_NANOS = 2_000_000_000L;
+
   final WatchedPartition partition;
   final long hash;
   final List<Wait> waits = new ArrayList<>(1);
@@ -23,6 +25,9 @@ final class Topic {
 
   /** Whether it has had a wait since it was listed. */
   boolean wasUsed;
+
+  /** Until then its pushes are kept, since a reader has been seen to miss one. */
+  private long keepsUntilNanos = Long.MIN_VALUE;
 
   private @Nullable String endKey;
 
@@ -66,9 +71,20 @@ final class Topic {
     end = latest;
   }
 
+  /** A reader's cursor is not that of the latest event. */
+  void onBehind() {
+    if (end != null) {
+      keepsUntilNanos = partition.all.env.nanos() + KEEPING_NANOS;
+    }
+  }
+
   void onPushed(WatchMessage.Pushed pushed) {
     if (isWatched) {
       setEnd(pushed.key(), pushed.latest());
+    }
+    long now = partition.all.env.nanos();
+    if (waits.isEmpty() || now < keepsUntilNanos) {
+      partition.all.recent.add(pushed, now);
     }
     currentWaits().forEach(wait -> wait.onPushed(pushed));
   }

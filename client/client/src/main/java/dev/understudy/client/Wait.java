@@ -97,14 +97,26 @@ public final class Wait implements Watches.Request {
     }
   }
 
-  /** Reads, unless it is known that nothing follows its cursor. */
+  /** Reads, unless it is known what follows its cursor. */
   void look(Topic own) {
     if (own.endsAt(key, after)) {
       after = Cursor.OLDEST.equals(after) ? EventRows.START : after;
       onLooked();
-    } else {
-      own.partition.queries.add(this);
+      return;
     }
+    own.onBehind();
+    Watches all = own.partition.all;
+    List<StoredEvent> missed = all.recent.after(key, after, limit);
+    if (missed.isEmpty()) {
+      own.partition.queries.add(this);
+      return;
+    }
+    Cursor last = missed.get(missed.size() - 1).cursor();
+    all.env.atEndOfTurn(() -> {
+      if (!isOver()) {
+        answer(new EventPage(EventPage.Verdict.HOLDS, missed, last));
+      }
+    });
   }
 
   private void onLooked() {

@@ -35,6 +35,7 @@ public final class Watches {
   final Map<Integer, WatchLink> links = new LinkedHashMap<>();
 
   private final Map<Integer, WatchedPartition> partitions = new LinkedHashMap<>();
+  final RecentPushes recent = new RecentPushes();
   private final ArrayDeque<Idle> idle = new ArrayDeque<>();
   private boolean ticking;
   private boolean closed;
@@ -140,6 +141,7 @@ public final class Watches {
 
   private void onTick() {
     long now = env.nanos();
+    recent.trim(now);
     while (!idle.isEmpty() && idle.element().checkNanos <= now) {
       Topic topic = idle.remove().topic;
       topic.isListedAsIdle = false;

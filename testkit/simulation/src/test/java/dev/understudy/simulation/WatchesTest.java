@@ -73,6 +73,30 @@ class WatchesTest {
   }
 
   @Test
+  void aReaderThatWasBusyForAMomentNeedsNoRead() {
+    try (Story story = story()) {
+      StoryClient reader = new StoryClient(story);
+      Follower before = follow(story, reader);
+      assertArrives(story, before, "first", ofMillis(1));
+      before.stop();
+      story.client.append("second");
+      story.client.append("third");
+      story.run(ofMillis(20));
+      long reads = story.count(READ);
+      Follower soon = new Follower(reader.client, Story.USER, before.cursors.get(0));
+      assertArrives(story, soon, "fourth", ofMillis(1));
+      assertEquals(reads, story.count(READ));
+
+      story.run(ofSeconds(1));
+      Follower late = new Follower(reader.client, Story.USER, before.cursors.get(0));
+      story.run(ofMillis(20));
+      assertEquals(reads + 1, story.count(READ));
+      assertEquals(List.of("second", "third", "fourth"), bodies(soon));
+      assertEquals(bodies(soon), bodies(late));
+    }
+  }
+
+  @Test
   void nothingIsShownBeforeItIsCommitted() {
     try (Story story = story()) {
       Follower follower = follow(story, new StoryClient(story));
