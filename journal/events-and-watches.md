@@ -63,8 +63,23 @@ The gateway's tail was its collector: pauses of 20 to 30 ms, mostly for scanning
 | With that, a young generation of 96 MB | 9 to 10 ms | 12 ms |
 | With that, ZGC instead | not read | 16 ms |
 
-Plain appends through the gateway took 6.0 and 7.2 µs of its processor time, 5.4 with a young generation of 64 MB, and 7.6 and 8.1 with ZGC, which also doubled its memory. The launcher now sets 48 MB, which has not been measured.
-Nor has the gain from reading first the keys that a push names. After a failover a client still reads the head of every key that it watches there. Asking the feed which keys have changed would cost only what was missed.
+Plain appends through the gateway took 6.0 and 7.2 µs of its processor time, 5.4 with a young generation of 64 MB, and 7.6 and 8.1 with ZGC, which also doubled its memory. The launcher now sets 48 MB.
+The gain from reading first the keys that a push names has not been measured. After a failover a client still reads the head of every key that it watches there. Asking the feed which keys have changed would cost only what was missed.
+
+## The gateway's tail, a second time
+
+The collector was not the whole cause. On a quiet machine with three clusters on one disk, adc60a9c had a p99 of 26, 38 and 41 ms with a young generation of 48 MB, and longest waits of 137 to 175 ms. With 24 MB, 4871a9af had 46, 59 and 63.
+
+The code shows another. The busiest key gets 1,600 events a second, so one often comes between a reply and the next `XREAD`. That command must then read, which waits for a commit, and by then there are further events.
+So the reader never returns to the pushes, and 8% of all events take as long as a write. A Java watcher that runs on the client's thread has no such gap.
+
+| Option | Why not |
+|---|---|
+| Keep every push for a moment | All events would survive a collection, and the pauses are the other half of the tail. |
+| Have the gateway wait on from the cursor that it has just given | It helps no Java watcher on an executor. |
+| **Keep a push that finds no reader, and those of a key whose reader has lately been behind** | Chosen: for 0.3 s, and 8 MiB in all. They are taken by the same rule as a push. |
+
+A story shows that such a reader makes no read. **The gain has not been timed:** two runs on an overloaded machine said nothing, and the one with the change was the slower. The longest waits are not explained by this.
 
 ## What went wrong
 
