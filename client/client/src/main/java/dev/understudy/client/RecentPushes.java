@@ -1,8 +1,8 @@
 package dev.understudy.client;
 
-import dev.understudy.service.events.WatchMessage;
-import dev.understudy.service.events.StoredEvent;
 import dev.understudy.api.Cursor;
+import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.events.WatchMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,7 +41,8 @@ final class RecentPushes {
   }
 
   void trim(long nanos) {
-    while (!oldestFirst.isEmpty() && (bytes > MOST_BYTES || nanos - oldestFirst.element().nanos > KEPT_NANOS)) {
+    while (!oldestFirst.isEmpty()
+        && (bytes > MOST_BYTES || nanos - oldestFirst.element().nanos > KEPT_NANOS)) {
       Kept oldest = oldestFirst.remove();
       byPlace.remove(oldest.place, oldest);
       bytes -= OVERHEAD_BYTES + oldest.event.weightBytes();

@@ -112,11 +112,12 @@ public final class Wait implements Watches.Request {
       return;
     }
     Cursor last = missed.get(missed.size() - 1).cursor();
-    all.env.atEndOfTurn(() -> {
-      if (!isOver()) {
-        answer(new EventPage(EventPage.Verdict.HOLDS, missed, last));
-      }
-    });
+    all.env.atEndOfTurn(
+        () -> {
+          if (!isOver()) {
+            answer(new EventPage(EventPage.Verdict.HOLDS, missed, last));
+          }
+        });
   }
 
   private void onLooked() {

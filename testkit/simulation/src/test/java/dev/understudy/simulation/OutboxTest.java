@@ -264,11 +264,12 @@ class OutboxTest {
       rig.run(5);
       rig.call("send", from, List.of(to), "first");
       rig.world.runFor(Duration.ofMillis(20));
-      rig.call("send", from, List.of(to), "second");
+      // The first batch brings one of them, so that the next is lost.
+      rig.call("send", from, Collections.nCopies(5, to), "next" + FILLER);
       rig.nodes.get(1).kill();
       rig.call("taken", to);
-      rig.world.runFor(Duration.ofMillis(40));
-      assertEquals(List.of("first", "second"), rig.call("taken", to));
+      rig.world.runFor(Duration.ofMillis(60));
+      assertEquals(6, ((List<?>) rig.call("taken", to)).size());
     }
   }
 

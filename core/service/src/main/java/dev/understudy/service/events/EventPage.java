@@ -9,7 +9,8 @@ import java.util.List;
  * The first events behind a cursor.
  *
  * @param events none if the cursor does not hold
- * @param latest the cursor of the last event that there has been, kept or not. A page that is made of pushes may not know of the very last.
+ * @param latest the cursor of the last event that there has been, kept or not. A page that is made
+ *     of pushes may not know of the very last.
  */
 public record EventPage(Verdict verdict, List<StoredEvent> events, Cursor latest) {
   /** The answer to an {@link EventQuery}: a page for each of its first parts, and at least one. */
