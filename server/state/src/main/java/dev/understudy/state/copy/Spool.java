@@ -86,13 +86,13 @@ final class Spool {
     out.setInt(Integer.BYTES, checksum(out.array(), HEAD_BYTES, length, ballastSoFar));
     // No heap of dirty pages may build up ahead of the log's syncs.
     if (length == 0 || Math.abs(endBytes - syncedBytes) >= Snapshots.BLOCK_BYTES) {
+      if (syncedBytes == 0) {
+        env.disk().syncDirectory(Disk.Lane.BULK, harmless -> {});
+      }
       syncedBytes = endBytes;
       Objects.requireNonNull(file).writeAndSync(endBytes, out.array(), out.length(), done);
     } else {
       Objects.requireNonNull(file).write(endBytes, out.array(), out.length(), done);
-    }
-    if (endBytes == 0) {
-      env.disk().syncDirectory(Disk.Lane.BULK, harmless -> {});
     }
     endBytes += out.length();
   }
