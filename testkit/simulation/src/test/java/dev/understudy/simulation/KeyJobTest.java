@@ -26,7 +26,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A job over all keys, while its operator's machine and the nodes fail. */
 class KeyJobTest implements KeyJob.Listener {
@@ -93,9 +92,6 @@ class KeyJobTest implements KeyJob.Listener {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "partition 0 learns of a run only from its own keys",
-      withExceptions = AssertionError.class)
   void aLaterRunStartsOverThoughTheFirstPartitionHasNoKeys() {
     users = USERS.stream().filter(user -> Partitioning.partitionOf(user, PARTITIONS) > 0).toList();
     try (Story story = new Story(1, "fleet.partitions", PARTITIONS, "workload.keep", 1)) {

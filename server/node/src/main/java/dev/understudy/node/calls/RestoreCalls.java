@@ -10,8 +10,8 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.machine.AskStation;
-import dev.understudy.state.machine.EndJob;
 import dev.understudy.state.machine.ListFailed;
+import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.ReadJob;
 import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
@@ -67,7 +67,7 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
               ? asked instanceof ResolveFailed
                   || asked instanceof ResumeTimers
                   || asked instanceof Visit
-                  || asked instanceof EndJob
+                  || asked instanceof MarkJob
                   || asked instanceof Transition
               : asked instanceof ListFailed
                   || asked instanceof ReadJob

@@ -5,13 +5,13 @@ import dev.understudy.service.KeyedStore;
 import dev.understudy.service.SystemRows;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Deliver;
-import dev.understudy.state.machine.EndJob;
 import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListBacklogs;
 import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListParcels;
+import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.PutOff;
@@ -88,7 +88,7 @@ interface SystemHandler {
       return new VisitHandler(visit);
     } else if (command instanceof ReadJob read) {
       return onRows(read::runOn);
-    } else if (command instanceof EndJob end) {
+    } else if (command instanceof MarkJob end) {
       return onRows(end::runOn);
     } else if (command instanceof PutOff putOff) {
       return (by, machine, request) ->

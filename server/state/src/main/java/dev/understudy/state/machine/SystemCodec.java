@@ -28,7 +28,7 @@ final class SystemCodec {
           kind("RSM1", ResumeTimers.class),
           kind("VIS1", Visit.class),
           kind("JOB1", ReadJob.class),
-          kind("END1", EndJob.class),
+          kind("END1", MarkJob.class),
           kind("MIR1", MirrorStep.class),
           kind("STA1", AskStation.class),
           kind("ENL1", Transition.Enlist.class),

@@ -32,7 +32,7 @@ public sealed interface SystemCommand
         ResumeTimers,
         Visit,
         ReadJob,
-        EndJob,
+        MarkJob,
         MirrorStep,
         Transition,
         AskStation {

@@ -1,8 +1,8 @@
 package dev.understudy.state.reach;
 
 import dev.understudy.env.Environment;
-import dev.understudy.state.machine.EndJob;
 import dev.understudy.state.machine.JobProgress;
+import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.ReadJob;
 import dev.understudy.state.machine.Visit;
 import java.util.ArrayList;
@@ -77,15 +77,15 @@ public final class KeyJob {
         first -> {
           run = first.run();
           if (plan.startsOver || first.hasEnded()) {
-            end(() -> begin(first.run() + 1));
+            run++;
+            mark(false, this::begin);
           } else {
-            begin(run);
+            begin();
           }
         });
   }
 
-  private void begin(long number) {
-    run = number;
+  private void begin() {
     for (int i = 0; i < PARTITIONS_AT_ONCE; i++) {
       takeNextPartition();
     }
@@ -97,8 +97,8 @@ public final class KeyJob {
     }
   }
 
-  private void end(Runnable then) {
-    primaries.write(0, new EndJob(plan.name, run), unused -> then.run(), this::stop);
+  private void mark(boolean ends, Runnable then) {
+    primaries.write(0, new MarkJob(plan.name, run, ends), unused -> then.run(), this::stop);
   }
 
   private void readProgress(int partition, Consumer<JobProgress> then) {
@@ -157,7 +157,7 @@ public final class KeyJob {
     private void finish(JobProgress progress) {
       failedCalls += progress.failed();
       if (++finishedPartitions == plan.partitions) {
-        end(() -> listener.onFinished(failedCalls));
+        mark(true, () -> listener.onFinished(failedCalls));
       }
       takeNextPartition();
     }
