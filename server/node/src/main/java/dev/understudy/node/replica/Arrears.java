@@ -7,6 +7,8 @@ import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Config;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 
 /**
@@ -40,6 +42,7 @@ final class Arrears {
   private static final long PAUSE_NANOS = 1_000_000;
   private static final int CALLS_PER_CONFIG = 4;
   private static final int STRETCH_ENTRIES = 16;
+  private static final int WARMED_TOGETHER = 64;
 
   /** An id may have any date. */
   private static final long OLDEST_MILLIS = 10_000;
@@ -63,9 +66,13 @@ final class Arrears {
   private int turnCalls = FIRST_TURN_CALLS;
   private boolean isDue;
 
-  /** Returns what it has cost, counted in calls. */
   private interface Job {
-    int run(Arrears arrears);
+    int partition();
+
+    /** Counted in calls. */
+    int cost();
+
+    void run(Replicas node);
   }
 
   private record Item(long sinceNanos, long serial, Job job) implements Comparable<Item> {
@@ -148,7 +155,7 @@ final class Arrears {
     add(madeNanos, new Call(caller, request));
     bytes += weightOf(request);
     while (bytes > MOST_BYTES) {
-      doOldest();
+      removeOldest().run(node);
     }
     return true;
   }
@@ -158,9 +165,15 @@ final class Arrears {
     long passedNanos = Math.min(now - beganNanos, LONGEST_LAG_NANOS);
     long ripeNanos = now - lagNanos + passedNanos * passedNanos / GAINING_NANOS;
     int done = 0;
+    List<Job> jobs = new ArrayList<>();
     while (!items.isEmpty()
         && done < (items.element().sinceNanos <= ripeNanos ? turnCalls : UNRIPE_CALLS)) {
-      done += doOldest();
+      Job job = removeOldest();
+      jobs.add(job);
+      done += job.cost();
+    }
+    for (int from = 0; from < jobs.size(); from += WARMED_TOGETHER) {
+      runWarm(jobs.subList(from, Math.min(jobs.size(), from + WARMED_TOGETHER)));
     }
     boolean isBehind = done >= turnCalls;
     turnCalls += isBehind ? MORE_CALLS_PER_TURN : 0;
@@ -171,34 +184,70 @@ final class Arrears {
     node.pushedConfigs.announceIfEmpty();
   }
 
-  private int doOldest() {
-    return items.remove().job.run(this);
+  private Job removeOldest() {
+    Job job = items.remove().job;
+    bytes -= job instanceof Call call ? weightOf(call.request) : 0;
+    return job;
+  }
+
+  /** What was fetched into the processor's cache when the calls came has left it since. */
+  private void runWarm(List<Job> jobs) {
+    int[] partitions = new int[jobs.size()];
+    for (int i = 0; i < partitions.length; i++) {
+      partitions[i] = jobs.get(i).partition();
+    }
+    node.expect(partitions, partitions.length);
+    for (Job job : jobs) {
+      job.run(node);
+    }
   }
 
   private record TakeConfig(int partition) implements Job {
     @Override
-    public int run(Arrears arrears) {
-      return arrears.node.pushedConfigs.take(partition) ? CALLS_PER_CONFIG : 0;
+    public int cost() {
+      return CALLS_PER_CONFIG;
+    }
+
+    @Override
+    public void run(Replicas node) {
+      node.pushedConfigs.take(partition);
     }
   }
 
   private record Commit(Primary primary, long limit) implements Job {
     @Override
-    public int run(Arrears arrears) {
+    public int partition() {
+      return primary.replica.partition;
+    }
+
+    @Override
+    public int cost() {
+      return STRETCH_ENTRIES / 2;
+    }
+
+    @Override
+    public void run(Replicas node) {
       primary.commitLimit = Math.max(primary.commitLimit, limit);
       primary.advance();
-      return STRETCH_ENTRIES / 2;
     }
   }
 
   private record Call(Caller caller, Request request) implements Job {
     @Override
-    public int run(Arrears arrears) {
-      arrears.bytes -= weightOf(request);
-      if (!arrears.node.offerNow(caller, request)) {
+    public int partition() {
+      return request.partition();
+    }
+
+    @Override
+    public int cost() {
+      return 1;
+    }
+
+    @Override
+    public void run(Replicas node) {
+      if (!node.offerNow(caller, request)) {
         caller.redirect(request.tag(), request.partition(), Status.NOT_PRIMARY);
       }
-      return 1;
     }
   }
 
