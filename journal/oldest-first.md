@@ -31,6 +31,13 @@ Short turns alone hold nothing back: while a takeover waits for its peer a turn 
 
 The price is that calls to a survivor's other partitions wait too, for up to 0.2 s or as long as the backlog lasts. An idle partition's timers and watches resume about 0.2 s later than they did.
 
+On real processes, before the [compiler's options](compiled-code-in-a-failover.md#the-second-choice), nine nodes at 180,000 requests/s waited 260 ms for a kill and 675 for a power loss.
+The last round had 337 to 902 and 700 to 2,746 at half that rate, with another store. `Arrears` was not timed by itself there.
+Three nodes at 80,000 requests/s are far from the emulator's figures: the survivors barely keep up with new calls, which no order can mend. Fetching a turn's partitions into the cache together was added for that, and is not timed.
+
+**The outliers.** A hung disk's primary resigned all its terms at once, and each resignation began a takeover ahead of the oldest calls.
+The 2,746 ms did not recur. Like the 859 and 1,120 ms that we saw on a033338c, it came 15 s after another node's restart. Those two runs had 4,800 refusals where a first fault had none, so that node was probably not yet a full member. That is not proven.
+
 ## Partitions that change together
 
 | Change | What it saves, on a busy machine |

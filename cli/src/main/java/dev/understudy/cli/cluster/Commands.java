@@ -55,6 +55,7 @@ final class Commands {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     List<String> options = new ArrayList<>(optionsIn("common.options"));
     options.addAll(optionsIn("server.options"));
+    options.addAll(isNode(place) ? optionsIn("failover.options") : List.of());
     if (isNode(place) && launch.small()) {
       options.addAll(optionsIn("small.options"));
     } else if (isNode(place) && ownsMachine()) {
