@@ -35,6 +35,19 @@ Four minutes of `many-users.toml` at 60,000 writes/s wrote 5.4 to 6.4 bytes for 
 
 In `wide`, the readers' threads took 5.4 us a write, 1.8 with the first change and 1.2 with both. The rate stayed within the noise, at 45,000 to 65,000, since that loop is not paced.
 
+The fleet then held its 1.5 million writes/s with as little page cache, but at a p99 of 10 s, in a run where one machine's host took up to half of its time.
+
+## Long inboxes, beside 31de97cf
+
+**The aim of twice its rate is missed here.** Runs of 15 s, alternately, with every answer checked:
+
+| Thousand writes/s (p99, ms) | 31de97cf | 44b341fe | us a write |
+|---|---|---|---|
+| `cold` | 66 (60), 70 (62) | 80 (50), 92 (38) | 18 / 13 |
+| `deep` | 50 (83) | 63 (59) | 21 / 17 |
+
+With 15,000 such inboxes, reading the disk took 1.1 of 18.5 us. The store's largest cost, 2.4 us, was an append's search for the oldest row, which looks into every run.
+
 ## A disk that is nearly full
 
 Exploration had excused the old store's twin from its limit on the fullest disk. With that limit, 35 of 200 such seeds failed. The first guess was memtables, which the gauge cannot see. Bounding them by the free space changed nothing there, and was kept since real ones can exceed the reserve.
