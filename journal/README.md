@@ -52,6 +52,8 @@ One file for each design decision: the problem, the options tried with their num
 - [A store that hangs](hung-stores.md)
 - [Obituaries](obituaries.md)
 - [A failover among thousands of partitions](dense-failover.md)
+- [A dense node leaves and returns](leaving-and-returning.md)
+- [A node tells each client its share](shares.md)
 
 ## Services and stores
 
@@ -80,6 +82,8 @@ One file for each design decision: the problem, the options tried with their num
 - [Messages between keys](messages.md)
 - [Rows cached by group, outside the heap](row-cache.md)
 - [A disk store of our own, which was not taken](store-of-runs.md)
+- [A write for every key](for-each.md)
+- [Readers of the log](log-readers.md)
 
 ## The cost of a write
 
@@ -100,6 +104,8 @@ One file for each design decision: the problem, the options tried with their num
 - [Offering and checking 2 million requests a second](large-loads.md)
 - [The first release's figures](first-release-figures.md)
 - [JRaft and Cassandra, with many users](peers-with-many-users.md)
+- [The store of runs at size: merging, misses and space](runs-tuning.md)
+- [What makes slow writes slow](tail-of-writes.md)
 
 ## Scale
 
@@ -114,6 +120,9 @@ One file for each design decision: the problem, the options tried with their num
 - [Disks have a size](disk-space.md)
 - [Upgrading Understudy without a stop](feature-levels.md)
 - [Zones](zones.md)
+- [More partitions](more-partitions.md)
+- [A standby cluster](standby.md)
+- [Two fleets on real machines](two-fleets.md)
 
 ## Testing
 
@@ -127,3 +136,4 @@ One file for each design decision: the problem, the options tried with their num
 - [Ten bugs, from a real cluster to one box](ten-bugs.md)
 - [Running the checks side by side](quick-checks.md)
 - [Whole applications in the emulator](applications.md)
+- [Checking the calls that no client makes](checking-later-calls.md)

@@ -88,8 +88,8 @@ interface SystemHandler {
       return new VisitHandler(visit);
     } else if (command instanceof ReadJob read) {
       return onRows(read::runOn);
-    } else if (command instanceof MarkJob end) {
-      return onRows(end::runOn);
+    } else if (command instanceof MarkJob mark) {
+      return onRows(mark::runOn);
     } else if (command instanceof PutOff putOff) {
       return (by, machine, request) ->
           by.isClosedByRestore(machine)
