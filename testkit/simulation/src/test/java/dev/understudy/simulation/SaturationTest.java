@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Callback;
 import dev.understudy.client.Outcome;
+import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.Event;
@@ -140,6 +141,18 @@ class SaturationTest {
     assertAtMost(1600, longestWaitMillis(2500));
     assertEquals(0, held(0));
     assertAtMost(50, longestWaitMillis(3000));
+  }
+
+  @Test
+  void aNewLeaderDoesNotTrySuchAMachineAtOnce() {
+    start(1);
+    story.node(0).scaleProcessorTime(600);
+    story.run(Duration.ofMillis(2500));
+    story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::kill);
+    story.run(Duration.ofSeconds(6));
+
+    assertEquals(2, story.count(Seen.decided(Event.Kind.MANAGER_ELECTED)));
+    assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_BACK)));
   }
 
   @ParameterizedTest

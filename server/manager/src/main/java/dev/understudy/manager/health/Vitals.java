@@ -36,6 +36,12 @@ public final class Vitals {
     this.suspicions = suspicions;
     this.agenda = fleet.agenda;
     slowness = new Backoff(agenda, 10 * SECOND_NANOS, LONGEST_ASIDE_NANOS);
+    // A node without roles looks well, and the last leader may only just have set it aside.
+    for (NodeView view : fleet.views()) {
+      if (view.health() == Health.SLOW) {
+        slowness.strike(view.node());
+      }
+    }
   }
 
   public void onReport(NodeView view, ReportMessage.Report report) {
