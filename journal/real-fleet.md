@@ -1,6 +1,6 @@
 # Climbing to 4,000 real nodes
 
-The latest figures are in [docs/real-fleet.md](../docs/real-fleet.md), and the earlier runs in full in that page as of 01ef912 and 68f7680. This is what each step showed. The emulator had passed the full scenario with a longest wait of
+The latest figures are in [docs/real-fleet.md](../docs/real-fleet.md), and the earlier runs in full in that page as of 01ef912, 68f7680 and 4871a9af. [Two fleets](two-fleets.md) has the later runs. This is what each step showed. The emulator had passed the full scenario with a longest wait of
 768 ms before the second step, and predicted none of it.
 
 ## The cost of a sparse write
