@@ -118,6 +118,8 @@ final class BlockCache {
 
   private static long hashOf(RunFile file, long offset) {
     long hash = file.placeOf(offset) * 0xBF58476D1CE4E5B9L;
+    // A product alone puts evenly spaced blocks into few sets.
+    hash = (hash ^ (hash >>> 31)) * 0x94D049BB133111EBL;
     return hash ^ (hash >>> 40);
   }
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.EngineRig.Kind;
 import java.time.Duration;
@@ -50,12 +51,15 @@ class DamageTest {
     Random random = new Random(1);
     int told = 0;
     for (String name : files.keySet()) {
-      for (int round = 0; round < 30; round++) {
+      for (int round = 0; round < 60; round++) {
         files.forEach(drive::write);
-        drive.flipBit(name, random.nextInt(files.get(name).length));
+        int length = files.get(name).length;
+        // Most of a file is rows, so half of the flips aim at the index and the filter at its end.
+        int span = round % 2 == 0 ? length : Math.min(length, 50 << random.nextInt(8));
+        drive.flipBit(name, length - 1 - random.nextInt(span));
         rig.start();
         byte[] answer = rig.readEverything();
-        assertTrue(!rig.damage.isEmpty() || Arrays.equals(everything, answer), name);
+        assertArrayEquals(rig.damage.isEmpty() ? everything : new byte[0], answer, name);
         assertFalse(name.equals(StoreFiles.LIST) && !rig.damage.isEmpty());
         told += rig.damage.size();
         rig.damage.clear();
@@ -98,16 +102,68 @@ class DamageTest {
   }
 
   @Test
-  void damageThatOnlyAMergeReadsIsTold() {
+  void runsAreNotDeletedWhereverTheirListIsCutShort() {
+    TreeMap<String, byte[]> runs = new TreeMap<>();
+    runFiles().forEach(name -> runs.put(name, drive.read(name)));
+    byte[] list = drive.read(StoreFiles.LIST);
+    for (int length = list.length - 1; length >= 0; length -= 1 + length / 64) {
+      drive.list().keySet().forEach(drive::delete);
+      runs.forEach(drive::write);
+      drive.write(StoreFiles.LIST, Arrays.copyOf(list, length));
+      rig.start();
+      rig.world.runFor(Duration.ofMinutes(1));
+      for (String name : runs.keySet()) {
+        assertTrue(
+            drive.list().containsKey(name) || drive.list().containsKey("damaged-" + name),
+            "cut at " + length);
+      }
+      rig.crash();
+    }
+  }
+
+  @Test
+  void aFlushThatFailsIsMadeUpForOnceTheCauseHasPassed() {
+    rig.start();
+    for (int round = 2; round <= 3; round++) {
+      apply(1000);
+      byte[] right = rig.readEverything();
+      drive.freezeName(StoreFiles.LIST);
+      rig.state.checkpoint();
+      rig.world.runFor(Duration.ofSeconds(3));
+      assertTrue(rig.durable.index() < 1000L * round);
+      drive.heal();
+      rig.world.runFor(Duration.ofSeconds(3));
+      assertArrayEquals(right, rig.readEverything());
+      rig.checkpoint();
+      rig.crash();
+      rig.start();
+      assertEquals(1000L * round, rig.durable.index());
+      assertArrayEquals(right, rig.readEverything());
+    }
+  }
+
+  @Test
+  void damageThatOnlyAMergeReadsIsToldAndCostsOnlyItsOwnPartition() {
     rig.start();
     assertArrayEquals(everything, rig.readEverything());
     runFiles().forEach(name -> drive.write(name, new byte[drive.read(name).length]));
+    LiveState neighbour = rig.engine.attach(2, Position.EMPTY);
     // The cache answers the calls.
     while (rig.damage.isEmpty()) {
       rig.state.apply(EngineRig.entry(rig.state.appliedIndex() + 1), null);
+      neighbour.apply(EngineRig.entry(neighbour.appliedIndex() + 1), null);
       rig.world.runFor(Duration.ofMillis(10));
     }
     assertTrue(rig.damage.get(0).contains("merge"), rig.damage.get(0));
+
+    long applied = neighbour.appliedIndex();
+    neighbour.checkpoint();
+    rig.world.runFor(Duration.ofSeconds(1));
+    assertEquals(1, rig.damage.size());
+    rig.crash();
+    rig.start();
+    assertEquals(Position.EMPTY, rig.durable);
+    assertEquals(applied, rig.engine.attach(2, Position.EMPTY).appliedIndex());
   }
 
   @Test

@@ -141,6 +141,13 @@ class StoreContractTest {
   }
 
   @Test
+  void anIdleStoreFlushesItsLastChangeWithinAMinute() {
+    EngineRig rig = new EngineRig(Kind.DISK);
+    rig.apply(EngineRig.entry(1));
+    rig.world.await(() -> rig.durable.index() == 1, Duration.ofSeconds(61));
+  }
+
+  @Test
   void aCrashBetweenACopyAndItsListingLeavesNothingBehind() {
     List<byte[]> blocks = largeExport();
     EngineRig rig = new EngineRig(Kind.DISK);
