@@ -16,4 +16,8 @@ We first held that this needed proof that the node had lost nothing. But there a
 Damage that cannot be traced gives the disk a new id. An unseen rollback is what "doubted" means. A deletion takes a later configuration, and if there may be one, the partition gets no members.
 A node that the last configuration still names as a learner must store that configuration, since only that denies a later one.
 
-**Tests.** `RebuildBesideAnEmptyLearnerTest` has a seed and a story.
+**That fix could lose a write.** A second reader found a fourth way: a rollback that only the node's own proof shows. Its inventory said so by calling no partition intact, which says nothing of a partition
+that it no longer holds. Its registration normally makes up for that, but a power loss before it takes the proof away. With every member restored from an image too, and a last manager that had been down since,
+the partition went on without a saved write, where it used to wait. The inventory now carries the proof's verdict. No release had this.
+
+**Tests.** `RebuildBesideAnEmptyLearnerTest` has a seed and stories for both.

@@ -49,6 +49,8 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
    * @param earlierBoots as in {@link ReportMessage.Register}
    * @param held the partitions of which it has anything
    * @param intact those of them whose configuration it stores, and of whose log it has lost nothing
+   * @param behindProof as in {@link ReportMessage.Register}. It may then have lost whole
+   *     partitions.
    */
   record Inventory(
       long askedEpoch,
@@ -62,7 +64,8 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
       byte[] schema,
       @Nullable Charter charter,
       List<Integer> held,
-      List<Integer> intact)
+      List<Integer> intact,
+      boolean behindProof)
       implements RebuildMessage {
     @Override
     public String toString() {

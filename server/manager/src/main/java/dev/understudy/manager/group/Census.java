@@ -297,7 +297,7 @@ final class Census {
   }
 
   private RebuiltState.Disk diskOf(Answer answer) {
-    if (isRolledBack(answer)) {
+    if (answer.inventory.behindProof() || isRolledBack(answer)) {
       return new RebuiltState.Disk(answer.life.disk(), Set.of(), partition -> false);
     }
     Set<Integer> held = Set.copyOf(answer.inventory.held());

@@ -174,6 +174,7 @@ final class Recollection {
             identity.schema(),
             charter.charter(),
             held,
-            intact));
+            intact,
+            rolledBack));
   }
 }
