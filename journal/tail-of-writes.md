@@ -68,6 +68,7 @@ The other changes were not timed by themselves.
 | Slices of 0.1 to 0.7 ms for the loop, log and workers (`sched_setattr`), switched each second | 135 ms against 101; on the busy machine 21 against 20 |
 | Compilers and merges at nice 7; in `SCHED_IDLE` | 94 against 101; 20 against 20 |
 | Steps of 512 KB, with rests of 30 ms at most | Where each step waits long, flushes seem to fall behind. `SlowWorkerTest`'s story failed for 28 seeds of 30, against 13. |
+| The loop pinned to one core; the workers to the other too, switched each second | 2% and 3% more at the peak (busy machine), which Java has no call for |
 | `G1MixedGCCountTarget=64` | Six times as many mixed collections, of 14 ms against 20 (busy machine) |
 
 ## Wrong guesses
@@ -76,6 +77,9 @@ The other changes were not timed by themselves.
 - That late commit points were 7% faster. With phases of 0.2 s, the work that they put off was charged to the next phase.
 
 ## What is left
+
+A last trace, of two minutes at 55,000 on the busy machine, had no review or report among the loop's long tasks. Writes over 20 ms spent 40% of their time during slow syncs, on a disk that others used too, and 11% in pauses.
+Mixed collections, which came only around the preload, took 15 ms and up to 30.
 
 A replica's 15.7 µs are 6.7 in the workers, 6.7 in the loop, 0.9 in the log's thread, 0.8 in merges and 0.4 in the collector. With 225 partitions the loop takes 3.8, and no method has a tenth of the difference but the reading ahead.
 One stream of acks for a link would save little more than the lighter visits did, so it was not built. One order for a copyset could save the 3 µs, and changes recovery.
