@@ -15,7 +15,7 @@ These are from a busy machine, with two nodes at 51,000 to 58,000 writes/s:
 |---|---|---|
 | **The load generator's own collector.** The JVM starts threads for every core, and the generator then pins itself to one or two. Its record was copied, too. | 8 to 17 ms about once a second, and up to 65 | Two threads, and regions that the record's chunks fill |
 | A flush or merge, often together with the compiler, takes one of the two cores. Merges come in waves. | Tens to hundreds of ms | They rest three times as long as they work, unless they are behind. |
-| The node's collector. Any of the three stops every write. | 4 ms, four to seven times a second | A memtable's small pages are reused, and entries are applied sooner: 2 MB survive, not 4. Results share a buffer. |
+| The node's collector. Any of the three stops every write. | 4 ms, four to seven times a second | A memtable's small pages are reused, and entries are applied sooner: 2 MB survive, not 4. |
 | The log's syncs wait behind the store's, of 4 MB | Over 4 ms, four times a second | 1 MB, unless the store is behind |
 | A review of the log walks all partitions | Up to 14 ms | 512 in a turn (`Stroll`) |
 | So does each report to the managers | 4 to 6 ms | The same, and no sort |
@@ -69,6 +69,7 @@ The other changes were not timed by themselves.
 | Compilers and merges at nice 7; in `SCHED_IDLE` | 94 against 101; 20 against 20 |
 | Steps of 512 KB, with rests of 30 ms at most | Where each step waits long, flushes seem to fall behind. `SlowWorkerTest`'s story failed for 28 seeds of 30, against 13. |
 | The loop pinned to one core; the workers to the other too, switched each second | 2% and 3% more at the peak (busy machine), which Java has no call for |
+| A buffer for results in each thread, which saves a twelfth of the garbage | Taken out again: code that is replayed may keep no state in a thread. |
 | `G1MixedGCCountTarget=64` | Six times as many mixed collections, of 14 ms against 20 (busy machine) |
 
 ## Wrong guesses
