@@ -53,7 +53,7 @@ class OpenScenariosTest {
       value = "recoveries, and the crashes after them, meet a disk that takes 800 ms for a sync",
       withExceptions = AssertionError.class)
   void aSlowStandInServesInTimeJustAfterARecovery() throws IOException {
-    assertEquals(List.of(), longWaits("slow-stand-in-after-a-recovery", 1, 24).toList());
+    assertEquals(List.of(), longWaits("slow-stand-in-after-a-recovery", 1, 60).toList());
   }
 
   @Test
@@ -61,7 +61,7 @@ class OpenScenariosTest {
       value = "going on alone takes many syncs, of 800 ms each",
       withExceptions = AssertionError.class)
   void aLastMemberWithASlowDiskGoesOnInTime() throws IOException {
-    assertHolds("last-member-with-a-slow-disk", 1345, 12);
+    assertHolds("last-member-with-a-slow-disk", 1345, 30);
   }
 
   @Test
@@ -76,6 +76,7 @@ class OpenScenariosTest {
 
   @Test
   void aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed() throws IOException {
+    // The check of P4 is not mended. No seed is known to show that with the store of runs.
     assertHolds("only-whole-copy-hangs", 990303259, 600);
   }
 

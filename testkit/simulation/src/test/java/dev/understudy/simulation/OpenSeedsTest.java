@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.understudy.simulation.explore.Explorer;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -20,7 +21,7 @@ class OpenSeedsTest {
       value = "the archive stands still for 33 s",
       withExceptions = AssertionError.class)
   void anArchiveKeepsUpOverLinksThatLoseTwoPacketsInFive() {
-    assertHold(2_100_044_841);
+    assertHoldsWithOtherTimingsToo(2_100_044_841);
   }
 
   @Test
@@ -28,14 +29,20 @@ class OpenSeedsTest {
       value = "writes are refused for 35 s after the join",
       withExceptions = AssertionError.class)
   void aFullClusterTakesWritesSoonAfterNodesJoin() {
-    assertHold(2_100_042_194);
+    assertHoldsWithOtherTimingsToo(2_100_042_194);
   }
 
   private static void assertHold(long... seeds) {
-    for (long seed : seeds) {
-      Scenario scenario = new Explorer(Subject.inbox(), null).scenario(seed);
-      assertEquals(
-          List.of(), new Simulation(scenario, Subject.inbox(), seed).run().report().violations());
-    }
+    LongStream.of(seeds).forEach(seed -> assertHolds(seed, seed));
+  }
+
+  private static void assertHoldsWithOtherTimingsToo(long drawn) {
+    LongStream.range(drawn, drawn + 10).forEach(seed -> assertHolds(drawn, seed));
+  }
+
+  private static void assertHolds(long drawn, long seed) {
+    Scenario scenario = new Explorer(Subject.inbox(), null).scenario(drawn);
+    assertEquals(
+        List.of(), new Simulation(scenario, Subject.inbox(), seed).run().report().violations());
   }
 }

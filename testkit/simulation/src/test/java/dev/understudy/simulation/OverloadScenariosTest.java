@@ -11,6 +11,7 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check of each run's history also shows that no refused write took effect. */
 class OverloadScenariosTest {
@@ -62,6 +63,14 @@ class OverloadScenariosTest {
     // Batches that outgrow their time show in only some seeds.
     for (long seed = 1; seed <= 60; seed++) {
       run(new Explorer(Subject.inbox(), null).scenario(35_005_199), seed);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "it takes 4 to 6 s", withExceptions = AssertionError.class)
+  void soDoesOneBySixteenClientsWithALongTimeOut() {
+    for (long seed = 1; seed <= 4; seed++) {
+      run(new Explorer(Subject.inbox(), null).scenario(3_000_000_796L), seed);
     }
   }
 
