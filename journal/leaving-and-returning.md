@@ -43,6 +43,11 @@ On an idle machine of 32 cores, with nodes of two cores and every answer checked
 | Nine nodes at 90,000 requests/s: a planned stop; the return | 108; 248 | 53; 200 |
 | Three nodes at 100,000 requests/s: the same | 620; 689 | 269; 449 |
 
+With all changes (ae462329) there is one such run, on three nodes at 70,000 requests/s. The stop cost 96 ms and the return 203, where an ordinary second has 69. The node was up 4 s after its start, and whole after 12.
+
+The rest are single runs on a busy machine, with nodes of one core. At 44,000 requests/s, a return after 22 to 30 s cost 345, 760 and 1,020 ms, and the node was whole 14 to 16 s after it was up. Before, it cost 957, and was not whole after 21 s.
+With the options of `bin/failover.options`, a planned stop there cost 1,608 ms and the return 612. At 20,000 requests/s, a pause 17 s after another node's start **still cost 4,691 ms**, and a planned stop 17 s after that pause 313.
+
 ## What it costs
 
 Learners are all named before their entries are sent. So a second fault in the first 2 s, with a small backlog, waits longer: 1,362 ms against 878 in the emulator, when naming took 2.1 s.
@@ -64,6 +69,8 @@ Learners are all named before their entries are sent. So a second fault in the f
 
 ## What is left
 
-- **The compiler.** It takes a third of a one-core survivor for 3 s at each of those two moments. With it at nice 10 from the end of the warm-up, a return cost 179 ms against 760 and 845 (a busy machine, 44,000 requests/s, one run, which ended before the admission). A priority cannot be raised again, and the cost at peak is not measured.
+- **The compiler.** It takes a third of a one-core survivor for 3 s at each of those two moments. With it at nice 10 from the end of the warm-up, a return cost 179 and 159 ms, where the three runs above cost 345 to 1,020. The first of the two ended before the admission.
+  A node that lowers it by itself (e465bf70) gave 423 in one run. That is not taken: a priority cannot be raised again, the cost at peak is not measured, and `bin/failover.options` came meanwhile.
+- **A sudden second fault.** In the run of 4,691 ms the first stand-ins were admitted within 1.4 s. The one member left then took 3.5 s more to take over 3,600 partitions and admit the rest, on one core.
 - **The replay.** The node applies all since its last checkpoint, and then all that it missed, in cold code. It starts only once its primaries have reached it, and could start 2 s sooner from the commit points in its own log.
 - **The start** takes 3 to 4 s. A fixed heap's first touch can add as much again on a virtual machine.
