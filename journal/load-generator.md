@@ -45,3 +45,9 @@ At 23f823f the kernel was half of the samples on both sides, with 1.2 calls to a
 Shrinking that table sooner, to 64 slots and not 4,096, made the share larger, at 8 to 10%.
 
 [overload.md](overload.md) has bursts, and [many-cores.md](many-cores.md) the attempts at fuller frames.
+
+## One record for a loop
+
+Each client had histograms and chunks of its own, so a thousand of them missed the processor's cache, and their small chunks were copied by the collector. Clients on one loop now share both. The gain was not timed alone.
+
+With the mix of `many-users.toml` on a busy machine, a request costs the load about 4 µs and the check 8 to 10. Both profiles are flat. The load's largest parts are `send` (12%), the client's tick (9%) and packing lists (8%). A third of the check is unpacking.

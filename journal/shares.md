@@ -43,3 +43,17 @@ Giving a saturated node's own calls four times the room gave 125,000 writes/s ag
 
 With a time-out of 1 s, a cold caller's first calls grow for over 250 ms, which passed for an overload. Any partition with four calls waiting then refused the next, the loop repeated it at once, and that kept the overload going.
 Now growth must last 600 ms, and a call is refused only if those ahead of it need over 150 ms. With 1 s of growth and backlogs of up to 500 ms, the p99 at twice the peak rose from 340 to 540 ms, so we went back on that.
+
+## The result
+
+13b430fe on 32 cores, three benchmarks at a time, with phases of 3 to 7 s after 10 to 25 s of warm-up. [The manual](../docs/performance.md#overload) has the table. No earlier commit ran beside it, and it holds other work too, so no gain here is proved to come from these changes.
+The host starved the first of three runs: the crowd got 24,000 writes/s with refusals at a p99 of 2.9 s, neighbours had a p99 of 164 ms with no hot key, and the rest ran out of time.
+
+- **The crowd** got 213,000 and 266,000 writes/s, with 71,000 and 92,000 refusals, and writes waited up to 8.2 and 6.5 s. So refusals fell about eightfold, but those that remain are slow.
+  We suspect the two places that send a call back after 1 s, the worker and the held writes. They were not counted by reason.
+- **Goodput over 100%** means that the peak, taken just before, was too low. Through the gateway it was 117,000 and 99,000 writes/s. 4988d21c had given 90, 87 and 64% at twice its peak, and 74, 83 and 53% at ten times.
+- **The gateway's ratio** is for writes without ids, on the disk store with its files in memory.
+- **The cold closed loop** had no failed call in one run and 1,442 in the other, against 887, 1,830 and 5,057 before. A cold node of one core takes 0.7 to 1 s for its first answers, so only warming it up would end that.
+- **Beside a hot key**, only the first timed phase of appends missed. On a busy machine such slow spells came a few seconds apart and then ceased, which fits a store's first flushes and merges running cold code. The warm-up was made three times as long for that, which was not enough.
+- **The death** was timed on b4fa54cf, with 30,000 users and 400,000 requests/s offered. The peak of that shape was assumed to be half of that, not measured. The managers had decided within 0.14 s, so the rest is spent on the nodes or in the client. With 1,800 partitions, one run on a busy machine took 0.7 s.
+- **Beside hogs**, six runs with 400,000 users were stopped at a limit of 130 s on the starved host, and gave nothing. Three with 100,000 users, nodes of one core and a spinning process on each core lost no member. They had no hog of the disk, and their answers were not checked.
