@@ -15,6 +15,7 @@
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-log</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-inbox</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-runtime</artifactId><scope>test</scope></dependency>
     <dependency><groupId>org.agrona</groupId><artifactId>agrona</artifactId></dependency>
   </dependencies>
 </project>
