@@ -7,6 +7,7 @@ import dev.understudy.cli.backup.Interruptions;
 import dev.understudy.inbox.Inbox;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.remote.Cluster;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -22,6 +23,35 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class LongArchiveTest {
   private static final int MISSED = 600;
+
+  /** Its message goes round for ever, and fills the log. */
+  private static final String ECHO =
+      """
+      import dev.understudy.api.*;
+      interface Echo {
+        @Write void pass(@Key int key, String padding);
+        @Write long note(@Key int key);
+        @Read long noted(@Key int key);
+      }
+      public class Impl implements Echo {
+        private final Store store;
+        private final Outbox<Echo> outbox;
+        public Impl(Store store, Outbox<Echo> outbox) { this.store = store; this.outbox = outbox; }
+        private long get(String name) {
+          byte[] row = store.own(name).get(Rows.key(0));
+          return row == null ? 0 : Rows.number(row);
+        }
+        public void pass(int key, String padding) {
+          store.own("passes").put(Rows.key(0), Rows.key(get("passes") + 1));
+          outbox.send(it -> it.pass(key, padding));
+        }
+        public long note(int key) {
+          store.own("noted").put(Rows.key(0), Rows.key(get("passes")));
+          return noted(key);
+        }
+        public long noted(int key) { return get("noted"); }
+      }
+      """;
 
   @TempDir private Path scratch;
   private Path backup;
@@ -73,6 +103,45 @@ class LongArchiveTest {
     assertEquals(String.valueOf(MISSED + 5), target.run("call", "unread", "ann").exits(0));
   }
 
+  /** The backup of a service with an outbox is complete only once its archive has caught up. */
+  @Test
+  void whatIsSavedAgainBeforeTheBackupIsCompleteIsKept() throws Exception {
+    String classpath = "--classpath=" + Run.compile(scratch, ECHO);
+    OneNode source =
+        start("--service=Impl", classpath, "--set=segment_bytes=16KB", "--set=log_bytes=256KB");
+    source.run("call", "pass", 1, "x".repeat(500)).exits(0);
+    long noted;
+    try (Run archiving = source.run("backup", "--to", backup, "--archive=forever")) {
+      while (Files.notExists(backup.resolve("unfinished.json"))
+          && Files.notExists(backup.resolve("backup.json"))) {
+        assertTrue(archiving.process().isAlive());
+        Waiting.millis(1);
+      }
+      archiving.signal("STOP");
+      long enough = note(source) + MISSED;
+      do {
+        noted = note(source);
+      } while (noted < enough);
+      archiving.signal("CONT");
+      awaitReach(archiving.awaitOutput("saved again").awaitOutput("goes on"), Instant.now());
+    }
+
+    OneNode target = start("--service=Impl", classpath);
+    target.run("restore", "--from", backup).exits(0);
+    assertEquals(String.valueOf(noted), target.run("call", "noted", 1).exits(0));
+  }
+
+  private static long note(OneNode echo) throws Exception {
+    return Long.parseLong(echo.run("call", "note", 1).exits(0));
+  }
+
+  private void awaitReach(Run archiving, Instant time) throws Exception {
+    while (!Interruptions.reach(backup).isAfter(time)) {
+      assertTrue(archiving.process().isAlive());
+      Waiting.millis(50);
+    }
+  }
+
   /** Archives one write, is killed, and returns a time between the two. */
   private Instant archiveAround(OneNode source, String body) throws Exception {
     try (Run archiving =
@@ -81,10 +150,7 @@ class LongArchiveTest {
             .awaitOutput("The archive goes on")) {
       source.run("call", "append", "ann", body).exits(0);
       Instant written = Instant.now();
-      while (!Interruptions.reach(backup).isAfter(written)) {
-        assertTrue(archiving.process().isAlive());
-        Waiting.millis(50);
-      }
+      awaitReach(archiving, written);
       return written;
     }
   }

@@ -118,14 +118,18 @@ final class Predecessor {
         Stream.concat(wanted.stream().map(SnapshotFile::path), legFiles.stream()).toList());
   }
 
-  /** Makes a backup the directory's own. It waits for a restore that has begun meanwhile. */
-  void replaceWith(Manifest backup) throws IOException {
+  /**
+   * Makes a backup the directory's own. It waits for a restore that has begun meanwhile.
+   *
+   * @param savedAgain the files that only its archive names
+   */
+  void replaceWith(Manifest backup, List<Path> savedAgain) throws IOException {
     DurableFiles.sync(directory.path());
     try (DirectoryLock unused = finished == null ? null : awaitLock()) {
       backup.write(directory.finished());
     }
     Files.delete(directory.unfinished());
-    deleteAllBut(backup, List.of());
+    deleteAllBut(backup, savedAgain);
   }
 
   private DirectoryLock awaitLock() throws IOException {

@@ -18,6 +18,8 @@ import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,6 +32,7 @@ public final class Saver {
   private final int atOnce;
   private final Sweep sweep;
   private final AtomicInteger kept = new AtomicInteger();
+  private final Set<Path> savedAgain = ConcurrentHashMap.newKeySet();
   private volatile byte[] schema;
   private volatile @Nullable Supplier<Report> ending;
 
@@ -123,6 +126,7 @@ public final class Saver {
     // An earlier leg may list that very file, and another replica's bytes would differ.
     Manifest.Part part = DurableFiles.exists(twin.path()) ? twin.check().part() : putInPlace(draft);
     DurableFiles.sync(directory.path());
+    savedAgain.add(twin.path());
     archiver.onSavedAgain(partition, part, requireHeld(partition, gap.last()));
     return part;
   }
@@ -146,7 +150,7 @@ public final class Saver {
         if (Schema.decode(backup.schema()).hasOutbox()) {
           awaitCommonMoment(backup.archived() ? archiver : null);
         }
-        predecessor.replaceWith(backup);
+        predecessor.replaceWith(backup, List.copyOf(savedAgain));
         if (archiver == null || archiving == null) {
           return report(backup, backup.began());
         } else if (!backup.archived()) {

@@ -5,17 +5,18 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
+import dev.understudy.api.Rows;
 import dev.understudy.env.BlockingReads;
+import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Write;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Storage;
-import dev.understudy.api.Rows;
-import dev.understudy.protocol.CallMessage.Status;
-import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Observer;
-import dev.understudy.protocol.Write;
+import dev.understudy.service.Names;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.copy.Snapshots;
@@ -25,7 +26,6 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.Identity;
 import dev.understudy.state.snapshot.SnapshotReader;
-import dev.understudy.service.Names;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -53,7 +53,8 @@ class RealThreadsTest implements Host.Events {
   private static final long SET_ASIDE_NANOS = 70_000_000;
 
   private final Random random = new Random(WRITES);
-  private final List<Partition> partitions = IntStream.range(0, 12).mapToObj(Partition::new).toList();
+  private final List<Partition> partitions =
+      IntStream.range(0, 12).mapToObj(Partition::new).toList();
   private final AtomicInteger misses = new AtomicInteger();
   private CompletableFuture<Void> end;
   private int unfinished;
@@ -72,7 +73,8 @@ class RealThreadsTest implements Host.Events {
     end = new CompletableFuture<>();
     unfinished = partitions.size();
     RuntimeOptions options =
-        new RuntimeOptions("node", null, directory, Security.LOOPBACK, 0, end::completeExceptionally);
+        new RuntimeOptions(
+            "node", null, directory, Security.LOOPBACK, 0, end::completeExceptionally);
     try (RealEnvironment env = RealEnvironment.start(options, this::withErraticReads)) {
       env.execute(() -> open(env, work));
       end.get(10, TimeUnit.MINUTES);
@@ -86,7 +88,8 @@ class RealThreadsTest implements Host.Events {
     engine.open(
         found -> {
           for (Partition each : partitions) {
-            each.state = engine.attach(each.number, found.getOrDefault(each.number, Position.EMPTY));
+            each.state =
+                engine.attach(each.number, found.getOrDefault(each.number, Position.EMPTY));
             work.accept(each);
           }
         });
@@ -137,7 +140,8 @@ class RealThreadsTest implements Host.Events {
     private void onRan(Entry entry, boolean isLast) {
       // A large write may find no room beside others.
       if (entry.effect().kind() != Effect.Kind.REFUSED) {
-        assertArrayEquals(ManyGroupsService.run(model, entry.write().command()), entry.effect().result());
+        assertArrayEquals(
+            ManyGroupsService.run(model, entry.write().command()), entry.effect().result());
       }
       pending.add(entry);
       while (!pending.isEmpty() && (isLast || random.nextInt(3) == 0)) {
@@ -170,11 +174,16 @@ class RealThreadsTest implements Host.Events {
           });
     }
 
-    private void drain(Snapshots.Export export, SnapshotReader reader, ModelStore copy, byte[] expected) {
+    private void drain(
+        Snapshots.Export export, SnapshotReader reader, ModelStore copy, byte[] expected) {
       export.next(
           block -> {
             if (block != null) {
-              reader.add(block, 0, block.length, (name, count, bytes) -> copy.rows(Names.decode(name))::put);
+              reader.add(
+                  block,
+                  0,
+                  block.length,
+                  (name, count, bytes) -> copy.rows(Names.decode(name))::put);
               drain(export, reader, copy, expected);
               return;
             }
@@ -198,12 +207,15 @@ class RealThreadsTest implements Host.Events {
           Object result = method.invoke(real, arguments);
           return result instanceof BlockingReads reads ? new ErraticReads(reads, misses) : result;
         };
-    return (Storage) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Storage.class}, handler);
+    return (Storage)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Storage.class}, handler);
   }
 
   private record ErraticReads(BlockingReads real, AtomicInteger misses) implements BlockingReads {
     @Override
-    public int read(String name, long position, byte[] into, int offset, int length) throws IOException {
+    public int read(String name, long position, byte[] into, int offset, int length)
+        throws IOException {
       if (ThreadLocalRandom.current().nextInt(1000) == 0) {
         LockSupport.parkNanos(SET_ASIDE_NANOS);
       }
