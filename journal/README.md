@@ -54,6 +54,7 @@ One file for each design decision: the problem, the options tried with their num
 - [A failover among thousands of partitions](dense-failover.md)
 - [A dense node leaves and returns](leaving-and-returning.md)
 - [A node tells each client its share](shares.md)
+- [Working off a failure oldest first](oldest-first.md)
 
 ## Services and stores
 
