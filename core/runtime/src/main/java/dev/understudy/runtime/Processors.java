@@ -11,7 +11,7 @@ import java.util.function.DoubleSupplier;
 
 /**
  * How busy a loop and its machine or container are. Time that a hypervisor took away counts as
- * busy. Work of a low priority, such as a compaction, does not, since it yields.
+ * busy. Work of a low priority does not, since it yields.
  */
 final class Processors {
 

@@ -99,7 +99,7 @@ final class DiskWatch {
     // A wait that began before this node's own pause says nothing about its store.
     long stalledNanos = clock.justWoke() ? 0 : state.stalledNanos();
     storeNanos = Math.max(stalledNanos, storeNanos - tickNanos);
-    // Load makes a store slow, and makes it wait for its compactions. It does not make it fail, or
+    // Load makes a store slow, and makes it wait for its merges. It does not make it fail, or
     // keep one read from returning.
     boolean broken = state.isFailing() ? stalledNanos > earliestNanos : hangs(stalledNanos);
     storeStopped =

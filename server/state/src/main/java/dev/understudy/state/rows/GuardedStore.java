@@ -151,7 +151,7 @@ public final class GuardedStore implements KeyedStore {
 
     private void visit(byte[] from, byte[] to, boolean descending, Visitor visitor) {
       // The bounds are copied, as a visitor that changed them would tell the stores apart.
-      // A cache keeps them, so they are cut to a length at which they still select the same keys.
+      // A store may keep them, so they are cut to a length at which they select the same keys.
       byte[] low = Arrays.copyOf(from, Math.min(from.length, MAX_KEY_BYTES + 1));
       byte[] high = Arrays.copyOf(to, Math.min(to.length, MAX_KEY_BYTES));
       boolean wasWritable = writable;

@@ -9,33 +9,13 @@ import org.jspecify.annotations.Nullable;
  * those, the ranges that were deleted.
  */
 public final class Layer {
-  private static final int RANGE_BYTES = 128;
-
   public final GroupTable slots;
 
   /** By group, the end of each range by its start. A range excludes its end, and no two touch. */
   private @Nullable TreeMap<byte[], TreeMap<byte[], byte[]>> ranges;
 
-  private long rangeBytes;
-
-  /** Takes a deleted range, with {@code from <= key < end}. */
-  public interface RangeTaker {
-    void take(byte[] name, byte[] from, byte[] end);
-  }
-
   public Layer(long tableSeed) {
     slots = new GroupTable(tableSeed);
-  }
-
-  public long memoryBytes() {
-    return slots.memoryBytes() + rangeBytes;
-  }
-
-  public void giveRangesTo(RangeTaker taker) {
-    if (ranges != null) {
-      ranges.forEach(
-          (name, ofGroup) -> ofGroup.forEach((from, end) -> taker.take(name, from, end)));
-    }
   }
 
   @Nullable TreeMap<byte[], byte[]> rangesOf(byte[] name) {
@@ -65,6 +45,5 @@ public final class Layer {
       high = Words.compare(touched.getValue(), high) > 0 ? touched.getValue() : high;
     }
     ofGroup.put(low, high);
-    rangeBytes += RANGE_BYTES + from.length + end.length;
   }
 }
