@@ -166,8 +166,8 @@ public final class FeedReader {
       cursors[next.partition] = next.page.end(cursors[next.partition]);
       if (waits || next.page.latest().isAfter(cursors[next.partition])) {
         follow(next.partition);
-      } else {
-        followed--;
+      } else if (--followed == 0) {
+        watches.feeds.remove(this);
       }
     }
     if (!events.isEmpty() || followed == 0) {

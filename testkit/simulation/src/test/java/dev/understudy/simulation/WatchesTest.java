@@ -15,6 +15,7 @@ import dev.understudy.service.events.EventPage.Verdict;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.events.WatchMessage;
 import java.time.Duration;
+import java.lang.ref.WeakReference;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -242,15 +243,34 @@ class WatchesTest {
     }
   }
 
+  @Test
+  void aClientKeepsNothingOfAFeedThatHasCaughtUpAndEnded() {
+    try (Story story = story()) {
+      story.client.append("only");
+      Indexer once = new Indexer(story.client, FeedCursor.OLDEST, false);
+      story.run(ofSeconds(1));
+      assertEquals(List.of(Story.USER), once.keys);
+
+      WeakReference<FeedReader> feed = new WeakReference<>(once.feed);
+      once.feed = null;
+      System.gc();
+      assertTrue(feed.refersTo(null));
+    }
+  }
+
   private static final class Indexer implements FeedReader.Reader {
-    final FeedReader feed;
+    FeedReader feed;
     final List<String> keys = new ArrayList<>();
     FeedCursor cursor;
     Verdict verdict = Verdict.HOLDS;
 
     Indexer(StoryClient reader, FeedCursor after) {
+      this(reader, after, true);
+    }
+
+    Indexer(StoryClient reader, FeedCursor after, boolean waits) {
       cursor = after;
-      feed = new FeedReader(reader.client.watches(), after, true);
+      feed = new FeedReader(reader.client.watches(), after, waits);
       feed.next(this);
     }
 
@@ -258,7 +278,9 @@ class WatchesTest {
     public void onEvents(List<StoredEvent> events, FeedCursor behind) {
       events.forEach(event -> keys.add(event.key()));
       cursor = behind;
-      feed.next(this);
+      if (!events.isEmpty()) {
+        feed.next(this);
+      }
     }
 
     @Override
