@@ -10,7 +10,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.Transition;
 import dev.understudy.state.owners.Owners;
-import dev.understudy.state.owners.Share;
+import dev.understudy.state.owners.Portion;
 import dev.understudy.state.standby.Canvass;
 import dev.understudy.state.standby.Enlistment;
 import dev.understudy.state.standby.Stakes;
@@ -42,7 +42,7 @@ public final class Regions {
     if (source.cluster == cluster.cluster) {
       throw new IllegalArgumentException("a cluster cannot follow itself");
     }
-    boolean isWhole = new Share(cluster.schema, source.count, cluster.count, 0).isWhole();
+    boolean isWhole = new Portion(cluster.schema, source.count, cluster.count, 0).isWhole();
     requireService(source.schema.encode());
     Canvass ofSource = canvassOf(source.address, source.count);
     List<Station> found =

@@ -8,7 +8,7 @@ import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
 import dev.understudy.state.owners.Division;
 import dev.understudy.state.owners.Owners;
-import dev.understudy.state.owners.Share;
+import dev.understudy.state.owners.Portion;
 import dev.understudy.state.rows.Changes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,7 +59,7 @@ public final class Restorer {
   /** Changes nothing, and returns where each partition of the backup stops. */
   List<Cut> check() {
     Owners owners =
-        shareOf(0).isWhole() ? null : new Owners(partitions.schema, backup.parts().size());
+        portionOf(0).isWhole() ? null : new Owners(partitions.schema, backup.parts().size());
     requireService(backup.schema());
     if (Files.exists(source.directory.unfinished())) {
       System.err.println(
@@ -132,8 +132,8 @@ public final class Restorer {
     }
   }
 
-  private Share shareOf(int partition) {
-    return new Share(partitions.schema, backup.parts().size(), partitions.count, partition);
+  private Portion portionOf(int partition) {
+    return new Portion(partitions.schema, backup.parts().size(), partitions.count, partition);
   }
 
   private void requireService(byte[] savedSchema) {
@@ -208,9 +208,9 @@ public final class Restorer {
               }
               sweep.moved(bytes);
             });
-    Share share = shareOf(partition);
-    Division division = new Division(share, steps);
-    byte[] ids = source.readThrough(share.parent(), cuts.get(share.parent()).index(), division);
+    Portion portion = portionOf(partition);
+    Division division = new Division(portion, steps);
+    byte[] ids = source.readThrough(portion.parent(), cuts.get(portion.parent()).index(), division);
     division.end();
     if (pausesTimers()) {
       steps.accept(Setbacks.group(), Setbacks.pauseKey(), new byte[0]);

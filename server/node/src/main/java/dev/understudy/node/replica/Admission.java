@@ -7,7 +7,7 @@ final class Admission {
   private static final long NODE_BYTES = 16 << 20;
   private static final long PARTITION_BYTES = 6 << 20;
 
-  /** Stuck partitions may use up the node's share, so each other one keeps this much. */
+  /** Stuck partitions may use up the node's room, so each other one keeps this much. */
   private static final long RESERVED_BYTES = 16 << 10;
 
   /** What holding a request costs beyond its command. */
@@ -26,7 +26,7 @@ final class Admission {
   private long heldBytes;
 
   /** One partition's part of the total. */
-  final class Share {
+  final class Allowance {
     private long bytes;
 
     long bytes() {
@@ -34,13 +34,13 @@ final class Admission {
     }
 
     boolean tryTake(int weight) {
-      boolean withinShare = bytes + weight <= PARTITION_BYTES && heldBytes + weight <= NODE_BYTES;
+      boolean withinLimits = bytes + weight <= PARTITION_BYTES && heldBytes + weight <= NODE_BYTES;
       boolean withinReserve = bytes < RESERVED_BYTES && heldBytes + weight <= 2 * NODE_BYTES;
-      if (withinShare || withinReserve) {
+      if (withinLimits || withinReserve) {
         bytes += weight;
         heldBytes += weight;
       }
-      return withinShare || withinReserve;
+      return withinLimits || withinReserve;
     }
 
     void giveBack(int weight) {

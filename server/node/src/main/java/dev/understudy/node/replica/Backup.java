@@ -95,7 +95,7 @@ final class Backup implements Role {
     }
     replica.node.divergences.onDiverged(replica.partition, false);
     if (align.how() == PeerMessage.Alignment.RESET) {
-      if (!replica.history.resetTo(align.index(), align.term())) {
+      if (!replica.aligner.resetTo(align.index(), align.term())) {
         replica.stopFollowing();
         return;
       }
@@ -104,11 +104,11 @@ final class Backup implements Role {
       replica.stopFollowing();
       return;
     } else {
-      replica.history.continueAfter(align.index());
+      replica.aligner.continueAfter(align.index());
     }
     stage = Stage.ALIGNED;
     wholeAtIndex = align.primaryLastIndex();
-    replica.history.ensureState();
+    replica.aligner.ensureState();
     acknowledge();
   }
 

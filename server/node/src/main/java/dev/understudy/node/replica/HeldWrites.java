@@ -35,7 +35,7 @@ final class HeldWrites {
     ArrayDeque<Held> queue = byPrimary.get(primary);
     int weight = Admission.weightOf(request.write().command());
     if ((queue != null && now - queue.element().sinceNanos > FULL_NANOS)
-        || !primary.share.tryTake(weight)) {
+        || !primary.allowance.tryTake(weight)) {
       return false;
     }
     byPrimary
@@ -64,7 +64,7 @@ final class HeldWrites {
         if (queue.isEmpty()) {
           byPrimary.remove(primary);
         }
-        primary.share.giveBack(next.weight);
+        primary.allowance.giveBack(next.weight);
         if (late) {
           primary.replica.node.countRefusal();
           next.caller.refuseForNow(next.request.tag());
@@ -81,7 +81,7 @@ final class HeldWrites {
     ArrayDeque<Held> queue = byPrimary.remove(primary);
     while (queue != null && !queue.isEmpty()) {
       Held next = queue.remove();
-      primary.share.giveBack(next.weight);
+      primary.allowance.giveBack(next.weight);
       next.caller.redirect(next.request.tag(), primary.replica.partition, Status.NOT_PRIMARY);
     }
   }

@@ -59,10 +59,10 @@ public final class Lead {
 
   /** Takes room for so many bytes from what the node keeps for requests, if there is any. */
   public boolean tryHold(int bytes) {
-    return primary.share.tryTake(bytes);
+    return primary.allowance.tryTake(bytes);
   }
 
   public void release(int bytes) {
-    primary.share.giveBack(bytes);
+    primary.allowance.giveBack(bytes);
   }
 }

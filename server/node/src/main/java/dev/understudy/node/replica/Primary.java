@@ -46,7 +46,7 @@ final class Primary implements Role {
 
   final Replica replica;
   final long term;
-  final Admission.Share share;
+  final Admission.Allowance allowance;
   final Followers followers;
   final Writes writes;
   final Impasse impasse;
@@ -110,7 +110,7 @@ final class Primary implements Role {
     this.replica = replica;
     this.parts = replica.node.parts;
     this.term = replica.config().term();
-    share = replica.node.admission.new Share();
+    allowance = replica.node.admission.new Allowance();
     followers = new Followers(this);
     writes = new Writes(this);
     impasse = new Impasse(this);
@@ -130,7 +130,7 @@ final class Primary implements Role {
   }
 
   void listParts(List<Object> found) {
-    Collections.addAll(found, share, impasse, grace, readRight, proposer);
+    Collections.addAll(found, allowance, impasse, grace, readRight, proposer);
     writes.listParts(found);
     reads.listParts(found);
   }

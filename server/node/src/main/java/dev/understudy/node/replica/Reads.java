@@ -46,7 +46,7 @@ final class Reads {
   void take(Caller caller, ReadRequest request) {
     int weight = Admission.weightOf(request.command());
     if (Admission.meetsBacklog(caller, replica.state, replica.node.parts.clock().turnNanos())
-        || !primary.share.tryTake(weight)) {
+        || !primary.allowance.tryTake(weight)) {
       replica.node.refused++;
       caller.refuseForNow(request.tag());
       return;
@@ -110,7 +110,7 @@ final class Reads {
   }
 
   /**
-   * Refuses reads that have waited too long, so that a stuck partition frees its share. One whose
+   * Refuses reads that have waited too long, so that a stuck partition frees its room. One whose
    * heartbeat is moving up a queue stays, as a repeat would begin at the end of that.
    */
   void expire(long nowNanos) {
@@ -118,7 +118,7 @@ final class Reads {
         && nowNanos - waiting.oldest().takenNanos > PATIENCE_NANOS
         && !primary.followers.stillCarry(waiting.oldest().takenNanos)) {
       Taken read = waiting.removeOldest();
-      primary.share.giveBack(read.weight);
+      primary.allowance.giveBack(read.weight);
       read.caller.refuseForNow(read.request.tag());
     }
   }
@@ -126,7 +126,7 @@ final class Reads {
   void abandon() {
     while (!waiting.isEmpty()) {
       Taken read = waiting.removeOldest();
-      primary.share.giveBack(read.weight);
+      primary.allowance.giveBack(read.weight);
       read.caller.redirect(read.request.tag(), replica.partition, Status.NOT_PRIMARY);
     }
   }
@@ -174,7 +174,7 @@ final class Reads {
     }
 
     private void answer(Status status, byte[] result) {
-      primary.share.giveBack(weight);
+      primary.allowance.giveBack(weight);
       if (status == Status.NOT_PRIMARY) {
         caller.redirect(request.tag(), replica.partition, status);
       } else {

@@ -30,7 +30,7 @@ final class Replica extends Warmable {
   final PartitionLog log;
   final PartitionState state;
   final Applier applier;
-  final History history;
+  final Aligner aligner;
 
   /** Whether the history waits for a full copy. It is kept here to spare each commit a visit. */
   boolean isCopying;
@@ -64,7 +64,7 @@ final class Replica extends Warmable {
     this.config = config;
     log = node.parts.log().partition(partition);
     state = node.parts.state().partition(partition);
-    history = new History(this);
+    aligner = new Aligner(this);
     applier = new Applier(this);
     commitIndex = Math.max(log.baseIndex(), state.exists() ? state.appliedIndex() : 0);
   }
@@ -178,7 +178,7 @@ final class Replica extends Warmable {
       reportDamage();
     }
     if (newTerm && config.primary().equals(node.self)) {
-      history.prepareToLead();
+      aligner.prepareToLead();
       become(new Primary(this, member ? followedTerm : 0));
       followedTerm = 0;
     }
@@ -337,7 +337,7 @@ final class Replica extends Warmable {
       commitIndex = index;
       log.committed(index);
       if (isCopying) {
-        history.matchCopy();
+        aligner.matchCopy();
       }
       // A primary that commits in its own term has outwaited all those before it.
       // The base can be ahead of the commit point known here, after a copy that outran the log.
@@ -401,7 +401,7 @@ final class Replica extends Warmable {
       return;
     }
     if (isCopying) {
-      history.onStateReady();
+      aligner.onStateReady();
     }
     if (role instanceof Primary primary) {
       primary.serveReads();
@@ -437,7 +437,7 @@ final class Replica extends Warmable {
     if (state.exists() && state.appliedIndex() > log.lastIndex()) {
       state.discard();
     }
-    history.forgetCopy();
+    aligner.forgetCopy();
     commitIndex = Math.min(commitIndex, log.lastIndex());
     endRoles();
     reportDamage();

@@ -118,7 +118,7 @@ final class Writes {
     if ((original == null
             && (stuck || mustWait || Admission.meetsBacklog(caller, replica.state, now)))
         || !results.hasRoomFor(expectedBytes, expectedBytes > 0 && isPrompt(), now)
-        || !primary.share.tryTake(weight)) {
+        || !primary.allowance.tryTake(weight)) {
       replica.node.refused++;
       caller.refuseForNow(request.tag());
       return;
@@ -464,7 +464,7 @@ final class Writes {
 
     @Override
     public void accept(Status outcome, byte[] body) {
-      primary.share.giveBack(weight);
+      primary.allowance.giveBack(weight);
       replica.node.largeResults.onEnded(expectedBytes, spare);
       if (outcome == Status.OK) {
         replica.node.largeResults.sizes.onResult(method, body.length);
@@ -477,7 +477,7 @@ final class Writes {
     }
 
     void redirect(Status reason) {
-      primary.share.giveBack(weight);
+      primary.allowance.giveBack(weight);
       replica.node.largeResults.onEnded(expectedBytes, spare);
       caller.redirect(tag, replica.partition, reason);
       if (retries != null) {

@@ -14,7 +14,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
-import dev.understudy.state.owners.Share;
+import dev.understudy.state.owners.Portion;
 import dev.understudy.state.snapshot.SnapshotReader;
 import dev.understudy.state.standby.Transcript;
 import java.util.Arrays;
@@ -163,7 +163,7 @@ final class Mirror {
     try {
       Transcript transcript =
           new Transcript(
-              new Share(all.service, stored().sourcePartitions(), all.partitions, partition));
+              new Portion(all.service, stored().sourcePartitions(), all.partitions, partition));
       filling.accept(transcript);
       return transcript;
     } catch (IllegalArgumentException | MalformedException | SnapshotReader.Unsupported unfit) {

@@ -49,7 +49,7 @@ class ReplicaTest {
   @Test
   void aCommitPointMayLieBelowTheBaseThatACopyHasRaised() {
     Replica replica = learner();
-    replica.history.resetTo(0, 0);
+    replica.aligner.resetTo(0, 0);
     for (int index = 1; index <= 200; index++) {
       replica.log.append(new Entry(TERM, index, 0, 0, new Write(1, index, 0, 0, new byte[1000])));
       // So does a copy that was taken after commits of which the learner has yet to hear.
@@ -79,8 +79,8 @@ class ReplicaTest {
     Replica replica = learner(real -> proxy(PartitionState.class, copy));
     copy.log = replica.log;
     replica.start();
-    replica.history.resetTo(10, TERM);
-    replica.history.ensureState();
+    replica.aligner.resetTo(10, TERM);
+    replica.aligner.ensureState();
     for (int index = 11; index <= 15; index++) {
       replica.log.append(new Entry(TERM, index, 0, 0, new Write(1, index, 0, 0, new byte[1])));
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Makes a child's rows of its parent's. The same rows always give the same, in the same order. */
 public final class Division implements Sequel.RowTaker {
-  private final Share share;
+  private final Portion portion;
   private final Sequel.RowTaker taker;
 
   /** The groups that sum up others, and so come last. */
@@ -24,26 +24,26 @@ public final class Division implements Sequel.RowTaker {
   private SystemGroups.@Nullable Space space;
   private boolean isTaken;
 
-  public Division(Share share, Sequel.RowTaker taker) {
-    this.share = share;
+  public Division(Portion portion, Sequel.RowTaker taker) {
+    this.portion = portion;
     this.taker = taker;
   }
 
   @Override
   public void accept(byte[] group, byte[] key, byte[] value) {
-    if (share.isWhole()) {
+    if (portion.isWhole()) {
       taker.accept(group, key, value);
       return;
     } else if (!Arrays.equals(group, lastGroup)) {
       lastGroup = group;
       space = SystemGroups.spaceOf(group);
-      isTaken = share.takesFrom(group) && space != SystemGroups.Space.BACKLOGS;
+      isTaken = portion.takesFrom(group) && space != SystemGroups.Space.BACKLOGS;
     }
     if (space == SystemGroups.Space.OUTBOX) {
-      share.takeParcel(OutboxTable.parcelOf(key, value), this::derivedRows);
+      portion.takeParcel(OutboxTable.parcelOf(key, value), this::derivedRows);
     } else if (space == SystemGroups.Space.RECEIVED) {
-      share.marksFor(key).forEach(mark -> taker.accept(group, mark, value));
-    } else if (isTaken && share.takes(group, key)) {
+      portion.marksFor(key).forEach(mark -> taker.accept(group, mark, value));
+    } else if (isTaken && portion.takes(group, key)) {
       taker.accept(group, key, value);
       if (space == SystemGroups.Space.TIMERS) {
         Setbacks.onReplaced(this::derivedRows, null, TimerRow.decode(value));

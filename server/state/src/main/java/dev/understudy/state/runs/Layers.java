@@ -84,7 +84,7 @@ final class Layers implements StoreCalls.Backing, Groups {
     parts.add(this);
     parts.add(runs);
     if (active != null) {
-      parts.addAll(List.of(active, active.pages, active.slots));
+      parts.addAll(List.of(active, active.arena, active.order));
     }
   }
 

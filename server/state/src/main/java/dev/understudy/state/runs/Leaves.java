@@ -2,7 +2,7 @@ package dev.understudy.state.runs;
 
 import java.util.Arrays;
 
-/** The leaves of a large group in {@link Slots}, with the prefix at which each begins. */
+/** The leaves of a large group in {@link ItemOrder}, with the prefix at which each begins. */
 final class Leaves {
   int[] addresses = new int[4];
   long[] prefixes = new long[4];

@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
  * A partition's latest changes, in pages that hold no references. A change reads no other layer.
  * One thread changes it, and once it is frozen any may read it.
  *
- * <p>A group is the address of its record: four bytes for {@link Slots}, the length of its key, and
- * that key.
+ * <p>A group is the address of its record: four bytes for {@link ItemOrder}, the length of its key,
+ * and that key.
  */
 final class Memtable {
   static final int ABSENT = -1;
@@ -25,8 +25,8 @@ final class Memtable {
 
   boolean isExported;
 
-  final Pages pages;
-  final Slots slots;
+  final Arena arena;
+  final ItemOrder order;
 
   /** Open addressing: a group's hash, which is never 0, in the high half, and its address. */
   private long[] groups = new long[16];
@@ -34,18 +34,18 @@ final class Memtable {
   private int groupCount;
 
   Memtable(PagePool pool) {
-    pages = new Pages(pool);
-    slots = new Slots(pages);
+    arena = new Arena(pool);
+    order = new ItemOrder(arena);
   }
 
   long bytes() {
-    return pages.bytes() + (long) Long.BYTES * groups.length;
+    return arena.bytes() + (long) Long.BYTES * groups.length;
   }
 
   /** Has its pages reused, unless an export may still read them. */
   void release() {
     if (!isExported) {
-      pages.release();
+      arena.release();
       groups = new long[0];
     }
   }
@@ -54,7 +54,7 @@ final class Memtable {
     long hash = seed;
     int at = 0;
     for (; at + Long.BYTES <= key.length; at += Long.BYTES) {
-      hash = (hash ^ Pages.getLong(key, at)) * 0x9E3779B97F4A7C15L;
+      hash = (hash ^ Arena.getLong(key, at)) * 0x9E3779B97F4A7C15L;
       hash ^= hash >>> 32;
     }
     for (; at < key.length; at++) {
@@ -68,8 +68,8 @@ final class Memtable {
     for (int at = hash & mask; groups[at] != 0; at = (at + 1) & mask) {
       int group = (int) groups[at];
       if ((int) (groups[at] >>> 32) == hash) {
-        byte[] array = pages.array(group);
-        int from = Pages.offset(group) + KEY;
+        byte[] array = arena.array(group);
+        int from = Arena.offset(group) + KEY;
         if (Arrays.equals(array, from, from + keyLengthOf(group), key, 0, key.length)) {
           return group;
         }
@@ -99,10 +99,10 @@ final class Memtable {
         }
       }
     }
-    int group = pages.allocate(KEY + key.length);
-    Pages.setInt(pages.array(group), Pages.offset(group) + KEY_LENGTH, key.length);
-    System.arraycopy(key, 0, pages.array(group), Pages.offset(group) + KEY, key.length);
-    slots.create(group);
+    int group = arena.allocate(KEY + key.length);
+    Arena.setInt(arena.array(group), Arena.offset(group) + KEY_LENGTH, key.length);
+    System.arraycopy(key, 0, arena.array(group), Arena.offset(group) + KEY, key.length);
+    order.create(group);
     enter((long) hash << 32 | group);
     return group;
   }
@@ -117,7 +117,7 @@ final class Memtable {
   }
 
   private int keyLengthOf(int group) {
-    return Pages.getInt(pages.array(group), Pages.offset(group) + KEY_LENGTH);
+    return Arena.getInt(arena.array(group), Arena.offset(group) + KEY_LENGTH);
   }
 
   /** A group and its key. */
@@ -130,7 +130,7 @@ final class Memtable {
       if (known != 0) {
         int group = (int) known;
         Cut key =
-            new Cut().set(pages.array(group), Pages.offset(group) + KEY, keyLengthOf(group), false);
+            new Cut().set(arena.array(group), Arena.offset(group) + KEY, keyLengthOf(group), false);
         sorted[count++] = new Named(key, group);
       }
     }
@@ -140,20 +140,20 @@ final class Memtable {
 
   /** Whether it has an item for the key that follows the cut. That is then read. */
   boolean get(int group, Cut key, Item into) {
-    return holds(group, slots.floor(group, key, true, into), key, into);
+    return holds(group, order.floor(group, key, true, into), key, into);
   }
 
   private boolean holds(int group, int place, Cut key, Item into) {
-    if (place == Slots.NONE || !slots.mayHold(group, place, key)) {
+    if (place == ItemOrder.NONE || !order.mayHold(group, place, key)) {
       return false;
     }
-    slots.read(group, place, into);
+    order.read(group, place, into);
     return into.high.compareTo(key) > 0;
   }
 
   /** Sets the row that follows the cut, or deletes it if there is no value. */
   void put(int group, Cut key, @Nullable Text value, Item probe) {
-    int place = slots.floor(group, key, true, probe);
+    int place = order.floor(group, key, true, probe);
     boolean held = holds(group, place, key, probe);
     if (held && value == null && probe.kind != Item.ROW) {
       return;
@@ -167,13 +167,13 @@ final class Memtable {
     byte[] array = probe.bytes;
     int at = probe.start;
     if (!held || size > probe.end - probe.start) {
-      int item = pages.allocate(size);
-      array = pages.array(item);
-      at = Pages.offset(item);
+      int item = arena.allocate(size);
+      array = arena.array(item);
+      at = Arena.offset(item);
       if (held) {
-        slots.replace(group, place, item);
+        order.replace(group, place, item);
       } else {
-        slots.insertAfter(group, place, key.prefix, item, false);
+        order.insertAfter(group, place, key.prefix, item, false);
         deletions += value == null ? 1 : 0;
       }
     }
@@ -193,16 +193,16 @@ final class Memtable {
   private void carve(int group, Cut low, Cut high, Item probe) {
     byte[] below = null;
     byte[] above = null;
-    for (int place = slots.floor(group, high, false, probe);
-        place != Slots.NONE;
-        place = slots.floor(group, high, false, probe)) {
-      slots.read(group, place, probe);
+    for (int place = order.floor(group, high, false, probe);
+        place != ItemOrder.NONE;
+        place = order.floor(group, high, false, probe)) {
+      order.read(group, place, probe);
       if (probe.high.compareTo(low) <= 0) {
         break;
       }
       above = probe.high.compareTo(high) > 0 ? Item.gap(high, probe.high) : above;
       below = probe.low.compareTo(low) < 0 ? Item.gap(probe.low, low) : below;
-      slots.remove(group, place);
+      order.remove(group, place);
     }
     insertGap(group, below, probe);
     insertGap(group, above, probe);
@@ -210,11 +210,11 @@ final class Memtable {
 
   private void insertGap(int group, byte @Nullable [] gap, Item probe) {
     if (gap != null) {
-      int item = pages.allocate(gap.length);
-      System.arraycopy(gap, 0, pages.array(item), Pages.offset(item), gap.length);
+      int item = arena.allocate(gap.length);
+      System.arraycopy(gap, 0, arena.array(item), Arena.offset(item), gap.length);
       probe.read(gap, 0);
       Cut low = new Cut().set(probe.low);
-      slots.insertAfter(group, slots.floor(group, low, true, probe), low.prefix, item, true);
+      order.insertAfter(group, order.floor(group, low, true, probe), low.prefix, item, true);
     }
   }
 
@@ -225,7 +225,7 @@ final class Memtable {
 
   private final class SlotCursor extends Cursor {
     private final int group;
-    private int place = Slots.NONE;
+    private int place = ItemOrder.NONE;
 
     SlotCursor(int group, boolean descending, @Nullable Cut from) {
       super(descending);
@@ -239,12 +239,12 @@ final class Memtable {
 
     @Override
     void advance() {
-      goTo(step > 0 ? slots.after(group, place) : slots.before(group, place));
+      goTo(step > 0 ? order.after(group, place) : order.before(group, place));
     }
 
     @Override
     void search(Cut cut) {
-      goTo(slots.floor(group, cut, step > 0, this));
+      goTo(order.floor(group, cut, step > 0, this));
       if (step > 0 && (!valid || isBehind(cut))) {
         advance();
       }
@@ -252,9 +252,9 @@ final class Memtable {
 
     private void goTo(int next) {
       place = next;
-      valid = next != Slots.NONE;
+      valid = next != ItemOrder.NONE;
       if (valid) {
-        slots.read(group, place, this);
+        order.read(group, place, this);
       }
     }
   }

@@ -123,7 +123,7 @@ final class Run {
   /** The block in bytes that were read from that offset. */
   Block checked(long offset, byte[] bytes, int at, int length) {
     int end = at + length - CHECKSUM_BYTES;
-    if (Pages.getInt(bytes, end) != Checksums.placed(bytes, at, end - at, file.placeOf(offset))) {
+    if (Arena.getInt(bytes, end) != Checksums.placed(bytes, at, end - at, file.placeOf(offset))) {
       throw new DiskStore.Failure(
           true,
           new IOException("the block at byte " + offset + " of " + file.name + " is damaged"));

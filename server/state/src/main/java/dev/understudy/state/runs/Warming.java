@@ -16,19 +16,19 @@ record Warming(RunWorker worker) implements Prefetch.GroupWarmer {
     for (int i = 0; i < count; i++) {
       Memtable table = ((Layers) backings[i]).active;
       tables[i] = table;
-      sum += table == null ? 0 : table.pages.touchRoom();
+      sum += table == null ? 0 : table.arena.touchRoom();
     }
     for (int i = 0; i < count; i++) {
       links[i] = tables[i] == null ? Memtable.ABSENT : tables[i].guess(links[i]);
     }
     for (int i = 0; i < count; i++) {
-      links[i] = links[i] < 0 ? links[i] : tables[i].slots.firstLeaf(links[i]);
+      links[i] = links[i] < 0 ? links[i] : tables[i].order.firstLeaf(links[i]);
     }
     for (int i = 0; i < count; i++) {
-      links[i] = links[i] < 0 ? links[i] : tables[i].slots.firstItem(links[i]);
+      links[i] = links[i] < 0 ? links[i] : tables[i].order.firstItem(links[i]);
     }
     for (int i = 0; i < count; i++) {
-      sum += links[i] < 0 ? 0 : tables[i].pages.touch(links[i]);
+      sum += links[i] < 0 ? 0 : tables[i].arena.touch(links[i]);
     }
     return sum;
   }

@@ -13,25 +13,25 @@ import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.OutboxTable;
-import dev.understudy.state.owners.Share;
+import dev.understudy.state.owners.Portion;
 import dev.understudy.state.rows.Changes;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Gathers a child's share of its parent's entries or rows, for one {@link MirrorStep}. */
+/** Gathers a child's portion of its parent's entries or rows, for one {@link MirrorStep}. */
 public final class Transcript {
   private static final int FULL_BYTES = 512 << 10;
   private static final byte[] MIRRORED_OUTBOX =
       SystemGroups.ofPartition(SystemGroups.Space.MIRRORED_OUTBOX);
 
-  private final Share share;
+  private final Portion portion;
   private final Changes changes = new Changes();
   private final Encoder ids = new Encoder(256);
   private boolean countsSetbacks;
   private boolean settles;
 
-  public Transcript(Share share) {
-    this.share = share;
+  public Transcript(Portion portion) {
+    this.portion = portion;
   }
 
   /**
@@ -110,12 +110,12 @@ public final class Transcript {
       this.group = group;
       space = SystemGroups.spaceOf(group);
       isTaken =
-          share.takesFrom(group)
+          portion.takesFrom(group)
               && space != SystemGroups.Space.BACKLOGS
               && space != SystemGroups.Space.MIRRORED
               && space != SystemGroups.Space.MIRRORED_OUTBOX
               && space != SystemGroups.Space.MIRRORED_SETTLED;
-      countsSetbacks |= isTaken && space == SystemGroups.Space.TIMERS && !share.isWhole();
+      countsSetbacks |= isTaken && space == SystemGroups.Space.TIMERS && !portion.isWhole();
     }
 
     @Override
@@ -123,10 +123,10 @@ public final class Transcript {
       if (space == SystemGroups.Space.OUTBOX) {
         changes.put(MIRRORED_OUTBOX, OutboxTable.restoredKey(group, key), value);
       } else if (space == SystemGroups.Space.RECEIVED) {
-        share
+        portion
             .marksFor(key)
             .forEach(mark -> changes.put(group, mark, Marks.restoredValue(group, value)));
-      } else if (isTaken && share.takes(group, key)) {
+      } else if (isTaken && portion.takes(group, key)) {
         changes.put(group, key, value);
       }
     }
@@ -136,7 +136,7 @@ public final class Transcript {
       if (space == SystemGroups.Space.OUTBOX) {
         settles = true;
         changes.delete(MIRRORED_OUTBOX, OutboxTable.restoredKey(group, key));
-      } else if (isTaken && share.takes(group, key)) {
+      } else if (isTaken && portion.takes(group, key)) {
         changes.delete(group, key);
       }
     }

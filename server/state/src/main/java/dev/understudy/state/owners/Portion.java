@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * What one partition takes over from a cluster with as many partitions, or with a fraction of them.
  * Partitions are ranges of a hash, so all of it comes from one <i>parent</i>.
  */
-public final class Share {
+public final class Portion {
   private static final byte[] DUE = DueIndex.group();
   private static final byte[] SETBACKS = Setbacks.group();
 
@@ -28,7 +28,7 @@ public final class Share {
   private final @Nullable Owners owners;
 
   /** Throws {@link IllegalArgumentException} if the service cannot pass to that many partitions. */
-  public Share(Schema schema, int parents, int children, int child) {
+  public Portion(Schema schema, int parents, int children, int child) {
     if (parents <= 0 || children % parents != 0) {
       throw new IllegalArgumentException(
           "the data has %d partitions and this cluster has %d. Create it with --partitions %1$d, or with a multiple of that"

@@ -11,7 +11,7 @@ import java.util.List;
  * <p>A group is the address of four bytes: its leaf's address, or the inverse of its list's number.
  * A place in it is the number of a leaf and of a slot, as one integer.
  */
-final class Slots {
+final class ItemOrder {
   /** The place before the first. */
   static final int NONE = -1;
 
@@ -26,11 +26,11 @@ final class Slots {
   /** Marks a gap's slot, so that a search need not look at its other neighbours. */
   private static final int IS_GAP = 1 << 31;
 
-  private final Pages pages;
+  private final Arena arena;
   private final List<Leaves> lists = new ArrayList<>(0);
 
-  Slots(Pages pages) {
-    this.pages = pages;
+  ItemOrder(Arena arena) {
+    this.arena = arena;
   }
 
   void create(int group) {
@@ -45,7 +45,7 @@ final class Slots {
   /** The address of a leaf's first item, or its own if it is empty. */
   int firstItem(int leaf) {
     int at = slotAt(leaf, 0) + ADDRESS;
-    return countOf(leaf) == 0 ? leaf : Pages.getInt(pages.array(leaf), at) & ~IS_GAP;
+    return countOf(leaf) == 0 ? leaf : Arena.getInt(arena.array(leaf), at) & ~IS_GAP;
   }
 
   /** The last item that starts before the cut, or at it if that is allowed. */
@@ -79,29 +79,29 @@ final class Slots {
   }
 
   private boolean startsBy(int leaf, int slot, Cut cut, boolean orAt, Item probe) {
-    byte[] array = pages.array(leaf);
+    byte[] array = arena.array(leaf);
     int at = slotAt(leaf, slot);
-    long prefix = Pages.getLong(array, at);
+    long prefix = Arena.getLong(array, at);
     if (prefix != cut.prefix) {
       return Long.compareUnsigned(prefix, cut.prefix) < 0;
     }
-    int item = Pages.getInt(array, at + ADDRESS) & ~IS_GAP;
-    probe.readLow(pages.array(item), Pages.offset(item));
+    int item = Arena.getInt(array, at + ADDRESS) & ~IS_GAP;
+    probe.readLow(arena.array(item), Arena.offset(item));
     return probe.low.compareTo(cut) < (orAt ? 1 : 0);
   }
 
   /** False only if the item there, which starts no later than the key, cannot hold that key. */
   boolean mayHold(int group, int place, Cut key) {
     int leaf = leafOf(group, place);
-    byte[] array = pages.array(leaf);
+    byte[] array = arena.array(leaf);
     int at = slotAt(leaf, slotOf(place));
-    return Pages.getLong(array, at) == key.prefix || Pages.getInt(array, at + ADDRESS) < 0;
+    return Arena.getLong(array, at) == key.prefix || Arena.getInt(array, at + ADDRESS) < 0;
   }
 
   void read(int group, int place, Item into) {
     int leaf = leafOf(group, place);
-    int item = Pages.getInt(pages.array(leaf), slotAt(leaf, slotOf(place)) + ADDRESS) & ~IS_GAP;
-    into.read(pages.array(item), Pages.offset(item));
+    int item = Arena.getInt(arena.array(leaf), slotAt(leaf, slotOf(place)) + ADDRESS) & ~IS_GAP;
+    into.read(arena.array(item), Arena.offset(item));
   }
 
   /** The place after another, or {@link #NONE} at the end. */
@@ -127,7 +127,7 @@ final class Slots {
   /** Puts a row or deletion in the place of another of the same key. */
   void replace(int group, int place, int item) {
     int leaf = leafOf(group, place);
-    Pages.setInt(pages.array(leaf), slotAt(leaf, slotOf(place)) + ADDRESS, item);
+    Arena.setInt(arena.array(leaf), slotAt(leaf, slotOf(place)) + ADDRESS, item);
   }
 
   void insertAfter(int group, int place, long prefix, int item, boolean isGap) {
@@ -143,17 +143,17 @@ final class Slots {
       number += slot >= kept ? 1 : 0;
       slot = slot >= kept ? slot - kept : slot;
       count = countOf(leaf);
-    } else if (count == Pages.getInt(pages.array(leaf), Pages.offset(leaf) + CAPACITY)) {
+    } else if (count == Arena.getInt(arena.array(leaf), Arena.offset(leaf) + CAPACITY)) {
       leaf = copy(leaf, 0, count, 3 * count);
       setHead(group, leaf);
     }
-    byte[] array = pages.array(leaf);
+    byte[] array = arena.array(leaf);
     int at = slotAt(leaf, slot);
     if (slot < count) {
       System.arraycopy(array, at, array, at + SLOT_BYTES, (count - slot) * SLOT_BYTES);
     }
-    Pages.setLong(array, at, prefix);
-    Pages.setInt(array, at + ADDRESS, isGap ? item | IS_GAP : item);
+    Arena.setLong(array, at, prefix);
+    Arena.setInt(array, at + ADDRESS, isGap ? item | IS_GAP : item);
     setCount(leaf, count + 1);
     if (slot == 0 && headOf(group) < 0) {
       lists.get(~headOf(group)).prefixes[number] = prefix;
@@ -175,7 +175,7 @@ final class Slots {
   void remove(int group, int place) {
     int leaf = leafOf(group, place);
     int left = countOf(leaf) - 1;
-    byte[] array = pages.array(leaf);
+    byte[] array = arena.array(leaf);
     int at = slotAt(leaf, slotOf(place));
     System.arraycopy(array, at + SLOT_BYTES, array, at, (left - slotOf(place)) * SLOT_BYTES);
     setCount(leaf, left);
@@ -188,15 +188,15 @@ final class Slots {
   }
 
   private long firstPrefixOf(int leaf) {
-    return Pages.getLong(pages.array(leaf), slotAt(leaf, 0));
+    return Arena.getLong(arena.array(leaf), slotAt(leaf, 0));
   }
 
   private int copy(int leaf, int first, int count, int capacity) {
     int made = newLeaf(capacity);
     System.arraycopy(
-        pages.array(leaf),
+        arena.array(leaf),
         slotAt(leaf, first),
-        pages.array(made),
+        arena.array(made),
         slotAt(made, 0),
         count * SLOT_BYTES);
     setCount(made, count);
@@ -204,9 +204,9 @@ final class Slots {
   }
 
   private int newLeaf(int capacity) {
-    int leaf = pages.allocate(HEAD_BYTES + capacity * SLOT_BYTES);
+    int leaf = arena.allocate(HEAD_BYTES + capacity * SLOT_BYTES);
     setCount(leaf, 0);
-    Pages.setInt(pages.array(leaf), Pages.offset(leaf) + CAPACITY, capacity);
+    Arena.setInt(arena.array(leaf), Arena.offset(leaf) + CAPACITY, capacity);
     return leaf;
   }
 
@@ -216,19 +216,19 @@ final class Slots {
   }
 
   private int headOf(int group) {
-    return Pages.getInt(pages.array(group), Pages.offset(group));
+    return Arena.getInt(arena.array(group), Arena.offset(group));
   }
 
   private void setHead(int group, int head) {
-    Pages.setInt(pages.array(group), Pages.offset(group), head);
+    Arena.setInt(arena.array(group), Arena.offset(group), head);
   }
 
   private int countOf(int leaf) {
-    return Pages.getInt(pages.array(leaf), Pages.offset(leaf));
+    return Arena.getInt(arena.array(leaf), Arena.offset(leaf));
   }
 
   private void setCount(int leaf, int count) {
-    Pages.setInt(pages.array(leaf), Pages.offset(leaf), count);
+    Arena.setInt(arena.array(leaf), Arena.offset(leaf), count);
   }
 
   private static int slotOf(int place) {
@@ -236,6 +236,6 @@ final class Slots {
   }
 
   private static int slotAt(int leaf, int slot) {
-    return Pages.offset(leaf) + HEAD_BYTES + slot * SLOT_BYTES;
+    return Arena.offset(leaf) + HEAD_BYTES + slot * SLOT_BYTES;
   }
 }

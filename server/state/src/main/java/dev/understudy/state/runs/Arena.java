@@ -6,7 +6,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Room that is handed out by address, which is never negative, and given back all at once. */
-final class Pages {
+final class Arena {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -22,7 +22,7 @@ final class Pages {
   private int room;
   private long bytes;
 
-  Pages(PagePool pool) {
+  Arena(PagePool pool) {
     this.pool = pool;
   }
 

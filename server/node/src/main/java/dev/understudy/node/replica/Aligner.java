@@ -14,7 +14,7 @@ import java.util.Set;
  * Brings a replica's log and state onto the history that its term goes on from. What does not fit
  * is shelved or erased, and what is missing is copied.
  */
-final class History {
+final class Aligner {
   private final Replica replica;
   private final Replicas node;
   private final PartitionLog log;
@@ -31,7 +31,7 @@ final class History {
     UNMATCHED
   }
 
-  History(Replica replica) {
+  Aligner(Replica replica) {
     this.replica = replica;
     node = replica.node;
     log = replica.log;
