@@ -1,9 +1,425 @@
-# A second reading of changed tests
+# Are the changed tests as strict?
+
+A fault test may be replaced only by one as strict. This is a model's reading of every change to an existing test, checker,
+scenario, planted bug or emulator model since 0.1.0, by one that wrote none of them. Tests that were only added are left out.
+The first two tables go up to 3ab6632, and their runs were made on commit 0281dd5, with single classes patched as `checks/planted/run` does.
+[Later changes](#since-3ab6632) were judged by reading.
+
+## Looser
+
+| Change | Verdict |
+|---|---|
+| P4 counts from a planned restart's real stop and start, not from its planned end. | Looser, and right. P4 needs a reachable replica, and every other fault counts from its real end. A new check fails a healthy process that takes 12 s to stop. See the seeds below. |
+| P4 counts from when damage to the store is first met. | Looser than counting from the injection, and right: nothing has failed before. The fault is new, so no older run is affected. Like any fault, it cancels a pending P4 verdict on an earlier one, but only once. |
+| Two or more flipped bits in a last write excuse a loss on any node, not only on one that is alone. | Looser, and changed after seed 10503164 lost writes. R6 allows that loss: one replica was damaged at its crash and the other never returned. The excuse also ignores marks and other damage, which the promise does not. It still needs every whole copy to be out of reach. With the fix for damaged tails taken out, the same 4 of 120 runs fail with it and without it (commit 91dc1c6). |
+| Waiting frames share a TCP segment and its fate. | Kinder to the system. It was [measured against Linux](packet-loss.md) and is still harsher at 10% loss, but rare stalls at 20% are too short. The better waits are the model's doing, not the product's. |
+| `accept-stale-proposal` removes both version checks, and primaries now repeat old proposals at random. | An easier bug to find, but the old one left the second check in place, which hid nearly all of it. |
+| `checks/planted/run` allows 10,000 seeds, up from 5,000. | Looser. `restart-forgets-grace` takes 5,025, so the old limit would miss it. The table gives that number. |
+| `checkpoint-not-synced` drops the sync of the head too. | An easier bug. Dropping only that of the contents fails `ManyCheckpointsTest`. |
+
+Three seeds were open as breaches of P4. With today's system and the **old** clock:
+
+| Seed | Result | Meaning |
+|---|---|---|
+| 3081043 | Passes | It was a fault of the system, and is fixed. |
+| 3082549 | Passes, as do seeds 1 to 60 of its file | It depends on the new clock no longer. |
+| 3020820 | **Fails**, as do 41 of seeds 1 to 60 | It passes only because the checker changed. The last member stops at 14.5 s, starts at 18.0 s, and serves at 24.1 s. The old checker wanted 23.0 s. That is 9.6 s after the real failure, which P4 allows. |
+
+## As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `RecoveryTest`'s torn write spoils two places. | As strict. One flipped bit is now mended, which a new test demands for each byte of a batch. |
+| `NetworkTest` sends frames of 1,000 bytes under loss. | As strict: the assertions are the same, and tiny frames would now share one segment and meet hardly any loss. |
+| The wire fuzzer's `Samples` builds well-formed writes and runs. | As strict. Random offsets could not be encoded, and the fuzzer still spoils the encoded bytes. |
+| `HeirTest` waits for a heartbeat before its rollback. | That story is new. The wait hides the rollback from the witness, which is the harder case. The older story only gained a helper. |
+| The rest of the excuse for unwitnessed rollbacks. | Stricter. It needs a real loss, counts peers as witnesses, and spares only that partition's history. A damaged last write needs two flipped bits. Entries applied during a grace count as commits. |
+| `StoreFaultsTest` ends a stall outright, where each held read used to wait 2.5 s of its own. | As strict. The stall covers the same checks, and no assertion changed. |
+| P4 is owed to heirs, a stalled disk is out at once, and a fresh stand-in is an obstacle. New members and early commits are checked. | Stricter. |
+| Calibrated processor costs. | Harsher on the whole: a frame costs 25 µs and not 15, and wake-ups and decisions cost something. Bytes and batched frames are cheaper. No limit in a scenario was raised. |
+| `all-restart` and `rebuild` run longer, and `tenth-fails` has five times the load. | Stricter, with the same limits. `cost-per-write` has another number of clients and requests in flight; it is a benchmark, whose figures cannot be compared with the older ones. |
+| The history check has two more searches, tighter bounds, and hints from the emulator. | Sound. A hasty search can only accept, by finding an order, and a hint only narrows a request's time. An undecided key now fails exploration. |
+| The audit has more episodes, shorter pauses beside the old ones, and the memory store. | Stricter. |
+| Exploration draws more ambushes, late clients, unequal settings and store faults. | Stricter. |
+| `ScriptedService` swallows failed reads. `KnownFaultsTest` fails on a slow stop. | Stricter. |
+| `PlacementTest`, `CheckersTest`, `NodeStatesTest`, `WorldTest`, `ScriptedCluster`, `anotherFormatIsRefused`. | Only names, files and versions have changed. |
+
+## Since 3ab6632
+
+These are looser, or kinder to the system:
+
+| Change | Verdict |
+|---|---|
+| P4 waits for a second `recover` if the first one's source crashed at once (269569c, 1fb370b). | Looser, and it covers a [real limit](bugs/recover-unexplored.md). It first took the system's word that the copy was lost, and now needs a source that was empty, shelved or ahead of its log. Meanwhile alarms of damage and unavailability are excused for every partition, as they name none. |
+| After a recovery, the reads that may have seen a lost write are not checked, and the history may fork at an entry of the source (269569c, 1fb370b, c7f2d3e). | The first could be checked against the old history, and is not. The second is right, as a source can end in entries that never committed. It is allowed once. |
+| P4 counts again when a compaction meets a damaged block that a read has met before (aeedab0). | Looser, and changed after seed 22216394 failed. It is right: the read costs one copy and the compaction all the node's others. It cancels a pending verdict on any partition, once more for each such fault. |
+| P4 is not owed to an heir from when it is named to stand in again, where it was from when it was ready (dca371a). | Looser, and changed after seed 31311527 failed. That heir's log had a gap, so no whole replica was left. The rule also excuses a recalled heir with no gap. In return such an heir now counts together with the first stand-in. |
+| An heir's appointments are not counted while any node has a slow disk or a bad network (1fcc84e). | Looser, and changed after seed 31402369 failed. It lets a real weakness pass: when every sync takes 0.9 s, nodes are given up and taken back once a second. That is not fixed, and the promises say so. The rule is none of P1 to P5, and still applies once such faults have ended. |
+| A manager's two emulated prices fall to 0.63 and 0.59 (e588edd). | Kinder. Real managers gained as much or more, in two series. Emulated figures of a large fleet are not comparable across it. |
+| The load generator sends at most 128 requests a turn, where it sent 1,024 (095e102). | Smoother bursts. A wait still counts from when its request was due. |
+| The audit lets an id's date be off by the drift that it gave the nodes' clocks ("Allow an id's date the drift that the audit gave the nodes' clocks"). | Looser, and changed after a run failed on an id dated 26 ms ahead. The old check was wrong: a client dates ids by the nodes' clocks, which the previous episode had left about 0.27 s ahead. The allowance grows by that much with each drift, both ways, and outlasts the restart that resets a clock. An id dated by the managers, an hour late, still fails. |
+| One seed in eight is a disaster and draws no rollback. Half of the rolling power losses are kills. | Wider, and a little thinner for the older faults. |
+
+These are as strict, or stricter:
+
+| Change | Verdict |
+|---|---|
+| What `recover` may lose. | Stricter: only the entries after the named one, where any loss and any retry were excused. The excuse for an old image now ends when it is exposed. |
+| `Estate`, and P4 for heirs. | Stricter. Whatever was owed before still is, except after a recovery and as above. It is now owed with no stand-in too. It takes 3 s for the managers' 4 s of waiting, and any planned stop in a run excuses not waiting. |
+| New rules: restless heirs, a disk given up for old damage, a sound copy called damaged, a checker that throws. | Stricter. |
+| `TakeoverTest` waits 20 s more. | Stricter. Both assertions stay, and the longer wait [exposed a loss](bugs/only-the-primary-confessed.md). |
+| `ShelvingTest` waits for the erasure, not for a second. | Stricter in time: it restarts as soon as the next write is synced. It asks for the erasure itself, so `RecoverTest` is what shows that a node does. |
+| `anotherFormatIsRefused` offers format 4. | As strict: 3 is now the current one. |
+| The audit's `new_client_with_late_managers` lets an id expire. | As strict. Only an id that is really older than the window may. It also checks the id's date, and a plain call. |
+| The audit's `rolling_reboots` may wipe the last node too, and any early expiry is a violation. | Stricter. |
+| The audit wants a write in the last read only if it ended before that began. | As strict. That is every write, except in the new episodes that accept a loss. |
+| The audit accepted losses one at a time (41134f6), for no stated reason. | It hid nothing: three at a time passed in six runs, and is the rule again. |
+| The audit's upgrade crashes three processes, adds ballast, and waits for a whole cluster before each step (30e26b2). | Stricter on the whole. A restart no longer follows straight on a pause. |
+| The audit's `old_damage` and `after_copies` pick three nodes that share a partition, not any three (61a89d0). | Stricter: some partition now always rests on the one that is left. |
+| A fault file's cuts silence the kernel too, and its log is written directly. | Closer to real faults. Until 6b43f53 no drill or audit ran the direct writes. |
+| `ClusterStateTest`, `CheckersTest`, `EngineRig`, `StoreContractTest`, `Histories`, `RehearsalTest`, `HungDiskTest`, `ScriptedCluster`, `EarlyVerdictTest`. | Only types, helpers and signatures have changed. |
+
+## A limit that was less than R7
+
+A former member that is the only node able to stand in, and that the primary's log no longer reaches, discards its state.
+R7 has it keep that until the partition is whole. If the last member's disk is lost before the new copy is done, the older writes
+are gone too, although a replica that had saved them never failed. It takes a stand-in that fails first and a trimmed log.
+0.1.0 did the same in more cases, and no checker was loosened for it: P4 was not owed to any heir then. It has since been closed, by
+[shelving the old state](bugs/discarded-before-the-copy.md) for `recover`.
+
+## Many regression seeds no longer reach their bugs
+
+The files are unchanged, but new prices and timings give each seed another run. Each fix below was taken out again.
+
+| File in `regressions/` | Its seed fails | Of seeds 1 to 60 | What else notices |
+|---|---|---|---|
+| `rolling-power-loss`, `heirs-reset-too-early`, `restarted-heir-disinherited`, `idle-loop-on-a-stalled-disk`, `damaged-first-batch-of-a-segment` (on 91dc1c6) | Yes | | |
+| `late-report-of-damage` | No | 18 | `HeirTest`, with both halves of the fix out |
+| `damaged-tail-of-a-backup`, `damaged-tail-of-the-last-member` | No | 2 each | Now `RecoveryTest` |
+| `idle-stand-in-rolled-back` | No | 0 | Now `StandInTest` |
+| `sick-primary-drops-its-backup` (the rule on heirs) | No | 0 | None of the stories |
+| `commit-below-the-base` | No | 0 | None of the stories |
+| `hung-disk-during-a-fetch`, `hung-disk-during-replay` (with the idle probe out too) | No | 0 | The idle probe now covers both, and has a seed that works |
+
+The other files were not tried. Each of these bugs has since been given [a test of its own](exploration.md#which-test-guards-which-bug). A saved seed guards a fix only until the next change of timing; a story that waits for its events goes on doing so.
+No story failed either when a primary committed or read beside a stand-in that was not ready, on which the heirs' takeover rests. `StandInTest` now does.
+
+## Recovery by evidence
+
+Judged by reading, from 6bfe78a to 346967a, by a model that wrote none of these changes. Every fix in `checks/planted/undone/` was then taken out against its story.
+
+| Change | Verdict |
+|---|---|
+| The excuse for a lost write. | Stricter: it has no time in it, and needs a write above the floor whose every acknowledging member was harmed. At first it also counted harm from *before* the acknowledgement. That was corrected, and an excused loss now fails a run that was to spare a disk. Still wider than the promise: a disk with a flipped bit counts as harmed for good. |
+| P4. | Stricter: only a fault of the partition's own nodes or of the leading manager restarts the 15 s, and requests are judged too. It excuses the wait for an absent member or voucher, and for an absent manager. At first a product that never cleared vouchers could widen that unseen, and going on alone restarted the clock. Both were corrected. |
+| Exploration takes no rare branches when a slow disk or a bad network lasts for good. | Both faults are new, so nothing older is looser. The combination is unexplored. |
+| `RollbacksTest`, `WitnessTest` and `HeirTest` become `OldDiskTest` and `StandInTest`. | Mostly stricter: they demand a wait of 90 s and no loss, where the old ones excused one. |
+| A learner no longer mends members that were all rolled back. | **Looser.** 6bfe78a saved that write. Now it is lost, with an alarm and the copy kept. The promise allows it. |
+| A rolling power loss, and old images below the floor, now wait for a node or an operator. | **Looser** for P4, by the stated exception. |
+| A planned stop of the only other node holds writes for 8 s, not 100 ms. | **Looser**, and what the rule for going on alone demands. |
+| An unavailable partition is tried ever more rarely, not left alone. The checker for restless heirs is gone. | Looser. One story bounds the tries. |
+| Four Raft tests kill where they cut the power, and two write a manager off. | Needed by the managers' exception. The fault run still cuts power, and restores images of any age. |
+| A lone disk may stall for 450 ms and keep its roles, not 650 ms. | **Looser**, on purpose: the limit for a hung disk fell from 900 ms to 600 ms. |
+| Patience under noise may reach four suspicion times, not two. | **Looser.** It undoes 543f9e7, made after rack losses on a busy machine waited 2.9 s. |
+| `OperationsTest`'s dry run, the log's format number, the entry codecs, `CheckersTest`. | As strict, or stricter. |
+
+Three stories then passed with their fixes out ([what became of them](exploration.md#which-test-guards-which-bug)): `admitted-ahead-of-report`, `damaged-stand-in-trusted` and `only-the-leader-lists-managers`.
+So did `sick-primary-drops`, which is removed: such a drop is now only advice. The other 29 fail as they should.
+
+## Since 346967a
+
+Judged by reading, by another model that wrote none of these changes.
+
+These were objected to, and taken back:
+
+| Change | Why |
+|---|---|
+| Runs with a failure on very slow disks or lossy links were held to 30 s. | Nothing narrows P4. They fail at 15 s again. Only a label is left, which excuses nothing. |
+| The audit's `lasting_slow_disks` left out the gateways, after their requests had waited too long. | A gateway is a real and patient client. |
+| The audit's `bad_calls` paused for 8 s after a call that hoards memory, not 2 s. | Timing that was changed to pass. |
+| Seeds with a lasting slow disk or bad network ran with the default log sizes. | That hid trimming and copies from every check, while the reason, a sync for each tiny segment, held only for segments on slow disks. |
+| P4 was not owed to a filling member that had applied nothing. | It may hold the whole log. The seeds behind it were another fault of the checker. |
+
+These are looser, and stay:
+
+| Change | Verdict |
+|---|---|
+| The rare branch that refuses a call as one of a crowd pretends for 1 s in 16, not all the time. | Changed after seeds failed, and right: a node that always claims to be overloaded is no failure that P4 covers, and the client is meant to slow down. Real crowds are refused as before. The branch is met less often. |
+| The injected yield of a new primary happens once for each replica and boot. | Changed after seeds failed, and right: the injection itself could keep a partition from ever having a primary. Repeated yields are now explored only where they have a real cause. |
+| On a lasting slow disk, segments of 2 and 8 KB become 32 KB, and the log grows with them. | Changed after seeds failed. Such segments exist only to make tests reach the rare paths, and made 0.2 s syncs an overload. Rare branches under lasting slowness are still unexplored. |
+| The audit's two clients with 0.6 s of patience rest while every sync takes 0.8 s, and send no bad calls. | Changed after runs failed. The first is right. The second passes over a **real weakness**: a client that repeats a 5 s read every 0.6 s stalls its partition. It is not fixed. |
+| The audit's last reads go 16 at a time, not 256. | Right: inboxes are now full, no fault is on, and every one is still read. |
+| No seed loses both half of the managers' disks and a partition's last copies. | The loss is one that the promise allows, but it is **silent**: a rebuild goes on from an old copy without `recover`. [The manual](../docs/managers.md#rebuilding-the-managers) says so, and no seed explores it. |
+| A commit restarts the clock of a stall, and a new version that of a voucher that is kept. | The first is right, and each request is still held to 15 s. The second would miss a voucher that is kept through a new version every few seconds. |
+| A copy that is let go too early is judged by the configuration's own count of whole members, and by a later full copy. Only intact disks must be kept. | It takes the product's word unless a copy proves it wrong. The old check raised false alarms. `formers-delete-early` still fails the first seed. |
+| Members that a rebuild names need not hold earlier commits, and a manager that was away during a rebuild counts as harmed until it has caught up. | Rebuilds are newly explored, so nothing older is looser. Such members are doubted, and commits under the new configuration and the history are checked as ever. |
+| The check of retention skips the step out of a recovery that has saved nothing yet. | Changed after 4 of 275,000 seeds failed, in which a rebuild undid such a recovery. Its source holds no write of the new history. One attempt at this left the check for an intact disk that is called lost uncalled; it is back. |
+| The 8 s before going alone may have ended under the version at which that was proposed. | Right: the absent member can return between a proposal and its acceptance. |
+| `LookAheadTest` has 60 users, not 200. | It asserts the same of one batch, which is now smaller. It says nothing of calls that span batches. |
+| `PricesTest` no longer tests the fixed gap between turns. | That mechanism is gone. `PacingTest` covers the rule that replaced it, but no test covers the emulator's use of it. |
+| The rule against atomics spares `state.calls`, `state.work` and `NodeStates`. | Replay is unaffected, since the emulator runs a loop and its workers on one thread. For the same reason no seed explores a race between them. |
+| The scenarios `real-fleet` and `real-fleet-408` are deleted. | They modelled earlier real runs with the fixed gap between turns. They held a rack's loss to 3 s, and nothing replaced them in that commit. |
+| The audit no longer plants `old-proof-accepted`. | The managers' marks hide it from outside. |
+
+These are as strict, or stricter:
+
+| Change | Verdict |
+|---|---|
+| `NodeStatesTest`'s heap service that saves. | Stricter. The flag that it asserted is gone. It now demands that the checkpoint is exact although entries come in meanwhile, and still that no other partition is held. |
+| `EarlyVerdictTest` and `SpreadingCutTest` were timed for a suspicion of 450 ms, and timed back when that returned to 700 ms. | As strict as before both. A dead machine must now be got over in 290 ms, not 400 ms. Two cases that were added in between rose by the same 250 ms. |
+| `KnownFaultsTest` waits 300 ms before its cut, and `OldDiskTest` for a learner's acknowledgement in place of 100 ms. | As strict. Both only establish the premise, and no assertion changed. |
+| `ManagerEvidenceTest`'s blackout without a manager. | Stricter: it must now end unaided, and the write-off has another story. |
+| The audit's `last_never_returns` becomes two episodes. | Killed nodes must resume unaided as before. Rebooted ones may wait, by the exception to P4, and must name the absent node. |
+| The audit's lone node may answer reads before it goes on alone, and must refuse writes for 8 s, not 4 s. | What the rules demand. The reads are checked like any other. |
+| The audit's `sleeping_primary` holds writes back and wakes to reads in its sockets. | Stricter: it catches `read-without-lease` again. |
+| The audit's upgrade is one blackout. A full inbox may push out its oldest message. | The upgrade is no longer rolling. Only a message 1,000 ids behind the newest may be missing, and the search for an order checks which. |
+| Exploration fails a storm of events, draws several workers, and loses the managers' disks. | Stricter. |
+| `StandInTest`, `NetworkTest`, `ClusterTest`, `CheckersTest`, `FaultRun`, `ScriptedService`, `PatienceTest`, `LeasesTest`. | As strict, or only signatures have changed. |
+
+## Since 68f7680
+
+Judged by another model that wrote none of these changes, by reading unless a run is named.
+
+| Objected to | Why, and what became of it |
+|---|---|
+| The check of retention skipped every configuration without members, and every `recover` from one. | It was meant for a node that a rebuild could not know, but also hid a forgotten former member in an ordinary outage. It now holds only for the configuration that a rebuild founds. |
+| Seeds with a lasting slow disk or bad network ran without rare branches, and with larger segments. | The product now copes. Of the 1,124 seeds in 10,000 that this altered, 4 failed without it, and 3 of those failed with it too. It is deleted. |
+| The audit's impatient clients rested on slow disks. | Tried without: their writes were answered in time, so they are back. A client that tries a read only with 0.6 s of patience got nothing for all 34 s, since a read waits for the writes that it could have seen. Such a read is now retried through any client, as a write is. That is still a concession. |
+| The audit sent each bad call once. | `nagging_reader` now repeats an endless read twice a second. A `Store` service passes, with the same concession. A heap service did not. |
+
+These are looser, and stay:
+
+| Change | Verdict |
+|---|---|
+| A first pause must move nothing up to 330 ms, not 550 ms. | The product's choice, made to shorten the wait. The limits for a pause and a cut fell with it, and 550 ms still holds for a node that was lately late. |
+| A read in a recovered history shows which writes it has lost. | Right. Only entries after the one that the operator accepted are given up, as they would be at the next write. |
+| P4 is not owed to a filling member whose state has not been seen since its disk was harmed or its history given up. | Right, and narrower than the form that was refused before: a filling member that has merely applied nothing still counts. |
+| A manager that is away when its group is founded anew counts as harmed until it has caught up. | Right: it holds none of the new log. |
+| A partition waits for `recover` after a rebuild if a member is written off, emptied or damaged. | It did resume, sometimes from a stale copy. P4 yields to P1 here. The story demands the wait, and then the data. |
+| The story of two rebooted members that are cut from each other has no third node. | A third now takes over, and another story asserts that. |
+| Elections are counted when the leader's first decision commits. | Hardly looser. `doubted-manager-votes` still fails the story that depends on it. |
+| Seventeen saved scenarios are deleted. | All pass on the later code, so none went for failing. They also passed with their fixes out, and stories that do not have taken their place. |
+
+These are as strict, or stricter:
+
+| Change | Verdict |
+|---|---|
+| Stories match typed events, not the trace's wording. | Each match was compared. A count of zero can no longer hold because a sentence changed. `DropTest` now also demands that the rollback is seen once. |
+| A flipped bit is harm when it flips and when it is found, not for good. | Stricter, for P1 and P4. |
+| Seeds lose the managers' disks and a partition's members together. | Stricter. They still spare that where a restored or given-up copy could mislead, so that case stays unexplored. |
+| `SaturationTest` lets a slow node get primaries back, where it allowed two changes of any kind. | Changed after a failure, and as strict: no other move may happen, for longer, and the node's share is bounded. |
+| A retry's entry is found as a repeat, not by its command. | The entry no longer holds the command. The inbox is checked as before. |
+| `RepairTest`'s held-up report, `OutdatedKnowledgeTest`'s followers, `checks/planted/guards`. | Stricter: the two stories passed with their fixes out, and the guards now run in CI. |
+| `PacingTest`, `EntryCodecsTest`, `UncommittedRowsTest`, `DamageTest`, `ReleasedDataTest`. | They follow a changed mechanism, and assert as much. |
+
+## Since 6434e623
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `Rescuer` runs no `recover` while every manager is an old image | **Looser, not justified.** Two seeds failed the retention check, and the emulated operator was changed instead of the product. Only newly drawn scenarios are affected, but a real operator can do this. A story was then added, `RestoredManagersTest.aRecoveryUnderRestoredManagersDeletesNoCopyThatTheyDidNotKnowOf`. It passes, so the two seeds' cause is still untraced, and the exclusion is still to be taken back. |
+| P4 is not owed while a holder is unheard (`Prospects`, `Circumstances`, `ManagerDisks`) | **Looser and justified.** Uncleanly rebooted managers look like old images, P1 comes first, and the promises now state the wait. It is a weaker promise, though. The checker also counts wiped, damaged and unseated managers. |
+| `Rebuilds` believes 12 refusals, not 6 | **Looser and justified.** A leader can outlast its followers by 4.8 s, so 3 s misled the checker. Service is owed up to 3 s later in that case; the 15 s limit on a rebuild stays. |
+| `Harms` spares the last node that knows the cluster | **Looser and justified.** Nothing can be rebuilt once every disk that knew the cluster is gone. |
+| The draw of scenarios | **Looser and justified** for single seeds: a quarter of the disasters, and the few seeds with slow links, now stand for other scenarios, without planned restarts or bursts respectively. Wider overall, with restored managers, blackouts and backups. |
+| `ReplayRulesTest` exempts `CallingThread` | **Looser and justified.** The one class returns the thread's identity, which is only compared. It is exempt from every forbidden type, not only threads. |
+| `VerdictsTest` awaits another alarm | **As strict** on the data, since such managers now rebuild. `RestoredManagersTest.managersResumedFromImages...` awaits the alarm "adopted a version". |
+| `Alarms` replaces `Mishaps.hasCause` | **Stricter:** a disk's alarm needs a cause on that machine. One rule is looser and justified: "a copy of another history" is excused after a `recover`, which makes one. |
+| P4 counts a machine that is cut off as absent | **Stricter.** Service is owed where it was excused. |
+| `ExplorationTest` and drawn scenarios allow unread keys; drawn ones also unfired faults | **As strict**, since neither was checked before. Undecided keys now fail everywhere, which is stricter. |
+| `Checker`, `Verdict`, `Report`, `ModelJudge`, `CheckerTest` | **Stricter.** Undecided and unread keys fail, and more findings are certain. |
+| `Story.leaveTheModel` | **As strict** for existing stories: only new ones call it. It turns off all verdicts, those on crashes and alarms too. |
+| `aHashTableInAnotherOrderRaisesNoAlarm` replaces `listsInAnotherOrderRaiseNoAlarm` | **Stricter.** The old test demanded silence about a reversed list, which was the bug. The new one has real hash tables, a copy and a failover, and its neighbours demand the alarm. |
+| The learner story of `OldDiskTest` became two | **Stricter.** One demands the writes back, and the other keeps the old assertions for a late learner. The old timing, with the learner running throughout, is in neither. |
+| `DamageTest`, damage found by a compaction | **Stricter.** It drops the message's text, but demands exactly one report, and that the neighbour survives a crash. |
+| Runtime `NetworkTest` and `FaultsTest` | **As strict.** A greeting precedes the same frames. The limit still closes clients; that peers pass it is intended, and asserted. |
+| `HelloTest`, `RecoveryTest`, `SlowDisksTest`, `RebuildTest` | **As strict** or stricter: the next revision and format, more seeds, and a story that must now pass. |
+| Planted bugs, audit and model | **As strict.** The plants follow renamed code, and the rest only adds. The two new guards were not run. |
+| `ReplicaTest`, `SlowCallTest`, `DecisionsTest`, `OldDamageTest`, `LeasesTest`, `BallotTest`, `FormatTest`, `ReadAheadTest`, `RequestIdsTest`, `ReleasedClusterTest`, `DashboardTest` | **As strict**, by their removed lines: helpers, arguments and a skip message. |
+
+Judged by reading; nothing was run. Not read: the changes to the emulator and the load driver, `HintedOrder`, `TrueOrder`, `Gaps`, the model's code, test rigs other than `Story`, the two new guards, the stories that leave the model, and tests that only gained lines.
+
+## Since 730ab505
+
+A model that wrote none of these changes read them. Afterwards the late entry of an archive became a known issue, with no test yet.
+
+| Change | Verdict |
+|---|---|
+| `HeapOrderTest.copiesThatLoadAQueueBackwardsDoNotServe` passed, and is now expected to fail | **Looser, not justified.** The test was not wrong, and neither replacement is as strict: a reversed queue is now served, with an alarm, where the partition stopped. The trade is deliberate and is in the known issues, since a right hash table can look the same and was stopped too. But it exchanges a wait for a wrong answer, which stays an open bug. |
+| `BackupHistoryTest.anArchiveNeedsTheServiceThatWroteWhatIsRestored` awaits the archive before the upgrade | **Looser, not justified.** It failed once, and its timing was changed instead of the product. By its new comment, an entry that is archived late counts as the new version's. The guide still says that a time before an upgrade can be restored onto the earlier version, and no known issue or marked test shows the exception. |
+| `RecoverTest.aNodeThatReturnsWithTheLastCopyKeepsItForRecover` writes before it reads | **Looser, not justified,** though small. It passed with a read alone, and two of its five machines are left, so "a single machine goes on only once a write has waited" does not apply. It now reads first again. |
+| `RecoverTest.aNodeThatWasOnlyPausedKeepsTheLastCopyToo` | **Stricter.** It must pass, and also recovers and reads. The write that its lone machine needs is a known issue with a marked test. |
+| `Alarms`, `AlarmsTest` | **Stricter.** "Unavailable" needs a partition without members, and "no copy in reach" a cause in that partition; any harmed disk excused both. A partition without members now suffices with no harmed disk, but `Retention` objects if an intact member was given up. |
+| `Rescuer` runs `recover` under restored managers again | **Stricter.** It takes back the exclusion that the last reading found unjustified. |
+| `Retention.forgottenKeepers`, with `Harms` and `Checkers` | **Looser and justified.** Restored managers cannot name a keeper that they never knew. It holds only if a partition's first change after the restore is a recovery, and deleting such a copy still fails. It also excuses a keeper that the images did know. |
+| `recovery-from-a-learner-that-was-let-go.toml` runs 5 s, not 4 | **As strict,** with the new case in `DecisionsTest`. The workload did change, but only so that the fault at 4.9 s falls within it. By its author's account the seed no longer reaches a `recover`, so only that case guards the bug. |
+| `HeapValuesTest`'s state that cannot be saved is large, and waits 120 s first | **Looser and justified.** A small state now drops the write, which a test demands. The wait, which the author's account omits, lets the next sample fall due: the alarm is shown within 6 s only at best, and at this size may take about 110 s. |
+| `HeapReplicasTest`, reads from a dead primary | **Stricter.** A small state must stop and later answer 99. A large one keeps the old assertions, and has a marked twin. |
+| `OldDiskTest.aNodeThatReturnsAfterItsWriteOffKeepsTheWritesThatWereLost` writes once more | **As strict.** Without that write the partition now goes back to the lost writes, which another story demands. |
+| `OldDiskTest.aWrittenOffNodeKeepsAlsoTheLostWriteOfItsLastMoment` | **As strict.** It must pass, with another alarm, and the write must be in a file. That it is not served remains a known issue. |
+| `RebuildTroublesTest.statusNamesTheCommandWhenARebuildWasBrokenOff` has a node away | **As strict.** With all nodes up the rebuild now ends unasked, and a new story demands that, with the data. |
+| `ClientTest.aSlowCallIsAnsweredAfterManyLaterOnes` holds a write, not a read | **Looser and justified.** Slow reads are no longer repeated, on purpose, and a new test demands that. A read that a node never answers is no longer shown to recover. |
+| `UnreadCheckpointsTest.contentsThatCannotBeReadAreNotSetAside` | **As strict.** The replica stops instead of the process. Nothing may be damaged and every row must return, now in three cases. |
+| `FailedCommandTest`'s second write has an id; `NewVersionTest`'s last write has a new connection | **As strict.** Both demanded a bug, and new tests demand a refusal in the old cases. |
+| `HelloTest`'s certificates | **Looser and justified.** The shared certificate still speaks for both roles, so that released keys work. The roles are now listed exactly, and named keys have their own tests. |
+| `ReloadingServiceTest` replaces a marked test of `LeashedLoaderTest` | **As strict.** The old one demanded what no JVM does. The case that is left, a heap service's reads, is marked. |
+| `LongPipelineTest`, new and then rewritten | **Stricter** on replies: every command that ran must get one. It no longer asks another connection for a reply after the overlong pipeline. |
+| `OpenScenariosTest`, `SlowHardwareTest`, `GoingAloneTest`, `HungDiskTest` | **Stricter.** Five marks are gone, and the added seeds and sizes include the old ones. The renamed scenario on lossy links has the same body, and its mended half has a passing story. |
+| `MeaningTest`, `RealClockTest`, `HarmfulCallTest` | **Stricter,** or as strict: real class files, more cases, and two marked cases that must now pass. |
+| `NodeStatesTest`, `DamageTest`, `FailedReadsTest`, `FewerLoopsTest`, `TlsTest` | **Stricter.** Marks are gone, and the bodies are the same. |
+| Planted bugs | **As strict.** Three follow changed lines, one also undoes a second safeguard, and one is new. They were not run. |
+| The emulator, `Cluster`, `ClockCalls`, `HistoryFile` | **Stricter,** or as strict: bad sectors, an identity for each process, more clocks and longer names. The draw of scenarios is unchanged. |
+| `HostTroubleTest`, `KeptVersionsTest`, `NetworkTest`, `BorrowedTurnTest`, `RegistrationTest`, `HeapRig`, `StubCluster` | **As strict,** by their removed lines: helpers, arguments and renamed methods. |
+| The known issues and the marked tests | **They match but for two rows.** Every marked test has a row, some rows have several, and every test that a row names has a mark for it. Two rows say that they have none: the new one on a path that drops large packets, which is a bug in the product and is owed one, and the undecided key. |
+
+Judged by reading up to `18380c56`, and nothing was run; not read: most new test files, most tests that only gained lines, and the product's changes beyond a few excerpts.
+
+## Since d465ae8c
+
+A model that wrote none of these changes read them.
+
+| Change | Verdict |
+|---|---|
+| `ArchiveCheck` lets an archive end after a write-off | **Looser, justified only in part.** An archive must now end where a write-off let doubted logs go on. But the check excuses every partition once any write-off has been sent, and no test demands that an archive outlives a harmless one. In a trial it did. Since mended as the reader proposed: only a partition whose own voter was written off is excused, and `ArchiveTest` has that story. |
+| `LoadedOrderTest` asks `compareOrders` | **Slightly looser.** The verdicts on order are the same, and one is stricter. But three right services no longer pass through a load, so nothing asserts that they raise no alarm there. In a trial they raised none. Since mended: the test asserts that again. |
+| `HeapOrderTest`: one test replaces three on a queue that loads backwards | **Stricter.** It demands the right answer where they allowed a stop or an alarm, also after a restart. `HeapReplicasTest` still fails if a doubted partition does not go on, or does so without an alarm. |
+| `HeapOrderTest.copiesWhoseLoadSortsAQueue...` is new and marked | **Hides no regression.** A load that sorts or rotates a queue was served wrongly, with no alarm, at `d465ae8c` too. |
+| The inbox checker's first search | **As strict.** Turns only take orders away, and only a found order counts. The exact search is unchanged, and the comparison with the real class now also covers pipelines. |
+| `ModelJudge`, `HintedOrder` | **As strict.** An `Error` rules an order out where it ended the check. Every answer must still be explained. |
+| `LongPipelineTest.severalThatBeginTogether...` sends 6,500 commands, not 4,000 | **As strict** or stricter. Both sizes pass, and both hung with the room shared evenly, though by its author's account the old size once did not. |
+| `LongPipelineTest.aLongerOneEnds...`, `SharedRoomTest.commandsThatStayHalfSent...` | **As strict.** They demanded a last error, which made a library skip a command. They now demand exactly the replies of what ran, and a reset fails them. |
+| `TakeoverTest.aFetchThatDiesWithItsConnection...` adds a cut of 60 ms | **Stricter.** The old test had become wrong: all six seeds passed with its planted bug. Now all six fail with it, and pass without. |
+| `NewVersionTest`, `RequestIdSyntaxTest`, and `ChildArgumentsTest` for `LocalProcessTest` | **Stricter,** or as strict. The first loses its mark and asserts the whole reply. The others demanded bugs, and new cases demand the opposite. |
+| `LeashedLoaderTest`, `ReloadingServiceTest` | **Stricter.** Two marks are gone. Decoding now takes the node's own path, and fails with its fix undone. The cluster, not one instance, must answer a heap service's later read. Other loops of the JDK stay marked. |
+| `SaveBudgetTest` first times a save | **As strict.** The numbers are the same, and a new case bounds the saves before that. |
+| `BackupHistoryTest.anArchiveNeedsTheService...` | **Stricter.** The wait that the last reading found unjustified is gone. A term that the archive missed whole has a marked test. |
+| `SaturationTest`, `GoingAloneTest`, `DeafLeaderTest`, `HeapValuesTest` | **Stricter.** Five marks are gone, with the same bodies and limits, and the added seeds include the old one. A save that changes its fields every time has a new marked test. |
+| The emulator's paths that drop large packets | **As strict.** Such a path counts as a cut, and other cuts are unchanged. |
+| `RebuildTest`, `RegistrationTest`, `ReplacedNodeTest`, `TracedPositionTest`, `HeapServiceTest`, `HostTroubleTest`, `DecisionsTest`, `HeldWritesTest`, `LogTailTest`, the rigs and the load's keys | **As strict** or stricter: helpers, arguments, and more cases beside the old ones. |
+
+Judged up to `cb64b900`. The trials and undone fixes that are named were run once each, and the rest was read; not read: most new tests, and the product's changes beyond excerpts.
+
+## Since cb64b900
+
+A model that wrote none of these changes read them. No fault test's limits, timing or seed were eased.
+
+| Change | Verdict |
+|---|---|
+| `ArchiveCheck`'s excuse for write-offs | **Stricter.** Only a partition with a written-off member or voucher is excused, and only until its archive has caught up in a later term. `CheckersTest` shows both sides. The last section says that it had been narrowed already, but at `cb64b900` any write-off still excused every partition. |
+| `LeashedLoaderTest.aLongTextIsSplitAsTheJdkSplitsIt` | **Slightly looser.** The method that it called is gone, and it now compares a leashed class with a plain one, which is the real path. But a character class replaces its escaped separator, and it would pass if both threw the same message. The JDK's own `split` now gives the result, so little rests on either. |
+| `LeashedLoaderTest.aDroppedCallEndsInAnyLoopOfTheJdk` uses `Pattern.split` | **Hides nothing.** A linked copy that could fill the heap is now refused, which a new test demands. A smaller one still runs to its end. The mark and the known issue stay. |
+| `ModelJudge` calls a key undecided if its calls come out differently when they run again | **Looser and justified.** Such a service has no model, and its right answers were called wrong. A wrong answer on such a key is now undecided too, but that still fails a run. Its other keys are judged as before, which `CheckerTest` demands. |
+| `ReplayRulesTest` exempts `ContextLoader` | **Looser and justified.** A new rule allows that class only the current thread and its context loader. |
+| `HeapOrderTest.copiesWhoseLoadSortsAQueue...`, `RealClockTest` | **Stricter.** The marked cases must now pass, and the first demands the right order, also after a restart. The new marks are on other cases, each in the known issues: an upgrade, a clock inside the JDK, and an order that each JVM draws. |
+| `EndlessCallTest`, `CheckerTest`, `OpenScenariosTest` | **Stricter.** Three marks are gone. The stuck call sleeps 120 s, not 7, but the verdict must now name it. The slow stand-in keeps its seeds, and the conflicting copy is a new known issue. |
+| `PlannedStopTest.theEndIsNotOrderly...` gives its writes ids | **As strict.** The reply of a write without an id is no longer withheld, which a new test demands. |
+| `RequestIdSyntaxTest` and `failover.js`: node-redis needs ids | **As strict.** The workload changed with the product. The assertions are the same, and a write without an id must be refused. The failover no longer shows that library's writes without ids. |
+| `TlsTest` | **Stricter.** A pair must fit its holder, and the new cases refuse more. |
+| `NamedKeysTest` no longer sends an `Offer` | **As strict.** That is now a message of Raft, and the class already shows that a node is not heard there. |
+| `ShiftedCopy`, `ClockCalls`, `Deployment`, `CallWatch`, `Explorer`, `HistoryFile`, the emulator | **Stricter,** or as strict: libraries and static randomness are covered, an endless call fails its run, and there are two more faults. |
+| Planted bugs | **As strict.** Two follow changed lines. |
+| `BackupHistoryTest`, `ArchiveTest`, `SlowCallTest`, `RestoredManagersTest`, `ReplacedDirectoryTest`, `CallsTest`, `FormatTest`, `LogTailTest`, `ShelvingTest`, `OneNode`, `Group` | **As strict,** by their removed lines: helpers and arguments. `ArchiveTest`'s routes now come as a later event. |
+| The known issues and the marked tests | **They match but for one row.** Every marked test has a row, and every class that a row names has a mark. The row on explored seeds has no test. It listed five seeds' failures as untraced, of which two were fixed and two belong to other rows, and now names the one that is left. What remains of [a wrong route](bugs/archive-follows-a-wrong-route.md) and of [outdated lists](bugs/rebuild-with-outdated-lists.md) has neither a row nor a test. |
+
+Judged by reading up to `caf7ae77`, and nothing was run; not read: `HostedMachine`, most new tests, and the product's changes beyond excerpts.
+
+Changed after that reading, and read by nobody else: the planted bug `removed-node-invited` also undoes a new second safeguard in `Registrar`, with which its test had begun to pass. The test is the same.
+
+## Since 31de97cf
+
+A model that wrote none of these changes read them. It found no changed test that hides a loss or a wrong answer. Several had become weaker, and all but one of those pass with their strictness restored. Nobody else has read the restorations.
+
+### Still weaker
+
+| Change | Verdict |
+|---|---|
+| `slow-stand-in-after-a-recovery` is now marked | **A regression, which a mark does not fix.** Seeds 6, 17, 21 and 24 of its 24 break P4. By its author's account, the rule for witnesses adds three recoveries, whose crashes meet the slow disk. The scenario was first eased, and is back unchanged, with the eased one beside it. All 24 seeds run, and only P4 may fail. |
+| `Alarms` excuses the alarm of a last copy | **Wider than the rule.** Any fault of any process excuses it, so exploration would miss nearly every false alarm. That costs a spared disk. A missing alarm is caught where a roll is the only fault. |
+| The audit runs `recover` for whatever waits | **Looser.** It must lose nothing, but the audit does not ask whether the wait was due. Only the emulator's `Prospects` does. |
+| `OldDiskTest` runs `recover` if a mark gave the image away | **Slightly looser,** since the product's verdict picks the branch. Three of seven cases still resume unaided, and all demand every write. |
+| The planted bug `lost-member-stays` | A story finds it, and exploration is no longer said to. |
+
+### Restored
+
+| Change | What was wrong, and what holds now |
+|---|---|
+| Marked open scenarios look in many seeds | `cut-after-pauses-and-a-restart` **failed for the wrong reason**: none of its 600 seeds broke P4, and six left a key unread behind the lasting faults. A lost write would have satisfied any of these marks too. Now only P4 does. The bug is still there, in 15 of 6,000 further seeds, so the search starts near one. That scenario now allows its one key to stay unread, as others do; those runs were not traced. `only-whole-copy-hangs`, with its larger ballast, fails for the reason that it names. |
+| `conflicting-copy-beside-a-cut` was deleted | Its bug has a marked story. Its 60 seeds pass, and are a test again. |
+| `ReleasedHeapTest` waited 300 s for a whole cluster | That also covered moved tests, which had had 15 s. Three seeds of the test with faults need 20 s. It gets the 60 s of a failing node's back-off on top, and all others have 15 s. |
+| The released image with a wiped member | It had lost its second blackout, and did not demand the wait. |
+| `SaturationTest.aSlowMachineSheds...` allowed 45 s, not 1 | **Looser and justified,** as only a lasting imbalance may move roles. The limits on waits are the same, and it has three seeds. Relief takes 28 to 34 s, so it now has 40, in which the slow node may gain nothing. A wrong guess of the reader's: no role moves between healthy nodes. Four to eight do, with the relief, to even the counts, which the old test allowed at that moment too. |
+| Deleted heap tests of behaviour that remains | Back, for the new path: old callers' dropped writes across a copy and a restart, an upgrade that fails only on the primary, an unloadable state beside other partitions, and a read that needs new classes. That read now fails once, where it used to be answered. |
+| `HeapValuesTest`'s twin decimals | Any dropped call passed. The error must now name the decimal, and the next call must find the state whole. |
+| `RealClockTest` lost its marked clock inside the JDK | Replicas can no longer differ, but the check still blames such a service's answers. The mark and its known issue are back. |
+| `RoundTripTest`, the wallet's `LedgerTest` | The 500 random values went only through the format of earlier releases, and now go through today's too. The ledger has 10 seeds again, not 3. |
+| The audit's wait for an operator | It excused 8 s more even if no partition waited. |
+| The audit's `overloaded_node` waited for relief before its faults | That left the harder moment out. It has its old timing, and the new one is `relieved_node`. At 1,000 requests a second, their longest waits were 7.4 and 6.7 s. |
+| `RebuildTest.aStaleCopyDoesNotPassForTheLatest` | With no manager left, every partition now waits, so only one case tested its rule. The lone member's case now also runs with a manager left. |
+| `UnequalSettingsTest` | An old gap: a replica that went back to its own id window at each opening passed. A new story fails with that, on both stores. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| Stories that now run `recover` or wait for an absent node | **As strict.** `recover` first demands 10 s without an answer, and the same data is demanded after it. The tests of kept tails went with their mechanism, and `WitnessTest` demands that nothing is lost in their place. |
+| `Acknowledgements`, `ArchiveCheck`, the model's judge | **Stricter.** A wipe or a write-off excuses no loss. `Prospects` and `ManagerDisks` excuse just the new waits. |
+| The model's searches | **Stricter.** Those that must hold have grown. Two rules left the model, and six came, each with a search that must fail. The managers' assumption now also rules out a copied elector. |
+| The gateway's tests | **As strict.** Where an error became a close, they demand the exact replies and that no call follows. Four failed connections on three places still show a leak. |
+| `HeapOrderTest`, `HeapReplicasTest`, `HeapOnSlowDisksTest` | **Stricter.** They demand exact answers where they allowed an alarm or a stop. A `load` that sorts now shows in the first answer. |
+| `SlowCallTest`'s 16 call times, and two upgrades at a time | **Looser, as the product is.** Each still pins its limit. |
+| `SameEffects`, `LayoutTest`, `LoadedOrderTest`, `SaveBudgetTest`, `HeldWritesTest`, `FailedKeysTest`, `CopyCheckTest` | Deleted with what they tested. |
+| `CodecTest`, `MeaningTest`, `OneAddressTest`, `EvidenceTest`, `HelloTest`, the released clusters and backups | **Stricter.** Marks are gone, and each refusal has a case beside it that must pass. |
+| `TlsTest`, and tests side by side | **As strict.** Set-up moved, and no limit or assertion changed. |
+| Exploration | One seed in 20 now draws an overload, and about one in 32 only a roll, so as many seeds meet a little fewer storms. Quick refusals leave the percentiles only in a scenario with a time-out. |
+
+These fixes were undone, once each, and their tests failed: the wait for a lost witness, the wait after a rebuild with no manager left, incarnations, going on from what was loaded, dropping a write that cannot be saved, logging a large state, naming the jar that ran a log, an id on every write, telling no unsettled failure, and starting nothing behind one.
+
+Not read: most new tests, and the product's changes beyond excerpts. The model's changes were read in part, and not run.
+
+## Since 041f1554
+
+A model that wrote none of these changes read them, through b6e762a4. It found none that hides a loss or a wrong answer of the inbox. The looser checks all concern
+features that are new: messages, and reads of the clock.
+
+### Looser
+
+| Change | Verdict |
+|---|---|
+| The history's check excuses a write that is dropped for a full backlog | **It was too wide, and is narrowed.** Nothing asked whether a backlog was full. `MessagesOnce` now objects if none of that partition's has ever been. |
+| A read that asks the `Clock` is not judged | **Looser.** Its whole answer passes, even a stale one, and its key is not counted as undecided. Such a read used to fail as a misuse, so no service has lost a check. |
+| P4 is not demanded of a write in a partition whose backlog has been full, in a run with a fault | **Wider than the rule.** It excuses every write of that partition, at any time in the run. Reads, and the rule that a partition must commit, are still judged. Only services with an outbox are affected. |
+| A timer's or message's call that throws is left out of the history | **Looser** for a user's service: the model no longer has to throw the same. For the inbox, the alarm of that drop now fails the run. |
+| Outside the emulator, no finding on a service with an outbox is certain | **Looser,** and reported as undecided. A real history does not hold the deliveries. |
+| `ReplayRulesTest` lets `Coroutine` use a thread | **Looser, and right.** It runs only while the loop waits, and `ApplicationTest` replays a seed. |
+| Exploration | Seeds that end in 92 to 94 now fill disks in place of a storm, and others gain upgrades, zones, events or messages. So an old seed may not stand for its old scenario. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `HintedOrder.explainsAll` accepts a busy key in one pass | **Sound.** It can only accept. Each write is placed within its own time, and each read at its start or at a write before its end. It had no test of its own, so `HintsTest` now holds it against the search on 3,000 histories with a lost, doubled or stale request, with true and false hints. It keeps one instance of the service, so unlike the search it does not test saving and loading. |
+| `RecoverTest`'s source that is damaged at the last moment gets more bad blocks and spread writes | **As strict,** though its workload changed after it failed. What failed was its proof that the damage had been met. It runs eight seeds for three. |
+| `ManagerEvidenceTest` and `RebuildTroublesTest` keep the old nodes from an empty cluster | **As strict.** A new veto would otherwise act before the guard that each tests. |
+| `ReadinessTest`'s new group waits for `awaitsFounders` | **As strict together with** `InitLeftOnTest`, which demands readiness in turn of whole managers, with nodes. |
+| `SharedLogTest` tells the idle log of the full disk itself | **As strict together with** `DiskSpaceTest`, which gives no such help. |
+| `StoreFaultsTest` and `WorkersTest` list 40 messages for 5 | **As strict.** Five are now cached, and each still asserts that the read hangs. |
+| `TakeoverTest`, `LastDiskTest`, `DeadlineTest`, the seeds of timers, the model | **Stricter.** The old cases remain, and marks are gone. |
+| `OverloadScenariosTest` and `RestoredManagersTest` | Still marked. Each was changed to keep showing its bug. |
+| `Alarms` on failed and put-off calls | **Stricter.** They were always excused. |
+| `LookAheadTest`, `ReadAheadTest` | Deleted with what they tested. |
+| The rest | Names, arguments and limits that the product has changed. |
+
+The three stories with a new set-up fail when their fixes are undone, as do those of the three moved bugs of timers and of the lost fetch. `checks/planted/guards` runs them all.
+
+Read in turn by someone who did not write them, and found as strict: the narrowed check of backlogs, the [wait for readers of events](bugs/reader-judged-before-its-limit.md), and `RecoverBesideATakeoverTest`, which replaces a marked seed that no longer met its bug. The model's changes were read and not run.
+
+## The second reading, after the store of runs
 
 **Problem.** A test that changes together with its code can hide a regression. So someone who wrote none of the changes since `4871a9af` read the diff of the existing tests, checkers,
 scenarios and planted bugs, and compared the names of all test methods before and after. 34 names had gone. The verdicts are model-labelled.
 
-## Weaker, and restored
+### Weaker, and restored
 
 All of these went with the tests of the RocksDB store, though they say nothing about RocksDB.
 
@@ -16,7 +432,7 @@ All of these went with the tests of the RocksDB store, though they say nothing a
 | An idle store flushes its last change within 21 s | `StoreContractTest` | It takes up to a minute, by design, and the test now says so. The log holds the write meanwhile. |
 | The cache keeps what is read, beside a stream of writes | `BlockCacheTest` | **Failed.** Its hash was one product, so evenly spaced blocks shared few sets: 442 misses in 40,000 reads. With a second round there are under 40. The old cache had none, which one with four slots for each block cannot promise. |
 
-## Open bugs that had lost their marks
+### Open bugs that had lost their marks
 
 | Test | Verdict |
 |---|---|
@@ -25,7 +441,7 @@ All of these went with the tests of the RocksDB store, though they say nothing a
 | `recovered-on-lossy-links` | Unmarked before too. About one seed in 100 fails, so a change of timing can bring one among its 40. The known issues say so. |
 | The lossy archive, the full cluster, the two slow disks | Their marks stand. Each now runs enough seeds that timing will not hide it: 7 of 8, 6 of 6, 4 of 24 and 19 of 40 fail. |
 
-## As strict, or gone with their code
+### As strict, or gone with their code
 
 | Change | Verdict |
 |---|---|
@@ -40,6 +456,6 @@ All of these went with the tests of the RocksDB store, though they say nothing a
 | Marks removed in `GoingAloneTest`, `RebuildBesideAnEmptyLearnerTest` and three cases of cuts | Each has a fix. A node still registers only once its store is open, but that now takes one sync. |
 | Planted bugs, the audit | They follow moved lines and renamed files, or add checks. |
 
-## The rebuild's rule for an empty voucher
+### The rebuild's rule for an empty voucher
 
 It [could lose a write](bugs/rebuild-beside-an-empty-learner.md), which is fixed. Of three stories in which only a voucher's proof shows that all disks were restored, one served without the write, and waited with the rule undone.
