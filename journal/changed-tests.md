@@ -436,7 +436,7 @@ All of these went with the tests of the RocksDB store, though they say nothing a
 
 | Test | Verdict |
 |---|---|
-| `OverloadScenariosTest`, slow calls | Two causes are fixed, but the symptom remains: seed 3000000796 settles after 4 to 6 s, and after 3.4 to 4.4 s on `4871a9af`. It has a marked test and a row again. The cause is not traced. |
+| `OverloadScenariosTest`, slow calls | Two causes were fixed, but the symptom remained: seed 3000000796 settled after 4 to 6 s, and after 3.4 to 4.4 s on `4871a9af`. That was [a third cause](bugs/backlog-behind-a-small-share.md), and its test now passes. |
 | `only-whole-copy-hangs` | Hidden, not fixed: 3 of 600 seeds before, and none of 1,500 now. Nine variants of it did not show it either. The known issues say so. |
 | `recovered-on-lossy-links` | Unmarked before too. About one seed in 100 fails, so a change of timing can bring one among its 40. The known issues say so. |
 | The lossy archive, the full cluster, the two slow disks | Their marks stand. Each now runs enough seeds that timing will not hide it: 7 of 8, 6 of 6, 4 of 24 and 19 of 40 fail. |

@@ -240,9 +240,11 @@ final class Lane {
     if (!isHeldBack(now) || doubtsRoute || target == null) {
       return false;
     }
+    // A refusal says nothing of a partition that has since had no turn to try again.
+    boolean isBehindOthers = inFlight == 0 && turn != null;
     long usualGapNanos = overloaded ? STUCK_NANOS : Math.min(STUCK_NANOS, 2 * tookNanos);
     return (answeredNanos != 0 && now - answeredNanos < usualGapNanos)
-        || (!overloaded && !stalled && target.outbox.moves(now));
+        || ((!overloaded || isBehindOthers) && !stalled && target.outbox.moves(now));
   }
 
   /**

@@ -17,6 +17,11 @@ final class Outbox {
   /** With no answer for longer, a backlog may be due to a failure. */
   private static final long MOVING_NANOS = 250_000_000;
 
+  /**
+   * With a small share of a long queue, answers come in bursts that are up to a round trip apart.
+   */
+  private static final long MOST_SLACK_NANOS = 1_000_000_000;
+
   /** The calls at the node, less those of stalled lanes, which must not hold up the others. */
   int movingCalls;
 
@@ -82,7 +87,7 @@ final class Outbox {
   }
 
   boolean moves(long now) {
-    return now - answeredNanos < MOVING_NANOS;
+    return now - answeredNanos < MOVING_NANOS + Math.min(MOST_SLACK_NANOS, queueNanos());
   }
 
   /** Only if the window is full, which no one lane can make it. */

@@ -11,7 +11,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The check of each run's history also shows that no refused write took effect. */
 class OverloadScenariosTest {
@@ -67,7 +66,6 @@ class OverloadScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it takes 4 to 6 s", withExceptions = AssertionError.class)
   void soDoesOneBySixteenClientsWithALongTimeOut() {
     for (long seed = 1; seed <= 4; seed++) {
       run(new Explorer(Subject.inbox(), null).scenario(3_000_000_796L), seed);
