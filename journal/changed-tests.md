@@ -414,7 +414,7 @@ The three stories with a new set-up fail when their fixes are undone, as do thos
 
 Read in turn by someone who did not write them, and found as strict: the narrowed check of backlogs, the [wait for readers of events](bugs/reader-judged-before-its-limit.md), and `RecoverBesideATakeoverTest`, which replaces a marked seed that no longer met its bug. The model's changes were read and not run.
 
-## The second reading, after the store of runs
+## Since 4871a9af
 
 **Problem.** A test that changes together with its code can hide a regression. So someone who wrote none of the changes since `4871a9af` read the diff of the existing tests, checkers,
 scenarios and planted bugs, and compared the names of all test methods before and after. 34 names had gone. The verdicts are model-labelled.
@@ -436,7 +436,7 @@ All of these went with the tests of the RocksDB store, though they say nothing a
 
 | Test | Verdict |
 |---|---|
-| `OverloadScenariosTest`, slow calls | Two causes were fixed, but the symptom remained: seed 3000000796 settled after 4 to 6 s, and after 3.4 to 4.4 s on `4871a9af`. That was [a third cause](bugs/backlog-behind-a-small-share.md), and its test now passes. |
+| `OverloadScenariosTest`, slow calls | Two causes were fixed, but the symptom remained: seed 3000000796 settled after 4 to 6 s, and after 3.4 to 4.4 s on `4871a9af`. That was [a third cause](bugs/backlog-behind-a-small-share.md), and its test now passes. Seed 3100028695 still takes 1.8 s, and has a mark in `OpenSeedsTest` and a row. |
 | `only-whole-copy-hangs` | Hidden, not fixed: 3 of 600 seeds before, and none of 1,500 now. Nine variants of it did not show it either. The known issues say so. |
 | `recovered-on-lossy-links` | Unmarked before too. About one seed in 100 fails, so a change of timing can bring one among its 40. The known issues say so. |
 | The lossy archive, the full cluster, the two slow disks | Their marks stand. Each now runs enough seeds that timing will not hide it: 7 of 8, 6 of 6, 4 of 24 and 19 of 40 fail. |
@@ -445,7 +445,7 @@ All of these went with the tests of the RocksDB store, though they say nothing a
 
 | Change | Verdict |
 |---|---|
-| `StoreContractTest`, `StoreHistoryTest`, `GroupOrderTest`, `WriteBackOfIdsTest`, `SpaceDraw`, `ReleasedClusterTest`, `DenseFailoverTest`, the chat's `kill.toml` | The same assertions or tighter ones. The store's own tests no longer touch a real file system, which is left to the tests on real processes. |
+| `StoreContractTest`, `StoreHistoryTest`, `GroupOrderTest`, `WriteBackOfIdsTest`, `SpaceDraw`, `ReleasedClusterTest`, `DenseFailoverTest`, the chat's `kill.toml` | The same assertions or tighter ones. They now run on the emulated disk. |
 | `ThrottleTest`, `SweeperTest`, `StoreDirectoriesTest`, `MovedDirectoryTest`, the rest of `CachedRowsTest` and the old `DamageTest`, the store's `StoreFaultsTest`, and cases of `NodeStatesTest`, `ChildArgumentsTest` and `WorkersTest` | Gone with their code. `SpaceTest` and `MigrationTest` have what still applies. |
 | The stories in `StoreFaultsTest`, `WorkersTest` and `SlowWorkerTest` | The same limits and seeds. The faults now hit the real store. |
 | `RecoverTest` | Three stories are staged anew, with the same assertions. |
@@ -454,6 +454,7 @@ All of these went with the tests of the RocksDB store, though they say nothing a
 | `ArchiveCheck` | Stricter. It skips a comparison only across a trimmed gap, where it used to stop for good. |
 | `Alarms` | One more excuse, for a new alarm, and only where a disk has a size. |
 | Marks removed in `GoingAloneTest`, `RebuildBesideAnEmptyLearnerTest` and three cases of cuts | Each has a fix. A node still registers only once its store is open, but that now takes one sync. |
+| `WatchesTest` | Its reader had come to stop at an empty batch. One that waits reads on again. |
 | Planted bugs, the audit | They follow moved lines and renamed files, or add checks. |
 
 ### The rebuild's rule for an empty voucher

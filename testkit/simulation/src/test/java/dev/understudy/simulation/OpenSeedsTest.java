@@ -32,6 +32,28 @@ class OpenSeedsTest {
     assertHoldsWithOtherTimingsToo(2_100_042_194);
   }
 
+  @Test
+  @ExpectedToFail(value = "it takes up to 1.8 s", withExceptions = AssertionError.class)
+  void anOverloadOfSlowCallsOnFewPartitionsEndsWithinASecond() {
+    assertHoldsWithOtherTimingsToo(3_100_028_695L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the managers let no leaving node stand in",
+      withExceptions = AssertionError.class)
+  void aPartitionDoesNotGoOnAloneBesideANodeThatWaitsToStop() {
+    assertHoldsWithOtherTimingsToo(3_100_043_178L);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no node stores the configuration that made it a voucher",
+      withExceptions = AssertionError.class)
+  void aRebuildWithNoManagerLeftCountsNoEmptyLearnerAsLost() {
+    assertHoldsWithOtherTimingsToo(3_100_030_907L);
+  }
+
   private static void assertHold(long... seeds) {
     LongStream.of(seeds).forEach(seed -> assertHolds(seed, seed));
   }

@@ -260,6 +260,7 @@ class WatchesTest {
 
   private static final class Indexer implements FeedReader.Reader {
     FeedReader feed;
+    final boolean waits;
     final List<String> keys = new ArrayList<>();
     FeedCursor cursor;
     Verdict verdict = Verdict.HOLDS;
@@ -269,6 +270,7 @@ class WatchesTest {
     }
 
     Indexer(StoryClient reader, FeedCursor after, boolean waits) {
+      this.waits = waits;
       cursor = after;
       feed = new FeedReader(reader.client.watches(), after, waits);
       feed.next(this);
@@ -278,7 +280,7 @@ class WatchesTest {
     public void onEvents(List<StoredEvent> events, FeedCursor behind) {
       events.forEach(event -> keys.add(event.key()));
       cursor = behind;
-      if (!events.isEmpty()) {
+      if (waits || !events.isEmpty()) {
         feed.next(this);
       }
     }
