@@ -2,7 +2,7 @@
 
 ## The problem
 
-With 1,000 clients of 64 calls each, a third of all attempts were refused, the slowest refusals took over 500 ms, and a write waited up to 7 s where the mean was 0.3.
+With 1,000 clients of 64 calls each, a quarter of all attempts were refused, the slowest refusals took over 500 ms, and a write waited up to 7 s where the mean was 0.3.
 Nothing in that load needs refusing. But [refusing](overload.md) was a node's only way to say "fewer", and the client guessed a window from it: down to 4, and then up by one for 16 answers.
 
 ## Options

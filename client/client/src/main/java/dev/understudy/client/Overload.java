@@ -37,6 +37,7 @@ final class Overload {
   private long grownNanos;
   private long untilNanos;
   private long refusedNanos;
+  private long lastHeldNanos = Long.MIN_VALUE;
   private long clearSinceNanos = Long.MAX_VALUE;
 
   Overload(long timeoutNanos) {
@@ -72,7 +73,14 @@ final class Overload {
    * @param full whether only the client's limits keep the open calls from growing
    */
   void onTick(boolean clear, long waitNanos, int openCalls, boolean full, long now) {
-    untilNanos = holds(now) ? untilNanos : 0;
+    if (holds(now)) {
+      lastHeldNanos = now;
+    } else if (waitNanos >= longWaitNanos && now - waitNanos <= lastHeldNanos) {
+      // A backlog that dates from the overload was only hidden, as at a new primary.
+      onRefused(now);
+    } else {
+      untilNanos = 0;
+    }
     clearSinceNanos = clear ? Math.min(clearSinceNanos, now) : Long.MAX_VALUE;
     if (openCalls < mostOpenCalls / 2) {
       mostOpenCalls = 0;

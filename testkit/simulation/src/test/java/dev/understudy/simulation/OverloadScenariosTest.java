@@ -49,9 +49,9 @@ class OverloadScenariosTest {
     assertEquals(0, number(report, "unread_keys"));
   }
 
-  /** One slow key, long batches, a flood at a new primary, and a backlog that a failover hid. */
+  /** One slow key, long batches, a flood at a new primary, and backlogs that a failover hid. */
   @ParameterizedTest
-  @ValueSource(longs = {198, 3999, 5898, 511_096})
+  @ValueSource(longs = {198, 3999, 5898, 511_096, 3_100_038_299L})
   void aDrawnOverloadEndsWithItsLoad(long seed) {
     Report report = run(new Explorer(Subject.inbox(), null).scenario(seed), seed);
     assertTrue(number(report, "refused") > 1000);
