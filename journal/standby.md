@@ -56,3 +56,5 @@ Busy machine, one run each, `checks/bench/standby`: three nodes of two cores in 
 | Closed loop, 194,000 writes/s, no switch | 276 ms | 523 ms | 597 ms |
 
 In the second, 6 of 451 Java samples of a source's node were in the code that serves readers. That leaves out the kernel and the collector.
+
+Later, on a quiet machine at 100,000 writes/s, three switches to twice the partitions cost 1,256, 1,300 and 1,148 ms, and the lag's p99 was 283, 291 and 289 ms.
