@@ -18,7 +18,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.UnaryOperator;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ final class KeyedTypes {
   private final JavaType key;
   private final Runnable check;
   private final boolean notesArrangement;
+  private final boolean hasDigits;
 
   /** Whether 1.5 and 1.50 can both be keys. */
   private final boolean admitsTwins;
@@ -52,6 +54,7 @@ final class KeyedTypes {
     this.key = key;
     this.check = check;
     boolean isDecimal = key.shape().kind() == Kind.DECIMAL;
+    hasDigits = Set.of(Kind.STRING, Kind.INT, Kind.LONG).contains(key.shape().kind());
     notesArrangement = use == Use.STATE && !isDeclaredSorted;
     mergesTwins = isDecimal && (use == Use.EARLIER_RELEASE || use == Use.EARLIER_ROW);
     admitsTwins = isDecimal && !mergesTwins;
@@ -63,9 +66,7 @@ final class KeyedTypes {
         Shape.of(Kind.SET, key.shape()),
         (value, out) -> {
           Set<?> keys = (Set<?>) value;
-          for (Object each : begin(keys, keys.toArray(), UnaryOperator.identity(), out)) {
-            key.writer().write(each, out);
-          }
+          write(Arrangement.of(keys), Arrays.asList(keys.toArray()), position -> {}, out);
         },
         in -> read(in, JavaType.VOID).toSet());
   }
@@ -75,44 +76,70 @@ final class KeyedTypes {
         Shape.of(Kind.MAP, key.shape(), item.shape()),
         (value, out) -> {
           Map<?, ?> map = mergesTwins ? new TreeMap<>((Map<?, ?>) value) : (Map<?, ?>) value;
-          for (Object each : begin(map.keySet(), entriesOf(map), KeyedTypes::keyOf, out)) {
-            key.writer().write(keyOf(each), out);
-            item.writer().write(((Map.Entry<?, ?>) each).getValue(), out);
-          }
+          List<Object> keys = new ArrayList<>(map.size());
+          List<@Nullable Object> items = new ArrayList<>(map.size());
+          map.forEach(
+              (name, each) -> {
+                keys.add(name);
+                items.add(each);
+              });
+          write(Arrangement.of(map.keySet()), keys, i -> item.writer().write(items.get(i), out), out);
         },
         in -> read(in, item).toMap());
   }
 
-  /** A map's own entries need not outlast an iteration. */
-  private static Object[] entriesOf(Map<?, ?> map) {
-    List<Object> entries = new ArrayList<>(map.size());
-    map.forEach((name, item) -> entries.add(new SimpleImmutableEntry<>(name, item)));
-    return entries.toArray();
-  }
-
-  private static Object keyOf(Object entry) {
-    return ((Map.Entry<?, ?>) entry).getKey();
-  }
-
-  /** Writes the count, and returns the items in the order in which they follow it. */
-  private Object[] begin(Set<?> keys, Object[] items, UnaryOperator<Object> keyOf, Encoder out) {
-    Arrangement found = Arrangement.of(keys);
+  private void write(Arrangement found, List<Object> keys, IntConsumer writeItem, Encoder out) {
     // A tree is noted only where it is read differently, so a load that changes nothing else
     // leaves the same bytes.
     Arrangement noted =
         notesArrangement && (found == Arrangement.LINKED || doubtsTwins)
             ? found
             : Arrangement.UNKNOWN;
-    noted.writeCount(items.length, out);
-    if (found == Arrangement.SORTED || noted == Arrangement.LINKED || items.length < 2) {
-      return items;
-    } else if (key.shape().kind() == Kind.STRING) {
-      TextSort.sort(items, item -> (String) keyOf.apply(item));
+    noted.writeCount(keys.size(), out);
+    if (found == Arrangement.SORTED || noted == Arrangement.LINKED || keys.size() < 2) {
+      for (int i = 0; i < keys.size(); i++) {
+        key.writer().write(keys.get(i), out);
+        writeItem.accept(i);
+      }
     } else {
-      Comparator<Object> order = admitsTwins ? EXACT : NATURAL;
-      Arrays.sort(items, (a, b) -> order.compare(keyOf.apply(a), keyOf.apply(b)));
+      writeSorted(keys, writeItem, out);
     }
-    return items;
+  }
+
+  /** Writes them as they come and then moves the bytes, so that each object is visited once. */
+  private void writeSorted(List<Object> keys, IntConsumer writeItem, Encoder out) {
+    int count = keys.size();
+    RadixOrder radix = hasDigits ? new RadixOrder(count) : null;
+    int at = out.length();
+    int[] starts = new int[2 * count + 2];
+    for (int i = 0; i < count; i++) {
+      key.writer().write(keys.get(i), out);
+      starts[2 * i + 2] = out.length() - at;
+      if (radix != null) {
+        radix.add(keys.get(i));
+      }
+    }
+    starts[1] = out.length() - at;
+    for (int i = 0; i < count; i++) {
+      writeItem.accept(i);
+      starts[2 * i + 3] = out.length() - at;
+    }
+    byte[] unsorted = Arrays.copyOfRange(out.array(), at, out.length());
+    for (int i : radix != null ? radix.sort() : orderByComparing(keys)) {
+      for (int part = 2 * i; part < 2 * i + 2; part++) {
+        int length = starts[part + 2] - starts[part];
+        System.arraycopy(unsorted, starts[part], out.array(), at, length);
+        at += length;
+      }
+    }
+  }
+
+  private int[] orderByComparing(List<Object> keys) {
+    return IntStream.range(0, keys.size())
+        .boxed()
+        .sorted(Comparator.comparing(keys::get, admitsTwins ? EXACT : NATURAL))
+        .mapToInt(i -> i)
+        .toArray();
   }
 
   private Content read(Decoder in, JavaType item) {
@@ -152,6 +179,8 @@ final class KeyedTypes {
             doubtsTwins && !holdsTwins()
                 ? Collections.newSetFromMap(new LinkedDecimals<>())
                 : new LinkedHashSet<>();
+      } else if (ascends) {
+        return new TreeSet<>(new TreeMap<>(new SortedRun(entries, treeOrder())).navigableKeySet());
       } else {
         set = new TreeSet<>(treeOrder());
       }
