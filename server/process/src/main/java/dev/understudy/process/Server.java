@@ -142,6 +142,13 @@ public final class Server implements Endpoints.Roles {
     }
     hosted.forEach(each -> each.loop().execute(() -> onReady.accept(each.loop(), each.role())));
     System.out.println(name + READY);
+    if (isNode) {
+      var unused = Waiting.inBackground("compiler-priority", CompilerPriority::lowerOnceWarm)
+ .exceptionally(failure -> {
+   System.err.println(name + " cannot lower its compiler's priority: " + failure.getMessage());
+   return null;
+ });
+    }
     System.err.println("understudy: stopped: " + awaitDoom());
     // Exiting runs the handover.
     return 1;
