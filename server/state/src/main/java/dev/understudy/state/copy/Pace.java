@@ -24,7 +24,9 @@ final class Pace {
   private static final double TOLERANCE = 1.5;
 
   /** Any copy stretches a lightly loaded node's tail, and below this a missing replica is worse. */
-  private static final long HARMLESS_NANOS = 5_000_000;
+  private static final long HARMLESS_NANOS = 8_000_000;
+
+  private static final long LEAST_SPARE_NANOS = 1_000_000;
 
   private static final double RISE = 1.1;
   private static final double FALL = 0.85;
@@ -99,11 +101,7 @@ final class Pace {
 
   /** How long a live write may queue behind copies in the network. It crosses that twice. */
   long spareNanos() {
-    return (long) (toleratedNanos() - baselineNanos) / 2;
-  }
-
-  private double toleratedNanos() {
-    return Math.max(HARMLESS_NANOS, baselineNanos * TOLERANCE);
+    return Math.max(LEAST_SPARE_NANOS, (long) (baselineNanos * (TOLERANCE - 1) / 2));
   }
 
   /** Accounts for bytes, and says how much time they take at the present rate. */
@@ -145,7 +143,7 @@ final class Pace {
         quietTails[quietWindows++ % QUIET_WINDOWS] = tail;
         followQuietTail(elapsedNanos);
       }
-      boolean high = tail > toleratedNanos();
+      boolean high = tail > Math.max(HARMLESS_NANOS, baselineNanos * TOLERANCE);
       boolean hurts = high && wasHigh && achieved > 2 * floor;
       probing = achieved == 0 || (probing && !hurts);
       if (high) {
