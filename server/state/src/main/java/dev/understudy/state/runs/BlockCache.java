@@ -21,6 +21,8 @@ final class BlockCache {
   private static final int LONGEST_BLOCK = LEAST_CHUNK_BYTES / 4;
   private static final int BYTES_FOR_A_SLOT = 512;
   private static final int WAYS = 4;
+  private static final int LINE_BYTES = 64;
+  private static final int TOUCHED_BYTES = 4 * LINE_BYTES;
 
   /** An entry starts with its file's number and its offset there. */
   private static final int HEAD_BYTES = 2 * Long.BYTES;
@@ -89,6 +91,37 @@ final class BlockCache {
     slots[chosen] = address << TAG_BITS | (hash & TAG_MASK);
   }
 
+  /** Reads the start of so many blocks into the processor's cache. It overwrites their hashes. */
+  synchronized int touch(long[] hashes, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      int first = firstSlotOf(hashes[i]);
+      sum += (int) (slots[first] + slots[first + WAYS - 1]);
+    }
+    int found = 0;
+    for (int i = 0; i < count; i++) {
+      long hash = hashes[i];
+      int first = firstSlotOf(hash);
+      for (int slot = first; slot < first + WAYS; slot++) {
+        if (mayBeOf(slots[slot], hash)) {
+          hashes[found++] = slots[slot] >>> TAG_BITS;
+          break;
+        }
+      }
+    }
+    for (int i = 0; i < found; i++) {
+      ByteBuffer chunk = chunkAt(hashes[i]);
+      for (int line = 0; line < TOUCHED_BYTES; line += LINE_BYTES) {
+        sum += chunk.get(offsetOf(hashes[i] + line));
+      }
+    }
+    return sum;
+  }
+
+  private boolean mayBeOf(long slot, long hash) {
+    return ((slot ^ hash) & TAG_MASK) == 0 && next - (slot >>> TAG_BITS) <= capacity;
+  }
+
   private long find(RunFile file, long offset) {
     long hash = hashOf(file, offset);
     int first = firstSlotOf(hash);
@@ -102,7 +135,7 @@ final class BlockCache {
 
   private boolean isOf(long slot, long hash, RunFile file, long offset) {
     long address = slot >>> TAG_BITS;
-    if (((slot ^ hash) & TAG_MASK) != 0 || next - address > capacity) {
+    if (!mayBeOf(slot, hash)) {
       return false;
     }
     ByteBuffer chunk = chunkAt(address);
@@ -110,7 +143,7 @@ final class BlockCache {
         && chunk.getLong(offsetOf(address) + Long.BYTES) == offset;
   }
 
-  private static long hashOf(RunFile file, long offset) {
+  static long hashOf(RunFile file, long offset) {
     long hash = file.placeOf(offset) * 0xBF58476D1CE4E5B9L;
     return hash ^ (hash >>> 40);
   }

@@ -48,6 +48,9 @@ final class Layers implements StoreCalls.Backing, Groups {
   /** Whether the running call has read anything. */
   boolean hasRead;
 
+  /** Whether any has run since the last freeze. */
+  boolean hadCalls;
+
   private final Position found;
   private @Nullable PartitionMachine machine;
   private @Nullable String damage;
@@ -114,6 +117,7 @@ final class Layers implements StoreCalls.Backing, Groups {
   public void beforeCall(boolean mayMissNow) {
     mayMiss = mayMissNow;
     hasRead = false;
+    hadCalls = true;
   }
 
   @Override
@@ -152,6 +156,7 @@ final class Layers implements StoreCalls.Backing, Groups {
       return null;
     }
     active = null;
+    hadCalls = false;
     boolean isFirst = frozen.length + runs.length == 0;
     Freeze made = new Freeze(state, table, machine().position(), machine().encodeIds(), isFirst);
     Freeze[] more = new Freeze[frozen.length + 1];

@@ -83,6 +83,11 @@ final class Run {
     return known;
   }
 
+  /** Null until it has been read. */
+  @Nullable Block rootAtHand() {
+    return root;
+  }
+
   byte[] ids(BlockSource source) {
     Block read = source.read(this, start + treeBytes, idsLength);
     return Arrays.copyOfRange(read.bytes(), read.start(), read.end());
@@ -101,7 +106,8 @@ final class Run {
     }
   }
 
-  private static boolean findIn(Block block, Cut key, Item into) {
+  /** The same within one block. */
+  static boolean findIn(Block block, Cut key, Item into) {
     int index = block.floor(key, true, into);
     if (index >= 0) {
       into.read(block.bytes(), block.startOf(index, block.count()));
