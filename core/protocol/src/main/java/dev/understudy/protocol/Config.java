@@ -4,6 +4,7 @@ import dev.understudy.protocol.wire.AboutPartition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -246,11 +247,57 @@ public record Config(
         && learners.equals(other.learners);
   }
 
+  /**
+   * Whether that one differs at most in what {@link #alike} takes. The partitions of a copyset
+   * mostly are alike, also when a failure changes them.
+   */
+  public boolean isModelOf(Config other) {
+    return hasNodesOf(other)
+        && other.primary.equals(leader(other.primary.node()))
+        && filling.equals(other.filling)
+        && dismissed.equals(other.dismissed)
+        && evidence.vouchers.equals(other.evidence.vouchers)
+        && Objects.equals(evidence.openings, other.evidence.openings)
+        && evidence.gaps.equals(other.evidence.gaps)
+        && released == other.released
+        && successor == other.successor
+        && solo == other.solo
+        && forcedAt == other.forcedAt;
+  }
+
+  /** The life that leads an alike configuration from that node, if any can. */
+  public @Nullable Member leader(int node) {
+    return node == primary.node() ? primary : member(node);
+  }
+
+  /** A configuration that shares all else with this one. */
+  public Config alike(
+      int ofPartition, long itsVersion, long itsTerm, Member itsPrimary, EntryId itsFloor) {
+    return new Config(
+        ofPartition,
+        itsVersion,
+        itsTerm,
+        itsPrimary,
+        members,
+        learners,
+        formers,
+        filling,
+        dismissed,
+        new Evidence(itsFloor, evidence.vouchers, evidence.openings, evidence.gaps),
+        released,
+        successor,
+        solo,
+        forcedAt);
+  }
+
   /** What a client needs of this configuration. */
   public Route route() {
-    List<Integer> replicas = new ArrayList<>();
-    members.forEach(member -> replicas.add(member.node()));
-    replicas.remove((Integer) primary.node());
+    List<Integer> replicas = new ArrayList<>(members.size());
+    for (int i = 0; i < members.size(); i++) {
+      if (members.get(i).node() != primary.node()) {
+        replicas.add(members.get(i).node());
+      }
+    }
     return new Route(version, primary.node(), replicas);
   }
 }

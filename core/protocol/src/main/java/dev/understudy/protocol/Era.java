@@ -21,4 +21,15 @@ public record Era(long epoch, long leap) {
   public boolean isAfter(Era other) {
     return epoch == other.epoch ? leap > other.leap : epoch > other.epoch;
   }
+
+  // Written out because the generated one is slow until it is fully compiled, as in a failover.
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof Era era && epoch == era.epoch && leap == era.leap;
+  }
+
+  @Override
+  public int hashCode() {
+    return 31 * Long.hashCode(epoch) + Long.hashCode(leap);
+  }
 }

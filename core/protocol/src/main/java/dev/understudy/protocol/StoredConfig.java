@@ -11,6 +11,9 @@ import java.util.List;
 public record StoredConfig(Config config) {
   private static final int FORMAT = 2;
   private static final Codec<StoredConfig> BODY = Records.codec(StoredConfig.class);
+  private static final Codec<Config.Learner> LEARNERS = Records.codec(Config.Learner.class);
+  private static final Codec<EntryId> OPENINGS = Records.codec(EntryId.class);
+  private static final Codec<Config.Gap> GAPS = Records.codec(Config.Gap.class);
 
   private record FirstEvidence(
       EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings) {}
@@ -51,10 +54,50 @@ public record StoredConfig(Config config) {
     }
   }
 
+  /** Writes what {@link #BODY} reads, without its reflection: writes wait for thousands of these. */
   public byte[] toBytes() {
-    Encoder out = new Encoder(160).putByte(FORMAT);
-    BODY.encode(this, out);
-    return out.toBytes();
+    Encoder out = new Encoder(192).putByte(FORMAT);
+    out.putSigned(config.partition()).putSigned(config.version()).putSigned(config.term());
+    put(config.primary(), out);
+    putLives(config.members(), out);
+    putRare(config.learners(), LEARNERS, out);
+    putLives(config.formers(), out);
+    putNodes(config.filling(), out);
+    putNodes(config.dismissed(), out);
+    Config.Evidence evidence = config.evidence();
+    out.putSigned(evidence.floor().term()).putSigned(evidence.floor().index());
+    putNodes(evidence.vouchers(), out);
+    putRare(evidence.openings().doubted(), OPENINGS, out);
+    putRare(evidence.openings().restarted(), OPENINGS, out);
+    out.putSigned(evidence.openings().forgottenTerm());
+    putRare(evidence.gaps(), GAPS, out);
+    out.putBoolean(config.released()).putSigned(config.successor());
+    return out.putVar(config.solo().ordinal()).putSigned(config.forcedAt()).toBytes();
+  }
+
+  private static void put(Member life, Encoder out) {
+    out.putSigned(life.node()).putSigned(life.disk()).putSigned(life.boot());
+  }
+
+  private static void putLives(List<Member> lives, Encoder out) {
+    out.putVar(lives.size());
+    for (int i = 0; i < lives.size(); i++) {
+      put(lives.get(i), out);
+    }
+  }
+
+  private static void putNodes(List<Integer> nodes, Encoder out) {
+    out.putVar(nodes.size());
+    for (int i = 0; i < nodes.size(); i++) {
+      out.putSigned(nodes.get(i));
+    }
+  }
+
+  private static <T> void putRare(List<T> items, Codec<T> codec, Encoder out) {
+    out.putVar(items.size());
+    for (int i = 0; i < items.size(); i++) {
+      codec.encode(items.get(i), out);
+    }
   }
 
   public static StoredConfig fromBytes(byte[] bytes) {

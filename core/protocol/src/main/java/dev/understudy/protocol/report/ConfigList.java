@@ -11,6 +11,7 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A compact encoding of many configurations. Each life, and each list of lives, is written once, so
- * the decoded configurations also share them in memory.
+ * the decoded configurations also share them in memory. Of a run that is {@link Config#alike}, only
+ * the first is written whole.
  */
 public final class ConfigList {
   public static final Codec<List<Config>> CODEC = Codec.of(ConfigList::encode, ConfigList::decode);
@@ -31,6 +33,7 @@ public final class ConfigList {
   private static final int HAS_GAPS = 4;
   private static final int HAS_WRITTEN_OFF = 8;
   private static final int HAS_RESTARTS = 16;
+  private static final int IS_MODEL = 32;
   private static final Codec<Restarts> RESTARTS = Records.codec(Restarts.class);
   private static final Codec<WrittenOff> WRITTEN_OFF = Records.codec(WrittenOff.class);
   private static final Codec<Config.Gap> GAP = Records.codec(Config.Gap.class);
@@ -94,7 +97,12 @@ public final class ConfigList {
     Column members = new Column(lists);
     Column formers = new Column(lists);
     long version = 0;
-    for (Config config : configs) {
+    for (int next = 0; next < configs.size(); ) {
+      Config config = configs.get(next++);
+      int end = next;
+      while (end < configs.size() && config.isModelOf(configs.get(end))) {
+        end++;
+      }
       out.putVar(config.partition()).putSigned(config.version() - version);
       version = config.version();
       out.putSigned(version - config.term());
@@ -117,7 +125,8 @@ public final class ConfigList {
           (config.released() ? RELEASED : 0)
               | (rarities.isNone() ? 0 : UNUSUAL)
               | (gaps.isEmpty() ? 0 : HAS_GAPS)
-              | (hasRestarts ? HAS_RESTARTS : 0));
+              | (hasRestarts ? HAS_RESTARTS : 0)
+              | (end > next ? IS_MODEL : 0));
       if (!rarities.isNone()) {
         RARITIES.encode(rarities, out);
       }
@@ -129,7 +138,33 @@ public final class ConfigList {
       if (hasRestarts) {
         RESTARTS.encode(new Restarts(openings.restarted(), openings.forgottenTerm()), out);
       }
+      if (end > next) {
+        out.putVar(end - next);
+      }
+      while (next < end) {
+        encodeAlike(configs.get(next++), config, out);
+      }
     }
+  }
+
+  /** Writes how a configuration differs from its {@linkplain Config#isModelOf model}. */
+  public static void encodeAlike(Config config, Config model, Encoder out) {
+    EntryId floor = config.evidence().floor();
+    out.putVar(config.partition()).putSigned(config.version() - model.version());
+    out.putSigned(config.term() - model.term()).putSigned(config.primary().node());
+    out.putSigned(floor.term() - model.evidence().floor().term()).putVar(floor.index());
+  }
+
+  public static Config decodeAlike(Config model, Decoder in) {
+    int partition = in.getVarInt();
+    long version = model.version() + in.getSigned();
+    long term = model.term() + in.getSigned();
+    Member primary = model.leader((int) in.getSigned());
+    if (primary == null) {
+      throw new MalformedException("a configuration's primary has no role in its model");
+    }
+    EntryId floor = new EntryId(model.evidence().floor().term() + in.getSigned(), in.getVar());
+    return model.alike(partition, version, term, primary, floor);
   }
 
   private static List<Config> decode(Decoder in) {
@@ -146,25 +181,25 @@ public final class ConfigList {
       List<Member> formers,
       Supplier<Member> nextLife) {}
 
-  /** Reads a list, leaving what follows each head to the caller. */
-  public static List<Config> decode(Decoder in, Function<Head, Config> rest) {
+  /** Reads a list, leaving what follows each head to the caller, which may find a run there. */
+  public static List<Config> decode(Decoder in, Function<Head, List<Config>> rest) {
     Supplier<Member> lives =
         table(in, () -> new Member((int) in.getSigned(), in.getLong(), in.getLong()));
     Supplier<List<Member>> lists = table(in, () -> list(in, lives));
     List<Config> configs = new ArrayList<>();
     long version = 0;
-    for (int left = in.getCount(); left > 0; left--) {
+    for (int count = in.getCount(); configs.size() < count; ) {
       int partition = in.getVarInt();
       version += in.getSigned();
       long term = version - in.getSigned();
-      configs.add(
+      configs.addAll(
           rest.apply(
               new Head(partition, version, term, lives.get(), lists.get(), lists.get(), lives)));
     }
     return configs;
   }
 
-  private static Config decodeRest(Head head, Decoder in) {
+  private static List<Config> decodeRest(Head head, Decoder in) {
     long floorIndex = in.getVar();
     EntryId floor =
         floorIndex == 0 ? EntryId.START : new EntryId(head.term - in.getSigned(), floorIndex);
@@ -180,7 +215,7 @@ public final class ConfigList {
         (flags & (UNUSUAL | HAS_RESTARTS)) == 0
             ? Openings.NONE
             : new Openings(rare.doubtedOpenings, restarts.openings, restarts.forgottenTerm);
-    return new Config(
+    Config first = new Config(
         head.partition,
         head.version,
         head.term,
@@ -195,6 +230,12 @@ public final class ConfigList {
         rare.successor,
         rare.solo,
         rare.forcedAt);
+    Config[] run = new Config[1 + ((flags & IS_MODEL) == 0 ? 0 : in.getCount())];
+    run[0] = first;
+    for (int i = 1; i < run.length; i++) {
+      run[i] = decodeAlike(first, in);
+    }
+    return Arrays.asList(run);
   }
 
   private static <T> List<T> list(Decoder in, Supplier<T> item) {

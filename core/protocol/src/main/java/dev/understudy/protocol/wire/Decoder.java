@@ -2,6 +2,7 @@ package dev.understudy.protocol.wire;
 
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what an {@link Encoder} wrote. Bad input throws {@link MalformedException}, and never makes
@@ -11,6 +12,8 @@ public final class Decoder {
   private final byte[] bytes;
   private final int end;
   private int position;
+  private @Nullable Decoder outer;
+  private @Nullable Object precedent;
 
   public Decoder(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -92,7 +95,22 @@ public final class Decoder {
   /** Passes over a length and so many bytes, and returns a decoder of those. */
   Decoder getSized() {
     int count = getCount();
-    return new Decoder(bytes, skip(count), count);
+    Decoder part = new Decoder(bytes, skip(count), count);
+    part.outer = this;
+    return part;
+  }
+
+  /** A value read earlier from the same input, such as a frame, of which later ones omit parts. */
+  public @Nullable Object precedent() {
+    return outer == null ? precedent : outer.precedent();
+  }
+
+  public void setPrecedent(Object read) {
+    if (outer == null) {
+      precedent = read;
+    } else {
+      outer.setPrecedent(read);
+    }
   }
 
   /** Passes over bytes, and returns the position of the first. */

@@ -6,6 +6,7 @@ import java.nio.BufferOverflowException;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A growing buffer of little-endian and variable-length values. */
 public final class Encoder {
@@ -17,6 +18,7 @@ public final class Encoder {
   private final int limit;
   private byte[] bytes;
   private int length;
+  private @Nullable Object precedent;
 
   public Encoder(int capacity) {
     this(capacity, Integer.MAX_VALUE);
@@ -125,6 +127,16 @@ public final class Encoder {
 
   public void clear() {
     length = 0;
+    precedent = null;
+  }
+
+  /** A value written earlier, to which later ones may refer: see {@link Decoder#precedent}. */
+  public @Nullable Object precedent() {
+    return precedent;
+  }
+
+  public void setPrecedent(Object written) {
+    precedent = written;
   }
 
   private void reserve(int count) {

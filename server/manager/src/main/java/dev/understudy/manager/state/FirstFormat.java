@@ -82,7 +82,7 @@ final class FirstFormat {
             old.versionFloor,
             old.totals),
         ConfigList.decode(
-            in, head -> config(head, in, heirs.getOrDefault(head.partition(), List.of()))));
+            in, head -> List.of(config(head, in, heirs.getOrDefault(head.partition(), List.of())))));
   }
 
   private static Config config(ConfigList.Head head, Decoder in, List<Integer> heirs) {

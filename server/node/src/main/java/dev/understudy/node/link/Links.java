@@ -110,7 +110,12 @@ public final class Links {
 
   /** The link to a peer. It is dialled while some partition retains it. */
   public Link to(int peer) {
-    return byPeer.computeIfAbsent(peer, unused -> new Link(this, peer));
+    Link link = byPeer.get(peer);
+    if (link == null) {
+      link = new Link(this, peer);
+      byPeer.put(peer, link);
+    }
+    return link;
   }
 
   /** Sends to a peer only if a link to it happens to be up. */
@@ -179,7 +184,12 @@ public final class Links {
   }
 
   public boolean complainsOf(int peer) {
-    return reported.stream().anyMatch(each -> each.suspect() == peer);
+    for (Suspicion suspicion : reported) {
+      if (suspicion.suspect() == peer) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether that life of a peer is proved never to run again. */

@@ -12,35 +12,95 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
 import java.util.List;
+import dev.understudy.node.link.PeerMessage.Align;
+import dev.understudy.node.link.PeerMessage.Alignment;
+import dev.understudy.node.link.PeerMessage.Opened;
+import dev.understudy.protocol.LogSummary;
+import dev.understudy.protocol.Standing;
+import dev.understudy.protocol.wire.Records;
+
 
 /**
- * The wire forms of the messages that carry a configuration. A failure sends one for each
- * partition, and a derived codec would build its fifteen records by reflection.
+ * The wire forms of the messages that a failure sends for each partition, which a derived codec
+ * would build by reflection. The partitions that two nodes share mostly change alike, so a frame
+ * carries one configuration with its era and addresses, and a few bytes for each that follows it.
  */
 final class RoleCodecs {
+  private static final Alignment[] ALIGNMENTS = Alignment.values();
+  private static final Standing[] STANDINGS = Standing.values();
+
   private RoleCodecs() {}
 
   static void encodeConfigure(Configure news, Encoder out) {
-    ConfigList.CODEC.encode(List.of(news.config()), out);
-    out.putSigned(news.era().epoch()).putSigned(news.era().leap());
-    out.putVar(news.addresses().size());
-    for (NodeAddress each : news.addresses()) {
-      out.putSigned(each.node()).putString(each.address().host()).putVar(each.address().port());
+    if (out.precedent() instanceof Configure model
+        && model.era().equals(news.era())
+        && model.config().isModelOf(news.config())) {
+      ConfigList.encodeAlike(news.config(), model.config(), out.putBoolean(true));
+      return;
     }
+    out.setPrecedent(news);
+    ConfigList.CODEC.encode(List.of(news.config()), out.putBoolean(false));
+    out.putSigned(news.era().epoch()).putSigned(news.era().leap());
+    NodeAddress.encode(news.addresses(), out);
   }
 
   static Configure decodeConfigure(Decoder in) {
+    if (in.getBoolean()) {
+      if (!(in.precedent() instanceof Configure model)) {
+        throw new MalformedException("a configuration is like one that its frame lacks");
+      }
+      return new Configure(
+          ConfigList.decodeAlike(model.config(), in), model.era(), model.addresses());
+    }
     List<Config> configs = ConfigList.CODEC.decode(in);
     if (configs.size() != 1) {
       throw new MalformedException("a peer passes on " + configs.size() + " configurations as one");
     }
     Era era = new Era(in.getSigned(), in.getSigned());
-    List<NodeAddress> addresses = new ArrayList<>();
-    for (int left = in.getCount(); left > 0; left--) {
-      addresses.add(
-          new NodeAddress((int) in.getSigned(), new Address(in.getString(), in.getVarInt())));
+    Configure news = new Configure(configs.get(0), era, NodeAddress.decode(in));
+    in.setPrecedent(news);
+    return news;
+  }
+
+  static void encodeAlign(Align align, Encoder out) {
+    out.putVar(align.partition()).putByte(align.how().ordinal());
+    out.putVar(align.index()).putVar(align.term()).putVar(align.primaryLastIndex());
+  }
+
+  static Align decodeAlign(Decoder in) {
+    return new Align(
+        in.getVarInt(),
+        Records.choose(ALIGNMENTS, in.getByte()),
+        in.getVar(),
+        in.getVar(),
+        in.getVar());
+  }
+
+  static void encodeOpened(Opened opened, Encoder out) {
+    out.putVar(opened.log().runs().size());
+    for (LogSummary.Run run : opened.log().runs()) {
+      out.putVar(run.firstIndex()).putVar(run.term());
     }
-    return new Configure(configs.get(0), era, addresses);
+    out.putVar(opened.partition()).putVar(opened.ticket()).putVar(opened.log().lastIndex());
+    out.putByte(opened.standing().ordinal());
+    out.putVar(opened.commitIndex()).putVar(opened.graceNanos());
+  }
+
+  static Opened decodeOpened(Decoder in) {
+    List<LogSummary.Run> runs = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      runs.add(new LogSummary.Run(in.getVar(), in.getVar()));
+    }
+    if (runs.isEmpty()) {
+      throw new MalformedException("a peer describes a log without a base");
+    }
+    return new Opened(
+        in.getVarInt(),
+        in.getVar(),
+        new LogSummary(runs, in.getVar()),
+        Records.choose(STANDINGS, in.getByte()),
+        in.getVar(),
+        in.getVar());
   }
 
   static void encodeOpen(Open open, Encoder out) {

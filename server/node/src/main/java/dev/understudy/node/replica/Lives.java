@@ -16,7 +16,12 @@ final class Lives {
 
   /** Whether the node has a role there in another life, which may be an earlier or a later one. */
   static boolean namesAnother(Config config, Member life) {
-    return inRoles(config, life.node()).stream().anyMatch(named -> differs(named, life));
+    for (Member named : inRoles(config, life.node())) {
+      if (differs(named, life)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.understudy.node.replica;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Config;
 import java.util.List;
+import java.util.PriorityQueue;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntArrayQueue;
@@ -10,18 +11,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Configurations that the managers have sent and the replicas have yet to take. A failure brings
- * thousands at once, and calls wait for only some. Those go first. Any other is taken when a call
- * or a peer turns to its partition, or else once the backlog is gone. To the protocol, one that is
- * still here is a message on its way.
+ * thousands at once, and the longest wait is least if they are taken in the order in which calls
+ * began to wait for them. A primary knows that of its own calls. Clients bring the others oldest
+ * first, and a configuration is taken when a call or a peer turns to its partition. The rest follow
+ * at leisure. To the protocol, one that is still here is a message on its way.
  */
 final class PushedConfigs {
   /** So few hold up nothing. */
   private static final int AT_ONCE = 128;
 
-  /** Most of a busy turn, and far too short to pass for silence. */
-  private static final long URGENT_SLICE_NANOS = 15_000_000L;
+  /** A commit takes several turns, so long ones would keep the oldest calls behind younger ones. */
+  private static final long SHORTEST_SLICE_NANOS = 1_500_000L;
 
-  private static final int TAKEN_PER_LOOK_AT_CLOCK = 32;
+  /** Far too short to pass for silence. */
+  private static final long LONGEST_SLICE_NANOS = 15_000_000L;
 
   /** Time for the calls that a failure has held up. */
   private static final long LULL_NANOS = 300_000_000L;
@@ -38,10 +41,24 @@ final class PushedConfigs {
   private final Int2ObjectHashMap<Config> pending = new Int2ObjectHashMap<>();
 
   // These may still list partitions whose configurations have been taken out of turn.
-  private final IntArrayQueue urgent = new IntArrayQueue();
-  private final IntArrayQueue leisurely = new IntArrayQueue();
+  private final PriorityQueue<Awaited> urgent = new PriorityQueue<>();
+
+  /** Timers and watches wait for these, so they have no lull. */
+  private final Leisurely takeovers = new Leisurely(LEISURELY_STEP_NANOS);
+
+  private final Leisurely others = new Leisurely(LULL_NANOS);
+  private final Runnable takeUrgentLater = this::takeUrgentLater;
   private boolean isUrgentDue;
-  private boolean isLeisureDue;
+  private long sliceEndedNanos;
+
+  private record Awaited(long sinceNanos, int partition) implements Comparable<Awaited> {
+    @Override
+    public int compareTo(Awaited other) {
+      return sinceNanos == other.sinceNanos
+          ? Integer.compare(partition, other.partition)
+          : Long.compare(sinceNanos, other.sinceNanos);
+    }
+  }
 
   PushedConfigs(Replicas node, long registeredVersion, IntConsumer onRouteChanged) {
     this.registeredVersion = registeredVersion;
@@ -57,12 +74,19 @@ final class PushedConfigs {
   /** Takes the configurations that came with the registration. */
   void assign(List<Config> configs) {
     // A log that has entries must know at once what is expected of it.
-    if (configs.size() > AT_ONCE && node.parts.log().partitions().isEmpty()) {
-      configs.forEach(config -> queue(config, null));
-      work();
-    } else {
+    if (configs.size() <= AT_ONCE || !node.parts.log().partitions().isEmpty()) {
       configs.forEach(node.assignments::adopt);
+      return;
     }
+    for (Config config : configs) {
+      pending.put(config.partition(), config);
+      if (appointsThisNode(config)) {
+        urgent.add(new Awaited(node.parts.clock().turnNanos(), config.partition()));
+      } else {
+        others.add(config.partition());
+      }
+    }
+    beginUrgent();
   }
 
   void add(List<Config> configs) {
@@ -81,27 +105,16 @@ final class PushedConfigs {
         node.assignments.onPushed(config, 0);
       }
     }
-    work();
-  }
-
-  private void work() {
-    if (!isUrgentDue && !urgent.isEmpty()) {
-      takeUrgent();
-    }
-    if (!isLeisureDue && !leisurely.isEmpty()) {
-      isLeisureDue = true;
-      env.schedule(LULL_NANOS, this::takeAtLeisure);
-    }
+    beginUrgent();
   }
 
   /** Whether a peer's news would only have this node begin a term before its turn. */
   boolean hasTakeoverFor(Config news) {
     Config waiting = pending.get(news.partition());
-    return isUrgentDue
-        && waiting != null
+    return waiting != null
         && waiting.version() >= news.version()
-        && waiting.primary().node() == node.self.node()
-        && isUrgent(waiting);
+        && appointsThisNode(waiting)
+        && primaryOf(news.partition()) == null;
   }
 
   /** The latest configuration known here, taken or not. */
@@ -110,22 +123,30 @@ final class PushedConfigs {
     return waiting == null ? node.assignments.configOf(partition) : waiting;
   }
 
+  /** A backup is never waited for: its primary sends it what it must know. */
   private void queue(Config config, @Nullable Config known) {
     int partition = config.partition();
     pending.put(partition, config);
-    (isUrgent(config) ? urgent : leisurely).addInt(partition);
+    Primary primary = primaryOf(partition);
+    if (primary != null && (primary.term != config.term() || primary.isAwaited())) {
+      long oldestNanos = primary.writes.oldestNanos();
+      urgent.add(
+          new Awaited(oldestNanos == 0 ? node.parts.clock().turnNanos() : oldestNanos, partition));
+    } else {
+      (primary == null && appointsThisNode(config) ? takeovers : others).add(partition);
+    }
     if (known != null && config.term() != known.term()) {
       onRouteChanged.accept(partition);
     }
   }
 
-  /** A backup is never waited for: its primary sends it what it must know. */
-  private boolean isUrgent(Config config) {
-    Replica replica = node.assignments.replica(config.partition());
-    Primary primary = replica == null ? null : replica.primary();
-    return primary == null
-        ? config.primary().node() == node.self.node()
-        : primary.term != config.term() || primary.isAwaited();
+  private boolean appointsThisNode(Config config) {
+    return config.primary().node() == node.self.node();
+  }
+
+  private @Nullable Primary primaryOf(int partition) {
+    Replica replica = node.assignments.replica(partition);
+    return replica == null ? null : replica.primary();
   }
 
   /** Must come before anything that a caller or a peer has this node do for the partition. */
@@ -144,46 +165,78 @@ final class PushedConfigs {
   }
 
   void takeAll() {
-    takeFrom(urgent, Integer.MAX_VALUE);
-    takeFrom(leisurely, Integer.MAX_VALUE);
+    while (!urgent.isEmpty()) {
+      take(urgent.remove().partition);
+    }
+    takeovers.takeUpTo(Integer.MAX_VALUE);
+    others.takeUpTo(Integer.MAX_VALUE);
   }
 
-  private void takeUrgent() {
-    long endNanos = env.loopNanos() + URGENT_SLICE_NANOS;
-    do {
-      takeFrom(urgent, TAKEN_PER_LOOK_AT_CLOCK);
-    } while (!urgent.isEmpty() && env.loopNanos() < endNanos);
+  private void beginUrgent() {
+    if (!isUrgentDue) {
+      takeUrgent(SHORTEST_SLICE_NANOS);
+    }
+  }
+
+  private void takeUrgent(long sliceNanos) {
+    long endNanos = env.loopNanos() + sliceNanos;
+    while (!urgent.isEmpty() && env.loopNanos() < endNanos) {
+      take(urgent.remove().partition);
+    }
+    sliceEndedNanos = endNanos;
     isUrgentDue = !urgent.isEmpty();
     if (isUrgentDue) {
-      env.schedule(0, this::takeUrgentLater);
+      env.schedule(0, takeUrgentLater);
     }
   }
 
+  /** They get half of the loop, since the calls that fill the other half are as old. */
   private void takeUrgentLater() {
-    takeUrgent();
+    long elsewhereNanos = env.loopNanos() - sliceEndedNanos;
+    takeUrgent(Math.max(SHORTEST_SLICE_NANOS, Math.min(LONGEST_SLICE_NANOS, elsewhereNanos)));
     announceIfEmpty();
-  }
-
-  private void takeAtLeisure() {
-    takeFrom(leisurely, LEISURELY_SLICE);
-    isLeisureDue = !leisurely.isEmpty();
-    if (isLeisureDue) {
-      env.schedule(LEISURELY_STEP_NANOS, this::takeAtLeisure);
-    }
-    announceIfEmpty();
-  }
-
-  private void takeFrom(IntArrayQueue queue, int limit) {
-    for (int taken = 0; taken < limit && !queue.isEmpty(); ) {
-      int partition = queue.pollInt();
-      taken += pending.containsKey(partition) ? 1 : 0;
-      take(partition);
-    }
   }
 
   private void announceIfEmpty() {
     if (pending.isEmpty()) {
       node.parts.managers().onConfigsTaken();
+    }
+  }
+
+  /** Partitions for which no call is known to wait. */
+  private final class Leisurely implements Runnable {
+    private final IntArrayQueue partitions = new IntArrayQueue();
+    private final long firstStepNanos;
+    private boolean isDue;
+
+    Leisurely(long firstStepNanos) {
+      this.firstStepNanos = firstStepNanos;
+    }
+
+    void add(int partition) {
+      partitions.addInt(partition);
+      if (!isDue) {
+        isDue = true;
+        env.schedule(firstStepNanos, this);
+      }
+    }
+
+    @Override
+    public void run() {
+      takeUpTo(LEISURELY_SLICE);
+      isDue = !partitions.isEmpty();
+      if (isDue) {
+        env.schedule(LEISURELY_STEP_NANOS, this);
+      }
+      announceIfEmpty();
+    }
+
+    void takeUpTo(int limit) {
+      for (int taken = 0; taken < limit && !partitions.isEmpty(); ) {
+        int partition = partitions.pollInt();
+        taken += pending.containsKey(partition) ? 1 : 0;
+        take(partition);
+      }
     }
   }
 }
