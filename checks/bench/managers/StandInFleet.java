@@ -23,8 +23,10 @@ import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.Services;
 import dev.understudy.state.NodeState;
+import dev.understudy.state.SpaceGauge;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -47,10 +49,10 @@ import java.util.concurrent.TimeUnit;
  * from the first complaint until every affected partition's primary has its new configuration.
  */
 public final class StandInFleet {
-  private static final int RACKS = 80;
+  private static final int RACKS = Integer.getInteger("racks");
 
   /** The racks that fail in turn. Each has a loop of its own, which is silenced by blocking it. */
-  private static final List<Integer> DOOMED = List.of(17, 43);
+  private static final List<Integer> DOOMED = List.of(17 % RACKS, 43 % RACKS);
 
   /** On one loop the other nodes would take longer than the managers. */
   private static final int SURVIVOR_LOOPS = 3;
@@ -78,9 +80,11 @@ public final class StandInFleet {
     Waiting.millis(15_000);
     List<String> pids = pids(List.of(args).subList(3, args.length));
     fleet.fail(DOOMED.get(0), "a rack", pids, () -> {});
-    Waiting.millis(5_000);
-    String leader = pids.get(operations.status().leader());
-    fleet.fail(DOOMED.get(1), "a rack and the leader", pids, () -> signal("STOP", leader));
+    if (RACKS > 3) {
+      Waiting.millis(5_000);
+      String leader = pids.get(operations.status().leader());
+      fleet.fail(DOOMED.get(1), "a rack and the leader", pids, () -> signal("STOP", leader));
+    }
     Runtime.getRuntime().halt(0);
   }
 
@@ -222,10 +226,17 @@ public final class StandInFleet {
                     case "mark" -> new Mark(self, loop.nanos() >> 20);
                     case "lostUnknownPartitions", "isBehindProof" -> false;
                     case "filesAtStart" -> new TreeMap<>();
+                    case "space" -> unreadGauge();
                     case "open" -> empty(DiskFile.class);
                     case "join" -> join((Long) arguments[0], (Runnable) arguments[2]);
                     default -> method.getReturnType() == List.class ? List.of() : (Object) 0L;
                   }));
+    }
+
+    private SpaceGauge unreadGauge() throws ReflectiveOperationException {
+      Constructor<?> hidden = SpaceGauge.class.getDeclaredConstructors()[0];
+      hidden.setAccessible(true);
+      return (SpaceGauge) hidden.newInstance(new Object[hidden.getParameterCount()]);
     }
 
     private Object join(long joined, Runnable done) {

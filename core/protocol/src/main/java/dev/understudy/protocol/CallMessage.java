@@ -152,8 +152,8 @@ public sealed interface CallMessage {
               ReadRequest.class,
               (m, out) -> RequestHead.encode(m, false, out).putBytes(m.command),
               ReadRequest::decode)
-          .frozen(3, Locate.class)
-          .frozen(4, Located.class)
+          .frozen(3, Locate.class, LocateCodecs::encodeLocate, LocateCodecs::decodeLocate)
+          .frozen(4, Located.class, LocateCodecs::encodeLocated, LocateCodecs::decodeLocated)
           .frozen(5, Ping.class, (m, out) -> {}, in -> new Ping())
           .frozen(
               6,

@@ -55,6 +55,9 @@ final class Leadership implements NodeLinks.Listener {
   private final Stragglers stragglers;
   private @Nullable Charter charter;
 
+  /** The partitions that can go on by the batch that is being applied. */
+  private int endedWaits;
+
   Leadership(
       Environment env,
       ManagerOptions options,
@@ -172,14 +175,17 @@ final class Leadership implements NodeLinks.Listener {
   void onConfig(Config config, @Nullable Config before) {
     pusher.onConfig(config, before);
     if (before != null && endsAWait(config, before)) {
-      timeline.note(Span.Step.DECIDED, env.wallMillis());
+      endedWaits++;
     }
   }
 
   private boolean endsAWait(Config config, Config before) {
-    return config.term() != before.term()
-        || before.members().stream()
-            .anyMatch(each -> config.member(each.node()) == null && isDown(each.node()));
+    boolean ends = config.term() != before.term();
+    for (int i = 0; i < before.members().size() && !ends; i++) {
+      int node = before.members().get(i).node();
+      ends = config.member(node) == null && isDown(node);
+    }
+    return ends;
   }
 
   private boolean isDown(int node) {
@@ -188,6 +194,11 @@ final class Leadership implements NodeLinks.Listener {
   }
 
   void onApplied(long index, Outcomes batch) {
+    if (endedWaits > 0) {
+      long now = env.wallMillis();
+      timeline.add(new Span(Span.Step.DECIDED, now, now, endedWaits));
+      endedWaits = 0;
+    }
     batch.events.forEach(agenda::announce);
     batch.events.stream()
         .filter(Event::isVerdict)

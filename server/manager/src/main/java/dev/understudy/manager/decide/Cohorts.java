@@ -68,7 +68,7 @@ final class Cohorts {
   /** Takes a partition that is due. Unless it has a cohort, it is left as a draft to review. */
   void take(int partition, Round round) {
     Draft draft = round.drafts.get(partition);
-    if ((draft != null && draft.reviewed) || round.shared.containsKey(partition)) {
+    if ((draft != null && draft.reviewed) || round.isSharing(partition)) {
       return;
     }
     PartitionList others = waiting.isEmpty() ? null : waiting.remove(partition);
@@ -149,6 +149,17 @@ final class Cohorts {
     Config next = draft.checkedConfig();
     if (isQuiet(next) && draft.notes().isEmpty() && next.solo() == draft.base.solo()) {
       cohort.candidates = draft.hasNewTerm() ? draft.candidates : null;
+      Config model = cohort.outcomes.isEmpty() ? next : cohort.outcomes.get(0).next;
+      if (model.isModelOf(next)) {
+        // With the same lists, a cohort's configurations are known to be alike at a glance.
+        next =
+            model.alike(
+                next.partition(),
+                next.version(),
+                next.term(),
+                next.primary(),
+                next.evidence().floor());
+      }
       cohort.outcomes.add(
           new Outcome(next, next.holderIds(), hasDown(next.members()) ? waitingWith(draft) : null));
     }
@@ -162,7 +173,7 @@ final class Cohorts {
             : state.placement().choosePrimary(cohort.candidates);
     for (Outcome outcome : cohort.outcomes) {
       if (outcome.next.primary().node() == primary) {
-        round.shared.put(base.partition(), withRolesOf(outcome.next, base));
+        round.share(withRolesOf(outcome.next, base));
         state.placement().setPartition(base.partition(), primary, outcome.holders);
         if (outcome.waiting != null) {
           outcome.waiting.add(base.partition());

@@ -443,8 +443,8 @@ public final class Planner {
             cohorts.take(partition, round);
           }
         });
-    int room = Math.max(MIN_FOLLOW_UPS, MAX_FOLLOW_UPS - agenda.urgentWork());
-    agenda.takeFollowUps(room, partition -> cohorts.take(partition, round));
+    int room = agenda.isRushed() ? 0 : MAX_FOLLOW_UPS - agenda.urgentWork();
+    agenda.takeFollowUps(Math.max(MIN_FOLLOW_UPS, room), partition -> cohorts.take(partition, round));
     // Otherwise each partition of a backlog is reviewed twice: to ask its members, and to decide.
     askAhead();
     for (Draft draft : round.drafts.values()) {
@@ -457,7 +457,7 @@ public final class Planner {
     }
     if (agenda.isRushed()) {
       balancer.putOff();
-    } else if (policy.rebalance() && round.shared.isEmpty()) {
+    } else if (policy.rebalance() && round.shared().isEmpty()) {
       balancer.act(round, this::track);
     }
   }
@@ -515,7 +515,7 @@ public final class Planner {
         batch.notes.add(draft.notes());
       }
     }
-    batch.configs.addAll(round.shared.values());
+    batch.configs.addAll(round.shared());
     tally.note(round);
     batch.events.addAll(agenda.takeEvents());
     fleet.drainInto(batch, marksDue);

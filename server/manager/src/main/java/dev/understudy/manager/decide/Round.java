@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.manager.index.PartitionSet;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Outcomes;
 import dev.understudy.protocol.Config;
@@ -14,14 +15,16 @@ final class Round {
   /** Even in cold code, a batch this long takes well under the time that starts an election. */
   static final int MAX_REVIEWS = 2_000;
 
-  private static final int MAX_SHARED = 10_000;
+  private static final int MAX_SHARED = 30_000;
 
   final Outcomes batch = new Outcomes();
   final List<Runnable> afterCommit = new ArrayList<>();
   final Map<Integer, Draft> drafts = new LinkedHashMap<>();
 
-  /** The outcomes that partitions without a draft have from their {@link Cohorts}. */
-  final Map<Integer, Config> shared = new LinkedHashMap<>();
+  private final List<Config> shared = new ArrayList<>();
+
+  /** Those of them that no draft has replaced. */
+  private final PartitionSet sharing = new PartitionSet();
 
   /** Whether it goes into the log even if it changes nothing. */
   boolean mustCommit;
@@ -38,8 +41,25 @@ final class Round {
         drafts.computeIfAbsent(
             partition, unused -> new Draft(state.config(partition), state.notes(partition)));
     // The placement has counted on the outcome that this replaces.
-    draft.touched |= !shared.isEmpty() && shared.remove(partition) != null;
+    draft.touched |= sharing.set(partition, false);
     return draft;
+  }
+
+  /** Gives a partition without a draft the outcome of one of its {@link Cohorts}. */
+  void share(Config outcome) {
+    sharing.set(outcome.partition(), true);
+    shared.add(outcome);
+  }
+
+  boolean isSharing(int partition) {
+    return sharing.contains(partition);
+  }
+
+  List<Config> shared() {
+    if (shared.size() > sharing.size()) {
+      shared.removeIf(outcome -> !sharing.contains(outcome.partition()));
+    }
+    return shared;
   }
 
   boolean hasRoom() {
@@ -48,7 +68,7 @@ final class Round {
 
   void forEachPartition(IntConsumer action) {
     drafts.keySet().forEach(action::accept);
-    shared.keySet().forEach(action::accept);
+    shared().forEach(outcome -> action.accept(outcome.partition()));
   }
 
   void raiseVersionFloor(long version) {

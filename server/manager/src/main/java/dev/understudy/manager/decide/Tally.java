@@ -24,7 +24,7 @@ final class Tally {
     int standIns = 0;
     int alone = 0;
     int leaderless = 0;
-    for (Config config : round.shared.values()) {
+    for (Config config : round.shared()) {
       appointed += config.term() == Outcomes.THIS_VERSION ? 1 : 0;
       dropped += config.formers().isEmpty() ? 0 : 1;
     }

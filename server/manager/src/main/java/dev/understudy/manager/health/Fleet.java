@@ -144,23 +144,9 @@ public final class Fleet {
     } else {
       agenda.reviewAll(view.entry);
     }
-    if (record.health() == Health.DOWN && view.entry.primaries() >= Agenda.RUSH_PARTITIONS) {
-      agenda.reviewFirst(ledBy(view));
-    }
     if (record.health() == Health.UP) {
       reviewStarved();
     }
-  }
-
-  /** A takeover takes longer than a drop, so nodes start on those while the rest are decided. */
-  private int[] ledBy(NodeView view) {
-    PartitionList led = new PartitionList();
-    for (int partition : view.entry.partitions()) {
-      if (state.config(partition).primary().node() == view.node()) {
-        led.add(partition);
-      }
-    }
-    return led.toArray();
   }
 
   /** A new life's registration is committed. It could speak to nobody until now. */

@@ -119,10 +119,12 @@ public final class Suspicions {
 
   private void weighAll() {
     scheduled = false;
-    bySuspect.values().forEach(complaints -> complaints.values().removeIf(this::hasLapsed));
     bySuspect.entrySet().removeIf(e -> e.getValue().isEmpty() || fleet.find(e.getKey()) == null);
-    // The most accused go first, since their own complaints then no longer count.
     List<Map.Entry<Integer, Map<Integer, Complaint>>> cases = new ArrayList<>(bySuspect.entrySet());
+    // The hundreds that a zone's loss has condemned must not be weighed again and again.
+    cases.removeIf(each -> fleet.view(each.getKey()).health() == Health.DOWN);
+    cases.forEach(each -> each.getValue().values().removeIf(this::hasLapsed));
+    // The most accused go first, since their own complaints then no longer count.
     cases.sort(Comparator.comparingInt(each -> -each.getValue().size()));
     List<NodeView> suspects = cases.stream().map(each -> fleet.view(each.getKey())).toList();
     boolean open = false;

@@ -36,6 +36,9 @@ public final class Debts {
       return Debt.DEFERRED;
     }
     Stage stage = report.stage();
+    if (stage == Stage.RUNNING && view.entry().isCompleteEverywhere()) {
+      return Debt.NONE;
+    }
     int replicas = state.plan().replicas();
     int needed = stage == Stage.RUNNING ? Math.min(2, replicas) : replicas;
     Predicate<Config> lacksACopy = config -> lacksACopyOn(view.node(), config, needed);

@@ -14,6 +14,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,6 +50,31 @@ public final class Pusher implements Planner.Replies {
   private final Set<Integer> queue = new LinkedHashSet<>();
   private boolean drainDue;
   private boolean spreadingLayout;
+  private @Nullable Change lastChange;
+
+  /** The nodes that a change concerns, which are the same for a copyset's run of partitions. */
+  private static final class Change {
+    final int[] nodes;
+    private final Config to;
+    private final Config from;
+
+    Change(Config to, Config from) {
+      this.to = to;
+      this.from = from;
+      int[] named = to.nodeIds();
+      for (int node : from.nodeIds()) {
+        if (!to.names(node)) {
+          named = Arrays.copyOf(named, named.length + 1);
+          named[named.length - 1] = node;
+        }
+      }
+      nodes = named;
+    }
+
+    boolean isLike(Config config, Config before) {
+      return config.hasNodesOf(to) && before.hasNodesOf(from);
+    }
+  }
 
   private static final class Outbox {
     long sentVersion;
@@ -185,14 +211,14 @@ public final class Pusher implements Planner.Replies {
     if (before == null) {
       return;
     }
+    if (lastChange == null || !lastChange.isLike(config, before)) {
+      lastChange = new Change(config, before);
+    }
     // The primary goes first, since writes wait for it.
     if (config.primary().node() != NodeIds.NONE) {
       noteChange(config.primary().node(), config.partition());
     }
-    for (int node : config.nodeIds()) {
-      noteChange(node, config.partition());
-    }
-    for (int node : before.nodeIds()) {
+    for (int node : lastChange.nodes) {
       noteChange(node, config.partition());
     }
   }

@@ -309,6 +309,7 @@ public final class ClusterState {
     int[] named = config.nodeIds();
     int[] namedBefore = before == null ? new int[0] : before.nodeIds();
     for (int node : namedBefore) {
+      entry(node).lesserRoles -= Objects.requireNonNull(before).isComplete(node) ? 0 : 1;
       if (!contains(named, node)) {
         entry(node).remove(partition);
         entry(node).lastChange = version;
@@ -319,6 +320,7 @@ public final class ClusterState {
     }
     for (int node : named) {
       NodeEntry entry = entry(node);
+      entry.lesserRoles += config.isComplete(node) ? 0 : 1;
       if (!contains(namedBefore, node)) {
         entry.add(partition);
       }

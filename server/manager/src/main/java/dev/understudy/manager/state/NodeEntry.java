@@ -10,6 +10,7 @@ public final class NodeEntry {
   long lastAppointment;
 
   int primaries;
+  int lesserRoles;
   private int[] partitions = {};
   private int count;
 
@@ -38,6 +39,11 @@ public final class NodeEntry {
 
   public int primaries() {
     return primaries;
+  }
+
+  /** Whether it is a member with the whole state wherever it is named. */
+  public boolean isCompleteEverywhere() {
+    return lesserRoles == 0;
   }
 
   public int partitionCount() {
