@@ -39,6 +39,21 @@ public final class Warmer {
     untilRelisting -= count;
   }
 
+  /** The same for a step that needs only the first so many parts of each. */
+  public void warmFirst(Warmable[] wholes, int count, int parts) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += wholes[i].parts.length;
+    }
+    for (int i = 0; i < count; i++) {
+      Object[] all = wholes[i].parts;
+      for (int part = 0; part < Math.min(parts, all.length); part++) {
+        sum += read(all[part]);
+      }
+    }
+    warmth += sum;
+  }
+
   /** Warms those objects themselves. */
   public void touch(List<?> objects) {
     long sum = 0;

@@ -84,6 +84,9 @@ public final class Links {
     /** A hint that messages about these partitions come next. */
     default void expect(int[] partitions, int count) {}
 
+    /** The same for acks, which need less. */
+    default void expectAcks(int[] partitions, int count) {}
+
     void onMessage(Link link, PeerMessage.ToReplica message);
   }
 

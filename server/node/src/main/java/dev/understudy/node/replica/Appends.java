@@ -6,7 +6,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 
 /**
- * Logs, at the end of a turn, the writes that have run in it, some dozens of partitions at a time.
+ * Commits, at the end of a turn, the writes that all have acknowledged in it, and logs those that
+ * have run in it. It takes some dozens of partitions at a time.
  */
 final class Appends {
   private static final int TOGETHER = 32;
@@ -15,29 +16,42 @@ final class Appends {
   final Slots<List<Entry>> ran = new Slots<>();
 
   private final Replicas node;
-  private final ArrayDeque<Primary> due = new ArrayDeque<>(0);
-  private final Runnable logAll = this::logAll;
+  private final ArrayDeque<Primary> toCommit = new ArrayDeque<>(0);
+  private final ArrayDeque<Primary> toLog = new ArrayDeque<>(0);
+  private final Runnable endTurn = this::endTurn;
+  private boolean isDue;
 
   Appends(Replicas node) {
     this.node = node;
   }
 
   void add(Primary primary) {
-    if (due.isEmpty()) {
-      node.parts.env().atEndOfTurn(logAll);
-    }
-    due.add(primary);
+    toLog.add(primary);
+    becomeDue();
   }
 
-  private void logAll() {
-    while (!due.isEmpty()) {
-      Primary[] primaries = new Primary[Math.min(TOGETHER, due.size())];
-      Replica[] replicas = new Replica[primaries.length];
-      for (int i = 0; i < primaries.length; i++) {
-        primaries[i] = due.remove();
-        replicas[i] = primaries[i].replica;
+  void addCommit(Primary primary) {
+    toCommit.add(primary);
+    becomeDue();
+  }
+
+  private void becomeDue() {
+    if (!isDue) {
+      isDue = true;
+      node.parts.env().atEndOfTurn(endTurn);
+    }
+  }
+
+  /** Commits come first, so that the new entries' frames tell of them. */
+  private void endTurn() {
+    isDue = false;
+    while (!toCommit.isEmpty()) {
+      for (Primary primary : takeWarmed(toCommit)) {
+        primary.onCommitDue();
       }
-      node.warm(replicas, replicas.length);
+    }
+    while (!toLog.isEmpty()) {
+      Primary[] primaries = takeWarmed(toLog);
       for (Primary primary : primaries) {
         primary.writes.logRan();
       }
@@ -45,5 +59,16 @@ final class Appends {
         primary.followers.forEach(Follower::fillFrame);
       }
     }
+  }
+
+  private Primary[] takeWarmed(ArrayDeque<Primary> due) {
+    Primary[] primaries = new Primary[Math.min(TOGETHER, due.size())];
+    Replica[] replicas = new Replica[primaries.length];
+    for (int i = 0; i < primaries.length; i++) {
+      primaries[i] = due.remove();
+      replicas[i] = primaries[i].replica;
+    }
+    node.warm(replicas, replicas.length);
+    return primaries;
   }
 }

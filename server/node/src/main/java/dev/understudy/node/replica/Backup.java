@@ -29,6 +29,12 @@ final class Backup implements Role {
   /** Whether the configuration is on the disk, which every ack waits for (rule 3). */
   private boolean stored;
 
+  /**
+   * Whether it was a whole member when its last entries came, so that their sync need not fetch the
+   * state into the processor's cache again. Damage ends the attachment, and a stop is told at once.
+   */
+  private boolean isRoutine;
+
   private boolean fetching;
   private long wholeAtIndex;
   private long ackedIndex = -1;
@@ -75,6 +81,7 @@ final class Backup implements Role {
     }
     log.append(entries);
     replica.commit(Math.min(prepare.commitIndex(), entries.lastIndex()));
+    acknowledge();
   }
 
   private void onAlign(Align align) {
@@ -136,6 +143,10 @@ final class Backup implements Role {
 
   @Override
   public void onDurable() {
+    if (isRoutine) {
+      send(log.durableIndex(), Fitness.WHOLE);
+      return;
+    }
     stored = stored || log.isNoteDurable();
     // Where the answer only says what to send, the configuration shares a sync with those entries.
     if (stage == Stage.STORING && (stored || !forEvidence)) {
@@ -156,6 +167,7 @@ final class Backup implements Role {
 
   /** Tells the primary what is durable, if that has changed. */
   void acknowledge() {
+    isRoutine = false;
     long durableIndex = log.durableIndex();
     if (stage != Stage.ALIGNED || !stored || durableIndex < 0 || replica.state.isErasing()) {
       return;
@@ -164,6 +176,11 @@ final class Backup implements Role {
       log.setDamaged(false);
     }
     Fitness fitness = fitness();
+    isRoutine = fitness == Fitness.WHOLE && replica.isComplete();
+    send(durableIndex, fitness);
+  }
+
+  private void send(long durableIndex, Fitness fitness) {
     if (durableIndex > ackedIndex || fitness != ackedFitness) {
       ackedIndex = durableIndex;
       // The collector rescans an old object after any store of a reference, even the same one.

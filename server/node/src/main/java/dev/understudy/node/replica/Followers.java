@@ -31,8 +31,9 @@ final class Followers implements Iterable<Follower> {
 
   void listParts(List<Object> found) {
     Collections.addAll(found, this, all);
+    Collections.addAll(found, all);
     for (Follower follower : all) {
-      Collections.addAll(found, follower, follower.member);
+      found.add(follower.member);
     }
   }
 

@@ -21,6 +21,11 @@ final class PeerRouter implements Links.Listener {
   }
 
   @Override
+  public void expectAcks(int[] partitions, int count) {
+    node.expectAcks(partitions, count);
+  }
+
+  @Override
   public void onMessage(Link link, PeerMessage.ToReplica message) {
     if (message instanceof PeerMessage.Open open) {
       onOpen(link, open);

@@ -72,6 +72,12 @@ final class Primary implements Role {
   private boolean hasItsMembers;
   private boolean nothingToPropose;
 
+  /** Whether the last {@link #advance} left nothing to do until every follower acks more. */
+  private boolean awaitsOnlyAcks;
+
+  /** Whether it will advance at the end of this turn. */
+  private boolean isCommitDue;
+
   /** Whether the timeline has yet to hear of a commit since a new term or a member's failure. */
   private boolean owesFirstCommit;
 
@@ -124,7 +130,6 @@ final class Primary implements Role {
     Collections.addAll(found, share, impasse, grace, readRight, proposer);
     writes.listParts(found);
     reads.listParts(found);
-    followers.listParts(found);
   }
 
   /** Whether the log is complete and new writes are logged. */
@@ -318,7 +323,15 @@ final class Primary implements Role {
       return;
     }
     if (message instanceof PeerMessage.Ack ack) {
+      boolean isRoutine = awaitsOnlyAcks && ack.fitness() == follower.fitness();
       follower.onAck(ack);
+      if (isRoutine) {
+        if (followers.ackedByAll() > replica.commitIndex() && !isCommitDue) {
+          isCommitDue = true;
+          replica.node.appends.addCommit(this);
+        }
+        return;
+      }
     } else if (message instanceof PeerMessage.Opened opened) {
       follower.onOpened(opened);
       if (follower.role == Follower.Role.MEMBER && opened.standing() != Standing.LOST) {
@@ -367,6 +380,12 @@ final class Primary implements Role {
       // Otherwise the managers could appoint a successor that still counts on this log.
       proposer.insist(Kind.YIELD, parting);
     }
+    awaitsOnlyAcks = isSettled() && followers.ackedByAll() <= replica.commitIndex();
+  }
+
+  void onCommitDue() {
+    isCommitDue = false;
+    advance();
   }
 
   /** Whether only vouchers are left to see to, while other partitions have yet to change. */
@@ -525,7 +544,9 @@ final class Primary implements Role {
 
   @Override
   public void onDurable() {
-    advance();
+    if (!awaitsOnlyAcks) {
+      advance();
+    }
   }
 
   void resign() {

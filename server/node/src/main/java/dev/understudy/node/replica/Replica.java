@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one partition, and whichever role the configuration gives it. */
 final class Replica extends Warmable {
+  /** How many of the first parts an ack needs: the primary and a usual set of followers. */
+  static final int PARTS_FOR_AN_ACK = 5;
+
   final Replicas node;
   final int partition;
   final PartitionLog log;
@@ -78,7 +81,11 @@ final class Replica extends Warmable {
 
   @Override
   protected void listParts(List<Object> found) {
-    Collections.addAll(found, config, applier, role);
+    found.add(role);
+    if (role instanceof Primary primary) {
+      primary.followers.listParts(found);
+    }
+    Collections.addAll(found, config, applier);
     log.listParts(found);
     state.listParts(found);
     if (role instanceof Primary primary) {
@@ -90,6 +97,11 @@ final class Replica extends Warmable {
   long warmEnds() {
     long sum = log.warm() + state.appliedIndex() + config.successor() + (config.alone() ? 1 : 0);
     return sum + (role instanceof Primary primary ? primary.followers.warmEnds() : 0);
+  }
+
+  /** The same for all that a sync usually needs. */
+  int warmRole() {
+    return role instanceof Primary ? partition : 0;
   }
 
   Config config() {

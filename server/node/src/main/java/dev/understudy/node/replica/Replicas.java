@@ -247,14 +247,42 @@ public final class Replicas {
   /** A hint that events about these partitions come next. */
   public void expect(int[] partitions, int count) {
     Replica[] replicas = new Replica[count];
+    warm(replicas, guess(partitions, replicas));
+  }
+
+  /** The same for acks. */
+  void expectAcks(int[] partitions, int count) {
+    Replica[] replicas = new Replica[count];
+    int found = guess(partitions, replicas);
+    warmer.warmFirst(replicas, found, Replica.PARTS_FOR_AN_ACK);
+    long sum = 0;
+    for (int i = 0; i < found; i++) {
+      Primary primary = replicas[i].primary();
+      sum += primary == null ? 0 : primary.followers.ackedByAll();
+    }
+    warmer.keep(sum);
+  }
+
+  /** The same for syncs. */
+  public void expectDurable(int[] partitions) {
+    Replica[] replicas = new Replica[partitions.length];
+    long sum = 0;
+    for (int i = guess(partitions, replicas) - 1; i >= 0; i--) {
+      sum += replicas[i].warmRole();
+    }
+    warmer.keep(sum);
+  }
+
+  /** Looks up as many partitions as the array is long, and returns how many it has put there. */
+  private int guess(int[] partitions, Replica[] replicas) {
     int found = 0;
-    for (int i = 0; i < count; i++) {
+    for (int i = 0; i < replicas.length; i++) {
       Replica replica = assignments.byPartition.guess(partitions[i]);
       if (replica != null && (i == 0 || partitions[i] != partitions[i - 1])) {
         replicas[found++] = replica;
       }
     }
-    warm(replicas, found);
+    return found;
   }
 
   void warm(Replica[] replicas, int count) {
