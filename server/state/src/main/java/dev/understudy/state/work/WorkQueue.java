@@ -34,6 +34,10 @@ public final class WorkQueue {
 
   private static final int FINISHED_TOGETHER = 32;
   private static final long FULL_BYTES = 16 << 20;
+
+  /** About one slice. Entries that wait for more have left the processor's cache by then. */
+  private static final long RIPE_BYTES = 64 << 10;
+
   private static final long GATHERING_NANOS = 20_000_000;
   private static final long LONGEST_PRETENDED_NANOS = 3_000_000;
 
@@ -156,7 +160,7 @@ public final class WorkQueue {
     gathering.add(Objects.requireNonNull(task.track()), task);
     bytes += task.weightBytes();
     unripeBytes += task.weightBytes();
-    if (unripeBytes > fullBytes / 32) {
+    if (unripeBytes > Math.min(RIPE_BYTES, fullBytes / 32)) {
       ripenAll();
     } else if (!gatheringEnds) {
       gatheringEnds = true;
