@@ -278,15 +278,14 @@ final class Runner {
     if (pending.isEmpty() || pending.index(0) != index) {
       throw new IllegalStateException("entry " + index + " is not the oldest that is pending");
     }
-    Entry oldest = pending.entry(0);
+    if (instance != null) {
+      instance.rows.onOldestApplied();
+    }
     int bytes = pending.bytes(0);
     pending.removeOldest();
     stepIsPending = stepIsPending && !pending.isEmpty();
     close(bytes);
     countUncommitted(-bytes);
-    if (instance != null) {
-      instance.rows.onApplied(oldest);
-    }
   }
 
   void end() {

@@ -44,7 +44,7 @@ final class Uncommitted {
   private long runningGroups;
   private boolean runningIsLayered;
 
-  /** It must be told of each change to the pending writes, after that is made. */
+  /** It must be told of each change to the pending writes. */
   Uncommitted(Groups applied, Pending pending, long tableSeed, Supplier<Changes> running) {
     this.running = running;
     this.applied = applied;
@@ -118,12 +118,13 @@ final class Uncommitted {
     }
   }
 
-  /** The oldest write has been applied. */
-  void onApplied(Entry oldest) {
+  /** The oldest write has been applied, and is about to leave those that are pending. */
+  void onOldestApplied() {
     if (layered == 0) {
-      unlayeredGroups = pending.isEmpty() ? 0 : unlayeredGroups;
+      unlayeredGroups = pending.size() == 1 ? 0 : unlayeredGroups;
       return;
     }
+    Entry oldest = pending.entry(0);
     layered--;
     layeredBytes -= oldest.weightBytes();
     appliedBytes += oldest.weightBytes();

@@ -78,10 +78,9 @@ class UncommittedRowsTest {
 
   private void applyOldest(int count) {
     for (int done = 0; done < count; done++) {
-      Entry oldest = pending.entry(0);
+      Changes.apply(pending.entry(0), applied);
+      rows.onOldestApplied();
       pending.removeOldest();
-      Changes.apply(oldest, applied);
-      rows.onApplied(oldest);
     }
   }
 }
