@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import java.util.function.Consumer;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
@@ -12,11 +13,31 @@ final class Results {
   private static final int THREW = 1;
   private static final int MAX_DETAIL_CHARS = 4096;
 
+  private static final int KEPT_BUFFER_BYTES = 64 << 10;
+
+  /** A new buffer for each result was a twelfth of a node's garbage. */
+  private static final ThreadLocal<Encoder> BUFFERS = ThreadLocal.withInitial(Results::newBuffer);
+
   private Results() {}
 
-  /** Starts a result, which the returned value should follow. */
-  static Encoder returned(int roomBytes) {
-    return new Encoder(roomBytes, Write.MAX_COMMAND_BYTES).putByte(RETURNED);
+  /** The result of a method that has returned what the writer puts. */
+  static byte[] returned(Consumer<Encoder> writer) {
+    Encoder kept = BUFFERS.get();
+    // A record's accessor may itself call a service, as in a test kit.
+    Encoder out = kept.length() == 0 ? kept : newBuffer();
+    try {
+      writer.accept(out.putByte(RETURNED));
+      return out.length() > Write.MAX_COMMAND_BYTES ? Dropped.OVERLONG : out.toBytes();
+    } finally {
+      out.clear();
+      if (out.array().length > KEPT_BUFFER_BYTES) {
+        BUFFERS.remove();
+      }
+    }
+  }
+
+  private static Encoder newBuffer() {
+    return new Encoder(256, Write.MAX_COMMAND_BYTES);
   }
 
   static byte[] threw(Throwable thrown) {

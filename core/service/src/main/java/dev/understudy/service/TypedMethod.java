@@ -18,20 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One method of a service's interface, with the encoding of its Java arguments and result. */
 public final class TypedMethod {
-  private static final int MOST_RESULT_ROOM_BYTES = 16 << 10;
-
   private final Method method;
   private final Signature signature;
   private final JavaType[] parameters;
   private final JavaType result;
   private final Invoker invoker;
   private final Heading heading;
-
-  /**
-   * Follows the results' size, so that a list is not copied each time that it doubles. A race does
-   * no harm.
-   */
-  private int resultRoomBytes = 16;
 
   /** Throws {@link IllegalArgumentException}, saying how to mend the declaration. */
   TypedMethod(Method method, List<String> parameterNames) {
@@ -214,19 +206,12 @@ public final class TypedMethod {
   }
 
   private byte[] encodeResult(@Nullable Object value) {
-    Encoder out = Results.returned(resultRoomBytes);
     try {
-      result.writer().write(value, out);
+      return Results.returned(out -> result.writer().write(value, out));
     } catch (BufferOverflowException overlong) {
       return Dropped.OVERLONG;
     } catch (IllegalArgumentException bad) {
       throw Misuse.inResult(bad);
     }
-    if (out.length() > resultRoomBytes || out.length() < resultRoomBytes / 8) {
-      resultRoomBytes = Math.min(MOST_RESULT_ROOM_BYTES, out.length() / 4 * 5 + 16);
-    }
-    return out.length() > dev.understudy.protocol.Write.MAX_COMMAND_BYTES
-        ? Dropped.OVERLONG
-        : out.toBytes();
   }
 }
