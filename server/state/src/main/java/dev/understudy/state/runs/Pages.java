@@ -13,7 +13,6 @@ final class Pages {
   /** Anything longer gets an array of its own, so that no page is left half empty. */
   private static final int LONGEST_SHARED = PagePool.PAGE_BYTES / 3;
 
-  private static final int FIRST_BYTES = PagePool.PAGE_BYTES >> 3;
 
   private static final byte[][] NO_PAGES = {};
 
@@ -38,8 +37,8 @@ final class Pages {
         return add(new byte[size]);
       }
       // Most of a large node's memtables are tiny.
-      int wanted = Math.max(size, FIRST_BYTES << Math.min(count, 3));
-      byte[] page = wanted < PagePool.PAGE_BYTES ? new byte[wanted] : pool.take();
+      int halvings = Math.max(0, PagePool.HALVINGS - count);
+      byte[] page = size > PagePool.PAGE_BYTES >> halvings ? new byte[size] : pool.take(halvings);
       next = add(page);
       room = page.length;
     }
