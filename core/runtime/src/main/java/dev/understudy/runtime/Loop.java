@@ -166,7 +166,10 @@ final class Loop {
   void guard(Runnable task) {
     try {
       if (!stopped) {
+        long t0 = System.nanoTime();
+        long c0 = dev.understudy.env.Stalls.cpu();
         task.run();
+        dev.understudy.env.Stalls.note(t0, c0, task);
       }
     } catch (Throwable escaped) {
       fail(escaped);

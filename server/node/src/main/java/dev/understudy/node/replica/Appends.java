@@ -56,7 +56,7 @@ final class Appends {
         primary.writes.logRan();
       }
       for (Primary primary : primaries) {
-        primary.followers.forEach(Follower::fillFrame);
+        if (!dev.understudy.env.Stalls.on(1)) primary.followers.forEach(Follower::fillFrame);
       }
     }
   }

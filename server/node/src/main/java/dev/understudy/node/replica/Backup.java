@@ -143,7 +143,7 @@ final class Backup implements Role {
 
   @Override
   public void onDurable() {
-    if (isRoutine) {
+    if (isRoutine && !dev.understudy.env.Stalls.on(4)) {
       send(log.durableIndex(), Fitness.WHOLE);
       return;
     }

@@ -323,7 +323,7 @@ final class Primary implements Role {
       return;
     }
     if (message instanceof PeerMessage.Ack ack) {
-      boolean isRoutine = awaitsOnlyAcks && ack.fitness() == follower.fitness();
+      boolean isRoutine = !dev.understudy.env.Stalls.on(4) && awaitsOnlyAcks && ack.fitness() == follower.fitness();
       follower.onAck(ack);
       if (isRoutine) {
         if (followers.ackedByAll() > replica.commitIndex() && !isCommitDue) {
@@ -544,7 +544,7 @@ final class Primary implements Role {
 
   @Override
   public void onDurable() {
-    if (!awaitsOnlyAcks) {
+    if (!awaitsOnlyAcks || dev.understudy.env.Stalls.on(4)) {
       advance();
     }
   }

@@ -388,7 +388,7 @@ final class Writes {
     private final boolean isRestoreStep;
     private int method;
     private int expectedBytes;
-    private boolean spare;
+    private boolean spare; long ranNanos;
     private @Nullable Write write;
     private @Nullable Id id;
     private @Nullable List<Taken> retries;
@@ -454,7 +454,7 @@ final class Writes {
 
     private void settle(Entry own, long answerIndex) {
       Effect effect = Objects.requireNonNull(own.effect());
-      status = effect.status();
+      status = effect.status(); ranNanos = replica.node.parts.clock().turnNanos();
       result = effect.result();
       index = answerIndex;
     }
@@ -466,7 +466,7 @@ final class Writes {
       if (outcome == Status.OK) {
         replica.node.largeResults.sizes.onResult(method, body.length);
       }
-      replica.node.writes++;
+      replica.node.writes++; dev.understudy.env.Stalls.COUNT[dev.understudy.env.Stalls.phase]++; dev.understudy.env.Stalls.slow("node", replica.node.parts.clock().turnNanos() - takenNanos, ranNanos - takenNanos, replica.partition);
       caller.answer(tag, outcome, body);
       if (retries != null) {
         retries.forEach(retry -> retry.accept(outcome, body));

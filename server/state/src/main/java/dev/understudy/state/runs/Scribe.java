@@ -43,7 +43,7 @@ final class Scribe {
 
   private final class Job {
     private final RunOutput output = new RunOutput(env, catalog, buffer);
-    private final int stepBytes = env.rarely("the store writes in tiny steps") ? 512 : STEP_BYTES;
+    private final int stepBytes = env.rarely("the store writes in tiny steps") ? 512 : dev.understudy.env.Stalls.on(8) ? STEP_BYTES / 4 : STEP_BYTES;
     private final List<Rewrite> rewrites;
     private final Completion done;
     private int ended;
@@ -78,7 +78,7 @@ final class Scribe {
         busy = false;
         done.onComplete(failure);
         output.close();
-      } else if (mayRest.getAsBoolean()) {
+      } else if (dev.understudy.env.Stalls.on(8)) { env.schedule((env.nanos() - startNanos) * (mayRest.getAsBoolean() ? 3 : 2), this::step); } else if (mayRest.getAsBoolean()) {
         env.schedule(env.nanos() - startNanos, this::step);
       } else {
         step();

@@ -160,7 +160,7 @@ public final class WorkQueue {
     gathering.add(Objects.requireNonNull(task.track()), task);
     bytes += task.weightBytes();
     unripeBytes += task.weightBytes();
-    if (unripeBytes > Math.min(RIPE_BYTES, fullBytes / 32)) {
+    if (unripeBytes > Math.min(dev.understudy.env.Stalls.on(2) ? 1 << 30 : dev.understudy.env.Stalls.on(16) ? 12000 : RIPE_BYTES, fullBytes / 32)) {
       ripenAll();
     } else if (!gatheringEnds) {
       gatheringEnds = true;

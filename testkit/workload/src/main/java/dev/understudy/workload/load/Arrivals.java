@@ -6,6 +6,7 @@ import java.util.random.RandomGenerator;
 
 /** The intended times of an open loop: a Poisson process, whatever the answers do. */
 final class Arrivals {
+  static final double[] STEPS = java.util.Arrays.stream(System.getProperty("steps", "0").split(",")).mapToDouble(Double::parseDouble).toArray();
   static final long NO_MORE = Long.MAX_VALUE;
   private static final long DENSE_GAP_NANOS = 50_000;
   private static final long BATCH_NANOS = 500_000;
@@ -46,7 +47,8 @@ final class Arrivals {
   }
 
   void advance() {
-    elapsedNanos -= meanGapNanos * StrictMath.log(1 - random.nextDouble());
+    double f = 1; for (int i = 0; i + 1 < STEPS.length; i += 2) { f = elapsedNanos >= STEPS[i] * 1e9 ? STEPS[i + 1] : f; }
+ elapsedNanos -= meanGapNanos / f * StrictMath.log(1 - random.nextDouble());
     next = elapsedNanos < until - from ? from + (long) elapsedNanos : NO_MORE;
   }
 }

@@ -27,7 +27,7 @@ public final class Measurements {
     if (write) {
       seconds.onWait((int) (dueNanos / SECOND), Math.max(0, nanos / 1000));
       moments.onEnded(dueNanos + nanos, nanos);
-      ackedWrites += answered ? 1 : 0;
+      dev.understudy.env.Stalls.slow("load", nanos, 0, 0); ackedWrites += answered ? 1 : 0;
       writesOverSecond += nanos > SECOND ? 1 : 0;
       longestWriteNanos = Math.max(longestWriteNanos, nanos);
     }
