@@ -120,7 +120,10 @@ final class Watchdog {
     watchWorker();
     double heapShare = env.heapShare();
     aside.forEach(call -> watch(call, heapShare));
-    heap.onSample(heapShare);
+    // What one call hoards is freed when that call is dropped, and needs no operator.
+    if (aside.stream().noneMatch(each -> each.stage != Stage.STRAY && hoards(each, heapShare))) {
+      heap.onSample(heapShare);
+    }
     if (!aside.isEmpty() || queue.hasCalls()) {
       start();
     }
@@ -178,6 +181,11 @@ final class Watchdog {
     }
   }
 
+  private static boolean hoards(Aside each, double heapShare) {
+    Invocation call = each.running.call();
+    return call.isLimited() && each.hasFilled(heapShare) && call.mayBeBlamedForHeap();
+  }
+
   private @Nullable String reasonToRevoke(Aside each, double heapShare) {
     Invocation call = each.running.call();
     if (!call.isLimited()) {
@@ -186,7 +194,7 @@ final class Watchdog {
       return "ran for over " + limitNanos / 1_000_000 * call.patience() + " ms";
     } else if (each.allocatedBytes() > call.memoryBytes()) {
       return "allocated over " + (call.memoryBytes() >> 20) + " MiB (see call_memory)";
-    } else if (each.hasFilled(heapShare) && call.mayBeBlamedForHeap()) {
+    } else if (hoards(each, heapShare)) {
       return "was filling the heap";
     }
     return call.isAbandoned() || call.failure != null ? "outlasted its primary" : null;
