@@ -14,7 +14,6 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
-import dev.understudy.protocol.operations.Span;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -35,12 +34,6 @@ final class Primary implements Role {
     RESIGNED
   }
 
-  /** A write that an earlier term turned away unlogged is back by then, if anyone still waits. */
-  private static final long RESEND_NANOS = 3_000_000_000L;
-
-  /** P4 has room for a successor that does not know of a shorter wait. */
-  private static final long LONG_WAIT_NANOS = 1_000_000_000L;
-
   /** So long a write waits for a stand-in's backlog, since the other way takes a full copy. */
   private static final long BACKLOG_NANOS = 6_000_000_000L;
 
@@ -49,6 +42,7 @@ final class Primary implements Role {
   final Admission.Allowance allowance;
   final Followers followers;
   final Writes writes;
+  final CommitWait commitWait;
   final Impasse impasse;
   final Grace grace;
   final ReadRight readRight;
@@ -78,13 +72,6 @@ final class Primary implements Role {
   /** Whether it will advance at the end of this turn. */
   private boolean isCommitDue;
 
-  /** Whether the timeline has yet to hear of a commit since a new term or a member's failure. */
-  private boolean owesFirstCommit;
-
-  /** Since when a caller has waited for a commit and none has come, or 0. */
-  private long askedNanos;
-
-  private long openedNanos;
   private long firstIndex = Long.MAX_VALUE;
 
   /** Entries beyond it wait for their turn among the {@link Arrears}. */
@@ -113,6 +100,7 @@ final class Primary implements Role {
     allowance = replica.node.admission.new Allowance();
     followers = new Followers(this);
     writes = new Writes(this);
+    commitWait = new CommitWait(this);
     impasse = new Impasse(this);
     reads = new Reads(this);
     proposer = new Proposer(this);
@@ -126,11 +114,11 @@ final class Primary implements Role {
       grace.endWith(replica.settledPrimaryOf(previousTerm), replica.node.links);
     }
     replica.announce(Activity.FENCING);
-    noteApplied();
+    commitWait.onReconfigured();
   }
 
   void listParts(List<Object> found) {
-    Collections.addAll(found, allowance, impasse, grace, readRight, proposer);
+    Collections.addAll(found, allowance, commitWait, impasse, grace, readRight, proposer);
     writes.listParts(found);
     reads.listParts(found);
   }
@@ -191,56 +179,6 @@ final class Primary implements Role {
     return isServing() ? firstIndex : replica.commitIndex();
   }
 
-  /** For how long some caller has waited for a write to commit. */
-  long writeWaitNanos() {
-    long sinceNanos = replica.writeWaitsSinceNanos == 0 ? askedNanos : replica.writeWaitsSinceNanos;
-    return askedNanos != 0 && isCommitAwaited() ? parts.env().nanos() - sinceNanos : 0;
-  }
-
-  /**
-   * Counts the wait from an earlier term on, if a write came again at once. Any term between them
-   * that has committed is in this log.
-   */
-  void inheritWait(long endedTerm, long nanos) {
-    if (phase == Phase.LEADING
-        && endedTerm >= Math.max(replica.log.termAt(firstIndex - 1), replica.config().forcedAt())
-        && askedNanos != 0
-        && askedNanos - openedNanos < RESEND_NANOS
-        && nanos > writeWaitNanos()) {
-      replica.writeWaitsSinceNanos = parts.env().nanos() - nanos;
-    }
-  }
-
-  /**
-   * A read waits for one only behind an earlier term's write or a recovery, or behind a system
-   * write.
-   */
-  private boolean isCommitAwaited() {
-    if (!writes.isEmpty()) {
-      return true;
-    } else if (!isServing()) {
-      return isLeading() && !isHistorySettled();
-    }
-    return writes.isReadBehindSystemWrite();
-  }
-
-  void noteCaller() {
-    if (askedNanos == 0 && isCommitAwaited()) {
-      askedNanos = parts.clock().turnNanos();
-    }
-  }
-
-  private void endWaitIfOver() {
-    if ((askedNanos != 0 || replica.writeWaitsSinceNanos != 0)
-        && isLeading()
-        && !isCommitAwaited()) {
-      askedNanos = 0;
-      if (parts.clock().turnNanos() - openedNanos >= RESEND_NANOS) {
-        replica.writeWaitsSinceNanos = 0;
-      }
-    }
-  }
-
   /** The life that is proposed would become sure, though this one had acknowledged in its place. */
   boolean proposesAnotherThan(Member life) {
     Member proposed = proposer.proposedOn(life.node());
@@ -255,7 +193,7 @@ final class Primary implements Role {
     if (impasse.turnsAway(caller, request)) {
       return;
     }
-    endWaitIfOver();
+    commitWait.endIfOver();
     if (request instanceof CallMessage.WriteRequest write) {
       writes.take(caller, write);
       replica.node.watch(this);
@@ -265,7 +203,7 @@ final class Primary implements Role {
         replica.node.watch(this);
       }
     }
-    noteCaller();
+    commitWait.noteCaller();
   }
 
   /** Logs entries here and sends them to the followers, without waiting for earlier ones. */
@@ -307,14 +245,9 @@ final class Primary implements Role {
     // A member joins only after the configuration that names it as a learner has been synced.
     isDropUnsynced |= staying < members.size() && staying == config.members().size();
     if (failed && replica.commitIndex() < replica.log.lastIndex()) {
-      noteApplied();
+      commitWait.onReconfigured();
       replica.node.arrears.addCommits(this);
     }
-  }
-
-  private void noteApplied() {
-    parts.noteStep(Span.Step.APPLIED);
-    owesFirstCommit = true;
   }
 
   void onMessage(Link link, PeerMessage.ToPrimary message) {
@@ -418,7 +351,7 @@ final class Primary implements Role {
     followers.releaseFormers();
     takeover = null;
     phase = Phase.LEADING;
-    openedNanos = parts.clock().turnNanos();
+    commitWait.onTermOpened();
     replica.announce(Activity.LEADING);
     followers.forEach(Follower::presumeSameLog);
     firstIndex = replica.log.lastIndex() + 1;
@@ -434,7 +367,7 @@ final class Primary implements Role {
     followers.forEach(Follower::align);
     writes.onLeading();
     if (!reads.isEmpty()) {
-      noteCaller();
+      commitWait.noteCaller();
     }
   }
 
@@ -466,30 +399,11 @@ final class Primary implements Role {
       replica.announce(Activity.SERVING);
     }
     parts.observer().onCommitted(replica.config(), index, term);
-    noteCommit();
-    replica.writeWaitsSinceNanos = 0;
-    askedNanos =
-        index < replica.log.lastIndex() || writes.anyAfter(index) ? parts.clock().turnNanos() : 0;
+    commitWait.onCommit(index);
     replica.commit(index);
     followers.onCommitted();
 
     needsTick &= !writes.isEmpty() || replica.state.stop() != null || waitsForSomething();
-  }
-
-  private void noteCommit() {
-    if (owesFirstCommit) {
-      owesFirstCommit = false;
-      parts.noteStep(Span.Step.FIRST_COMMIT);
-    }
-    long oldestNanos = writes.oldestNanos();
-    if (oldestNanos != 0) {
-      long waitedNanos = parts.clock().turnNanos() - oldestNanos;
-      parts.state().observeWriteLatency(waitedNanos);
-      parts.managers().noteCommit(waitedNanos);
-      if (waitedNanos >= Span.LATE_MILLIS * 1_000_000L) {
-        parts.noteStep(Span.Step.LATE_COMMIT);
-      }
-    }
   }
 
   /** A deposed primary that is still in touch spares its successor the wait. */
@@ -523,12 +437,12 @@ final class Primary implements Role {
     advance();
     if (isLeading()) {
       proposer.considerDrops();
-      if (writeWaitNanos() >= BACKLOG_NANOS) {
+      if (commitWait.nanos() >= BACKLOG_NANOS) {
         followers.hurryAStandIn();
       }
     }
     reads.expire(nowNanos);
-    endWaitIfOver();
+    commitWait.endIfOver();
     if (replica.state.appliedIndex() < replica.commitIndex()) {
       replica.node.probeDisk(nowNanos);
     }
@@ -551,12 +465,7 @@ final class Primary implements Role {
   }
 
   void resign() {
-    if (replica.writeWaitsSinceNanos == 0 && !writes.isEmpty()) {
-      replica.writeWaitsSinceNanos = askedNanos;
-    }
-    if (!writes.isEmpty() && writeWaitNanos() >= LONG_WAIT_NANOS) {
-      parts.managers().reportWait(replica.partition, term, writeWaitNanos());
-    }
+    commitWait.onResigning();
     phase = Phase.RESIGNED;
     // The successor hears first, so that it is ready for the clients that are sent to it.
     replica.onResigned(grace.isOver() ? term : 0);

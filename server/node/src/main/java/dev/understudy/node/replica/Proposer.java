@@ -182,7 +182,7 @@ final class Proposer {
     boolean alone =
         config.solo() == Config.Solo.TAKEN
             || (config.solo() == Config.Solo.OFFERED
-                && primary.writeWaitNanos() >= ALONE_AFTER_NANOS);
+                && primary.commitWait.nanos() >= ALONE_AFTER_NANOS);
     return alone ? chosen : null;
   }
 

@@ -161,7 +161,7 @@ final class ReadTurns {
             .map(Reader::replica)
             .filter(replica -> replica.log.endPlace() < restsUntilPlace)
             .map(Replica::primary)
-            .anyMatch(primary -> primary != null && primary.writeWaitNanos() > BEHIND_NANOS);
+            .anyMatch(primary -> primary != null && primary.commitWait.nanos() > BEHIND_NANOS);
   }
 
   private void onGathered() {

@@ -179,7 +179,7 @@ public final class Replicas {
     Replica replica = assignments.replica(partition);
     Primary primary = replica == null ? null : replica.primary();
     if (primary != null) {
-      primary.inheritWait(term, nanos);
+      primary.commitWait.inherit(term, nanos);
     }
   }
 

@@ -201,7 +201,7 @@ final class Writes {
     upgradeIfDue();
     lastReadIndex = lastNumberedIndex;
     if (isReadBehindSystemWrite()) {
-      primary.noteCaller();
+      primary.commitWait.noteCaller();
     }
   }
 
@@ -276,7 +276,7 @@ final class Writes {
   private void onSystemOutcome(Entry own, long index) {
     if (Objects.requireNonNull(own.effect()).kind() == Effect.Kind.RAN) {
       lastSystemIndex = index;
-      primary.noteCaller();
+      primary.commitWait.noteCaller();
     }
     for (SystemWork work : works) {
       work.onSystemOutcome(own, index);
