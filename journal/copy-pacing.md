@@ -62,7 +62,7 @@ The first five went in together, so the runs below do not say what each is worth
 
 ## Four machines, 20 GB
 
-The set-up is in [operations](../docs/operations.md#rebuilding-a-node). The link and the load were fixed beforehand: 1 Gbit/s is
+The set-up is in [the earlier figures](earlier-figures.md#rebuilding-a-node). The link and the load were fixed beforehand: 1 Gbit/s is
 the link of the fleet's scenarios, and 2,000 writes/s on three nodes is nearly twice a fleet node's share. Three nodes are the hard case, as every
 write crosses both senders and the receiver.
 

@@ -16,7 +16,7 @@ Profiles of the second after a verdict showed where the rest went. They come fro
 
 ## What was chosen
 
-Configurations stay per partition, and the [recovery rules](../docs/recovery.md#rules) are unchanged, so the model is too.
+Configurations stay per partition, and the [recovery rules](../docs/recovery-rules.md#rules) are unchanged, so the model is too.
 
 1. **One review for a cohort** (`Cohorts`). Partitions with nothing under way, and the same members and primary, share the outcome of the ordinary rules. Only the successor is chosen for each.
    Takeovers are one batch and drops the next, so nodes start on the longer job while the leader decides the rest.

@@ -78,7 +78,7 @@ Offered 90,000 writes/s from a cold start, the nodes took 30 s to work off a bac
 ## Beside JRaft
 
 Before this work, six rounds gave JRaft 25,005 to 33,348 writes/s and Understudy 47,466 to 87,460: ratios of 2.40, 2.39, 2.06, 1.90, 2.63 and 1.48.
-[Now](../docs/performance.md#many-users-beside-jraft-and-cassandra) they are 3.1 to 3.6, on another machine. In two more rounds my script cut off JRaft's figure, and Understudy gave 104,456 and 121,016.
+[Now](earlier-figures.md#many-users-beside-jraft-and-cassandra) they are 3.1 to 3.6, on another machine. In two more rounds my script cut off JRaft's figure, and Understudy gave 104,456 and 121,016.
 The first of those moved 62 primaries during its preload. With 2,048 in flight on the quiet machine, one loop gave 126,129 on disk at a p99 of about 37 ms, and two loops 138,769 on tmpfs at about 52.
 
 ## Wrong guesses

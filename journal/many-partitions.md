@@ -63,6 +63,6 @@ And that processor time, divided by the load generator's, could compare two ways
 
 **The aim of 0.85 is missed.** What is left needs fewer visits, that is, one stream of entries, acks and commit points for a copyset's partitions. That changes recovery, and was not begun.
 
-With RocksDB and the cache by group (8a84d01d), 7,200 partitions gave 0.69, 0.78 and 0.73 of the rate of 225: see [the method](../docs/performance.md#partitions-and-cores). Of the 4.5 to 7.6 µs more that a replica takes, 2.8 to 3.0 are in the loop and 1.5 to 3.0 in compactions.
+With RocksDB and the cache by group (8a84d01d), 7,200 partitions gave 0.69, 0.78 and 0.73 of the rate of 225: see [the method](earlier-figures.md#many-users-beside-31de97cf). Of the 4.5 to 7.6 µs more that a replica takes, 2.8 to 3.0 are in the loop and 1.5 to 3.0 in compactions.
 Paced at 55,000 and 80,000 writes/s, single runs had a p99 of 64 and 157 ms, and at 110,000 the cluster fell behind. At 55,000 the loop took 12.6 µs a write, since its turns are short. That tail was [traced later](tail-of-writes.md).
 Two walks over all partitions stop the loop for about 5 ms each: the sizes for each report to the managers, and the log's manifest.

@@ -12,7 +12,7 @@ The longest wait is that of the oldest call. If work is done in the order of its
 
 ## What was chosen
 
-`Arrears` is one queue by age, which exists only after a failure. The [recovery rules](../docs/recovery.md#rules) and the times of detection are unchanged.
+`Arrears` is one queue by age, which exists only after a failure. The [recovery rules](../docs/recovery-rules.md#rules) and the times of detection are unchanged.
 
 These are emulated, with three nodes, seed 1 and 8 us for a change of role. Each row adds to the one above. Longest write wait, in ms:
 

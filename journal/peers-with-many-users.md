@@ -30,7 +30,7 @@ These are leads: single runs on a busy machine, with one core a node and 15,000 
 
 ## Results
 
-[Performance](../docs/performance.md#many-users-beside-jraft-and-cassandra) has the table. JRaft is as fast with 400,000 users as it was with 6,000, so the whole lead over it is gone.
+[Another entry](earlier-figures.md#many-users-beside-jraft-and-cassandra) has the table. JRaft is as fast with 400,000 users as it was with 6,000, so the whole lead over it is gone.
 Its three groups pay nothing for partitions, and it keeps every header on the heap. Over three nodes a write cost it 129 to 179 µs of processor time, and Cassandra 466 to 492, reads included.
 
 Two guesses were wrong:

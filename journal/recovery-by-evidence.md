@@ -8,7 +8,7 @@ write and were excused by the checker.
 
 Of the 47 notes in `bugs/`, 19 had one of two causes. In 11, silence was taken as proof of a disk: a restarted node was trusted unless a witness contradicted it within 5 s, 3 s or
 0.5 s. In 8, the managers shrank a configuration first and then inferred from roles (stand-in, cover, heir) who held what. Each fix had added a witness or a wait. So we
-changed the mechanism, to the rules in [docs/recovery.md](../docs/recovery.md).
+changed the mechanism, to the rules in [docs/recovery-rules.md](../docs/recovery-rules.md).
 
 The old code mixed two questions. *Where does the log end?* needs evidence, but only from the latest members. *Who has the bytes?* needs no trust, since index and term identify them.
 `Takeover` now answers them one after the other, and the managers answer neither: whom they appoint matters only for speed.

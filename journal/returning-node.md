@@ -58,7 +58,7 @@ In the timelines the calls at a survivor now grow for the whole stall, to 3 to 5
 ## What each is worth
 
 Only the first was timed alone. The others were found and checked in timelines, and timed together. With all five, 18 runs over nine kinds of fault had a longest wait of 540 to 900 ms at the fault, and of 70 to 220 ms after its end.
-The peak was then 117,000 requests/s. The sitting in [faults](../docs/faults.md#at-70-of-peak) found a peak a quarter lower, on a host that took 4% of the time. Two alternating pairs of runs on a busy machine could not tell whether the build had a part in that.
+The peak was then 117,000 requests/s. The sitting in [the earlier figures](earlier-figures.md#at-70-of-peak) found a peak a quarter lower, on a host that took 4% of the time. Two alternating pairs of runs on a busy machine could not tell whether the build had a part in that.
 
 An earlier sitting, with the first only, a host that took 7% of the processor time and two cores for the load in place of four, had 5 of 20 runs over 2 s and two of those over 12 s.
 

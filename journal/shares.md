@@ -46,7 +46,7 @@ Now growth must last 600 ms, and a call is refused only if those ahead of it nee
 
 ## The result
 
-13b430fe on 32 cores, three benchmarks at a time, with phases of 3 to 7 s after 10 to 25 s of warm-up. [The manual](../docs/performance.md#overload) has the table. No earlier commit ran beside it, and it holds other work too, so no gain here is proved to come from these changes.
+13b430fe on 32 cores, three benchmarks at a time, with phases of 3 to 7 s after 10 to 25 s of warm-up. [Another entry](earlier-figures.md#overload) has the table. No earlier commit ran beside it, and it holds other work too, so no gain here is proved to come from these changes.
 The host starved the first of three runs: the crowd got 24,000 writes/s with refusals at a p99 of 2.9 s, neighbours had a p99 of 164 ms with no hot key, and the rest ran out of time.
 
 - **The crowd** got 213,000 and 266,000 writes/s, with 71,000 and 92,000 refusals, and writes waited up to 8.2 and 6.5 s. So refusals fell about eightfold, but those that remain are slow.

@@ -41,7 +41,7 @@ The same machine, with the real disk and two loops on two cores, for 10 s after 
 | 6bfe78a | 518,362 (19) | 520,927 (20) | 491,547 (20) |
 | 34ac053f | 447,491 (21) | 424,880 (23) | 412,003 (24) |
 
-That is 0.82 to 0.86 of the first release. In [three rounds on equal terms](../docs/performance.md#the-memory-store-beside-aeron-cluster) it was only 0.69 to 0.79 of Aeron. **The loss is not won back in full, and 1.2 times Aeron at 20 ms is missed.**
+That is 0.82 to 0.86 of the first release. In [three rounds on equal terms](earlier-figures.md#the-memory-store-beside-aeron-cluster) it was only 0.69 to 0.79 of Aeron. **The loss is not won back in full, and 1.2 times Aeron at 20 ms is missed.**
 
 ## The limit
 

@@ -17,7 +17,7 @@ A learner could also have kept a copy from the other history that was ahead of i
 In the leader's memory it costs one repeated dry run after a failover. If two operators make dry runs, the later one counts.
 
 **The checker was wrong too.** It excused a fork only at the opening entry of the forced term, so a crash before that entry was applied broke P2 for no reason.
-It also excused too much: any loss, and any retry. The [new rule](../../docs/emulator.md#the-operator) is the dry run's own sentence.
+It also excused too much: any loss, and any retry. The [new rule](../../docs/exploration.md#the-operator) is the dry run's own sentence.
 
 **What remains.** If the source crashes before it has synced the entry that opens its term, and it was empty, shelved or ahead of its log, the partition is unavailable
 again. A node cannot tell that from a disk that has lost later writes, so the operator repeats the command. Exploration recovers a partition only until its new history has begun.

@@ -10,7 +10,7 @@ In each, everything that is alive sees exactly what it would see with an intact 
 | 1046660 | `last-write-damaged-while-alone` | A node goes on alone. A bit flips in its last batch 3 ms after the sync, and it is killed at once, so the batch looks torn. `min_copies = 2` prevents this one. |
 | 10503164 | None | Three bits flip in a primary's last batch 12 ms after the sync, before any heartbeat has carried its mark, and it is killed. Its only backup then fails for good. The excuse covered only nodes that were alone, and was widened to what the promises say. |
 
-The emulator recognises these (`Rollbacks`) by [a rule](../../docs/emulator.md#the-one-excuse) that has been narrowed once. At first it
+The emulator recognises these (`Rollbacks`) by [a rule](../../docs/exploration.md#the-one-excuse) that has been narrowed once. At first it
 ended a run as soon as a disk was trusted whose rollback the managers had missed: about 1 seed in 200. That also passed runs
 in which a peer held the mark, in which the fresh stand-in had its base, or in which nothing was lost at all. It now waits for a
 committed write to be really gone, and asks who could have known. Of 6,000 seeds, 2 then ended early.
