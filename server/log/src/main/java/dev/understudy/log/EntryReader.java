@@ -40,6 +40,7 @@ final class EntryReader {
   private static final int MAX_FAILURES = 25;
 
   private final SharedLog log;
+  private final Salvage salvage;
   private List<Request> waiting = new ArrayList<>();
   private List<Runnable> afterReads = new ArrayList<>();
   private boolean busy;
@@ -66,6 +67,7 @@ final class EntryReader {
 
   EntryReader(SharedLog log) {
     this.log = log;
+    salvage = new Salvage(log);
   }
 
   void read(
@@ -219,11 +221,11 @@ final class EntryReader {
       waiting.add(job.request);
       return;
     } else if (intact < excerpt.sections()) {
-      if (partition.awaitsCheckpointPast(excerpt.lastIndex(intact))) {
+      if (salvage.awaitsCheckpointPast(partition, excerpt.lastIndex(intact))) {
         log.env.schedule(SharedLog.RETRY_NANOS, () -> enqueue(job.request));
         return;
       }
-      onDamage(partition, excerpt.lastIndex(intact), excerpt.address(intact));
+      salvage.onDamage(partition, excerpt.lastIndex(intact), excerpt.address(intact));
     }
     // Damage further on may have made the listener cut the log, or raised its base.
     entries.removeIf(run -> !partition.holds(run));
@@ -247,17 +249,5 @@ final class EntryReader {
       }
     }
     return intact;
-  }
-
-  private void onDamage(Partition partition, long last, long address) {
-    SectionIndex index = partition.sections();
-    if (last > partition.baseIndex() && index.address(index.slotOf(last)) == address) {
-      long first = index.firstIndex(index.slotOf(last));
-      log.env.log(
-          Environment.Level.ALARM,
-          "entries %d to %d of partition %d are damaged on disk"
-              .formatted(first, last, partition.number & ~Partition.SHELF));
-      partition.onUnreadable(first, last);
-    }
   }
 }

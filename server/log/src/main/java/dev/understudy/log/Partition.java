@@ -17,8 +17,6 @@ final class Partition implements PartitionLog {
   /** A shelved log is stored under its partition's number with this bit set. */
   static final int SHELF = 1 << 30;
 
-  private static final int MOST_ASKS_PAST_DAMAGE = 50;
-
   static final byte[] NO_NOTE = {};
 
   final int number;
@@ -27,7 +25,6 @@ final class Partition implements PartitionLog {
   private @Nullable SectionIndex sections;
   private @Nullable EntryCache cache;
   private boolean damaged;
-  private int asksPastDamage;
   private byte[] note;
 
   /** The entries through this index are durable. */
@@ -49,9 +46,7 @@ final class Partition implements PartitionLog {
   /** Counts truncations and resets, which overtake work on the entries they drop. */
   int cuts;
 
-  private long sealedIndex;
-  private int cutsWhenSealed;
-  private boolean sealing;
+  private @Nullable SealedPart sealed;
 
   /** Whether the next batch must store the shape, because more than appends happened. */
   private boolean reshaped;
@@ -74,6 +69,8 @@ final class Partition implements PartitionLog {
 
   /** How often a checkpoint was asked for since one last moved forward. */
   int unansweredAsks;
+
+  int asksPastDamage;
 
   Partition(SharedLog log, int number) {
     this(log, number, new Positions(), null, false, 0, NO_NOTE);
@@ -125,20 +122,10 @@ final class Partition implements PartitionLog {
 
   @Override
   public long sealedIndex() {
-    long durable = durableIndex();
-    long sealed = Math.min(durable, cuts == cutsWhenSealed ? sealedIndex : 0);
-    if (sealed < durable && !sealing) {
-      sealing = true;
-      int cutsNow = cuts;
-      log.sealer.afterSeal(
-          () -> {
-            sealing = false;
-            sealedIndex = durable;
-            cutsWhenSealed = cutsNow;
-            log.listener.onDurable(number);
-          });
+    if (sealed == null) {
+      sealed = new SealedPart(log, this);
     }
-    return sealed;
+    return sealed.index();
   }
 
   @Override
@@ -432,43 +419,6 @@ final class Partition implements PartitionLog {
     }
   }
 
-  /**
-   * Asks for a checkpoint that covers damaged entries, if the running state has them. Cutting the
-   * log instead would take that state with it. A state that cannot be saved is not waited for long.
-   */
-  boolean awaitsCheckpointPast(long damagedIndex) {
-    boolean awaits =
-        damagedIndex > checkpointedIndex()
-            && !isShelved()
-            && log.listener.hasApplied(number, damagedIndex)
-            && ++asksPastDamage <= MOST_ASKS_PAST_DAMAGE;
-    if (awaits) {
-      log.env.reached("log: a checkpoint is to cover damage");
-      log.listener.onCheckpointWanted(number);
-    } else {
-      asksPastDamage = 0;
-    }
-    return awaits;
-  }
-
-  /** Gives up stored entries that cannot be read. Only those beyond the checkpoint are a loss. */
-  void onUnreadable(long first, long last) {
-    long safe = checkpointedIndex();
-    if (first <= safe) {
-      log.env.reached("log: damage below a checkpoint");
-      raiseBase(Math.min(last, safe));
-      reshape();
-    }
-    if (last > safe) {
-      log.env.reached("log: a read found damage");
-      truncateAfter(Math.max(first - 1, safe));
-      if (!isShelved()) {
-        setDamaged(true);
-        log.listener.onDamaged(number);
-      }
-    }
-  }
-
   /** Moves entries that are durable in a second place there, unless they were cut meanwhile. */
   void onCarried(SectionIndex moved, int cutsBefore) {
     if (cuts == cutsBefore) {
@@ -532,7 +482,7 @@ final class Partition implements PartitionLog {
     reshape();
   }
 
-  private void reshape() {
+  void reshape() {
     reshaped = true;
     log.writer.onChange(this, 0);
   }
