@@ -143,7 +143,8 @@ final class BatchWriter {
 
   /** Stores durable entries again. Whether they then lie in the new place is not promised. */
   void carry(Partition partition, List<Entry> entries, Runnable done) {
-    waiting.carries.add(new Carry(partition, partition.cuts, entries, new SectionIndex()));
+    waiting.carries.add(
+        new Carry(partition, partition.cuts, entries, new SectionIndex(log.sparePages)));
     waiting.whenDurable.add(done);
     wake();
   }
@@ -318,7 +319,7 @@ final class BatchWriter {
     }
     for (Carry carry : failed.carries) {
       waiting.carries.add(
-          new Carry(carry.partition, carry.cuts, carry.entries, new SectionIndex()));
+          new Carry(carry.partition, carry.cuts, carry.entries, new SectionIndex(log.sparePages)));
     }
     waiting.whenDurable.addAll(0, failed.whenDurable);
     waiting.movesPosition |= failed.movesPosition;

@@ -86,7 +86,7 @@ final class FoundPartition {
    * As {@link #settle}, but keeps the whole shape. The entries through the last that is missing
    * count as lying at the log's very start, so that no segment is dropped while they are needed.
    */
-  SectionIndex settleAroundUnread() {
+  SectionIndex settleAroundUnread(SparePages spares) {
     long checkpointed = Math.max(checkpointedIndex, shape.baseIndex());
     long low = Math.max(checkpointed, shape.lastIndex() - entriesSeen);
     int[] places = places(low, shape.lastIndex());
@@ -95,11 +95,11 @@ final class FoundPartition {
       from--;
     }
     if (low + from == checkpointed || missedChange) {
-      return settle();
+      return settle(spares);
     }
     unreadIndex = low + from;
     shape.raiseBase(checkpointed);
-    SectionIndex index = new SectionIndex();
+    SectionIndex index = new SectionIndex(spares);
     index.add(checkpointed + 1, unreadIndex, 0, 0);
     return addSections(index, places, low, from, places.length);
   }
@@ -108,7 +108,7 @@ final class FoundPartition {
    * Cuts the shape to the unbroken stretch of stored entries around the checkpoint, flags the
    * partition if that loses any after it, and says where they lie.
    */
-  SectionIndex settle() {
+  SectionIndex settle(SparePages spares) {
     checkpointedIndex = Math.max(checkpointedIndex, shape.baseIndex());
     long low = Math.max(shape.baseIndex(), checkpointedIndex - entriesSeen);
     long high = Math.min(shape.lastIndex(), checkpointedIndex + entriesSeen);
@@ -124,7 +124,7 @@ final class FoundPartition {
     damaged |= missedChange || low + to < shape.lastIndex();
     shape.truncateAfter(low + to);
     shape.raiseBase(low + from);
-    return addSections(new SectionIndex(), places, low, from, to);
+    return addSections(new SectionIndex(spares), places, low, from, to);
   }
 
   private SectionIndex addSections(SectionIndex index, int[] places, long low, int from, int to) {

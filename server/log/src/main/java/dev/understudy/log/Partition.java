@@ -384,7 +384,7 @@ final class Partition implements PartitionLog {
 
   SectionIndex sections() {
     if (sections == null) {
-      sections = new SectionIndex();
+      sections = new SectionIndex(log.sparePages);
     }
     return sections;
   }

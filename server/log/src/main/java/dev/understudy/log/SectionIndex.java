@@ -7,13 +7,21 @@ import java.util.Arrays;
  * from its first to the next slot's, which may be fewer than its section holds.
  */
 final class SectionIndex {
-  /** A log grows and is trimmed in cycles, through which the array should last. */
-  private static final int MOST_SLACK = 4;
+  private static final int PAGE_WORDS = SparePages.PAGE_WORDS;
+  private static final int PAGE_BITS = Integer.numberOfTrailingZeros(PAGE_WORDS);
 
-  /** For each slot, its address, and then the low half of its first index with its length. */
-  private long[] words = new long[4];
+  private final SparePages spares;
 
-  /** Where the first slot is in {@link #words}. */
+  /**
+   * For each slot two words: its address, and then the low half of its first index with its length.
+   * A sole page may be short, as most partitions are idle.
+   */
+  private long[][] pages = {new long[4]};
+
+  /** The page of the last slot. */
+  private long[] lastPage = pages[0];
+
+  /** Where the first slot is in the first page. */
   private int start;
 
   private int size;
@@ -32,6 +40,10 @@ final class SectionIndex {
 
   private long answeredIndex;
 
+  SectionIndex(SparePages spares) {
+    this.spares = spares;
+  }
+
   int size() {
     return size;
   }
@@ -41,19 +53,19 @@ final class SectionIndex {
   }
 
   long warm() {
-    return words[Math.min(start + 2 * size, words.length - 1)];
+    return lastPage[(start + 2 * size) & (lastPage.length - 1)];
   }
 
   long address(int slot) {
-    return words[start + 2 * slot];
+    return word(2 * slot);
   }
 
   int length(int slot) {
-    return (int) words[start + 2 * slot + 1];
+    return (int) word(2 * slot + 1);
   }
 
   long firstIndex(int slot) {
-    return lastIndex - ((int) lastIndex - (int) (words[start + 2 * slot + 1] >>> 32));
+    return lastIndex - ((int) lastIndex - (int) (word(2 * slot + 1) >>> 32));
   }
 
   long lastIndex(int slot) {
@@ -62,16 +74,20 @@ final class SectionIndex {
 
   /** Adds a slot that follows the last. */
   void add(long first, long last, long address, int length) {
-    if (start + 2 * size == words.length) {
-      repack();
+    int at = (start + 2 * size) & (PAGE_WORDS - 1);
+    if (at == 0 && start + size > 0) {
+      addPage();
+    } else if (at == lastPage.length) {
+      lastPage = Arrays.copyOf(lastPage, 2 * at);
+      pages[0] = lastPage;
     }
     if (address < askedAddress) {
       askedAddress = -1;
     }
     ascending &= size == 0 || address > lastAddress;
     lastAddress = address;
-    words[start + 2 * size] = address;
-    words[start + 2 * size + 1] = first << 32 | length;
+    lastPage[at] = address;
+    lastPage[at + 1] = first << 32 | length;
     size++;
     lastIndex = last;
     bytes += length;
@@ -133,6 +149,7 @@ final class SectionIndex {
     while (size > 0 && firstIndex(size - 1) > index) {
       bytes -= length(--size);
     }
+    lastPage = pages[Math.max(0, start + 2 * size - 1) >> PAGE_BITS];
     lastIndex = Math.min(lastIndex, index);
     lastAddress = size == 0 ? 0 : address(size - 1);
   }
@@ -143,9 +160,8 @@ final class SectionIndex {
       dropThrough(index);
       return this;
     }
-    SectionIndex rest = new SectionIndex();
+    SectionIndex rest = new SectionIndex(spares);
     if (size > 0 && index < lastIndex) {
-      rest.words = new long[2 * (size - slotOf(index + 1) + 2)];
       rest.addRange(this, index + 1, lastIndex);
     }
     return rest;
@@ -153,7 +169,7 @@ final class SectionIndex {
 
   /** A copy in which the indexes that both cover lie where the other says. */
   SectionIndex overlaid(SectionIndex moved) {
-    SectionIndex merged = new SectionIndex();
+    SectionIndex merged = new SectionIndex(spares);
     if (size > 0) {
       long first = Math.max(firstIndex(0), moved.firstIndex(0));
       long last = Math.min(lastIndex, moved.lastIndex);
@@ -174,22 +190,30 @@ final class SectionIndex {
       start += 2;
       size--;
     }
-    words[start + 1] = (index + 1) << 32 | length(0);
-    if (MOST_SLACK * 2 * (size + size / 2 + 2) < words.length) {
-      repack();
+    int emptied = start >> PAGE_BITS;
+    if (emptied > 0) {
+      for (int page = 0; page < emptied; page++) {
+        spares.giveBack(pages[page]);
+      }
+      System.arraycopy(pages, emptied, pages, 0, pages.length - emptied);
+      Arrays.fill(pages, pages.length - emptied, pages.length, null);
+      start -= emptied * PAGE_WORDS;
     }
+    pages[0][start + 1] = (index + 1) << 32 | length(0);
   }
 
-  /** Moves the slots to the front of an array with room for half as many more. */
-  private void repack() {
-    int wanted = 2 * (size + size / 2 + 2);
-    if (wanted <= words.length && words.length <= MOST_SLACK * wanted) {
-      // A new array would live just long enough to be copied by the collector.
-      System.arraycopy(words, start, words, 0, 2 * size);
-    } else {
-      words = Arrays.copyOfRange(words, start, start + wanted);
+  /** Counts from the first slot. */
+  private long word(int number) {
+    return pages[(start + number) >> PAGE_BITS][(start + number) & (PAGE_WORDS - 1)];
+  }
+
+  private void addPage() {
+    int page = (start + 2 * size) >> PAGE_BITS;
+    if (page == pages.length) {
+      pages = Arrays.copyOf(pages, 2 * page);
     }
-    start = 0;
+    lastPage = spares.take();
+    pages[page] = lastPage;
   }
 
   private void addRange(SectionIndex source, long first, long last) {

@@ -41,6 +41,7 @@ public final class SharedLog implements NodeLog {
   final Sealer sealer;
   final Walk walk = new Walk();
   final RunTable cachedRuns = new RunTable();
+  final SparePages sparePages;
   Listener listener = new Deaf();
   Damage.Known knownDamage;
 
@@ -81,6 +82,7 @@ public final class SharedLog implements NodeLog {
     this.env = env;
     this.settings = settings;
     this.observer = observer;
+    sparePages = new SparePages(settings.cacheBytes());
     Scan scan = found.scan();
     cluster = found.cluster();
     epoch = found.epoch();
@@ -403,7 +405,8 @@ public final class SharedLog implements NodeLog {
   }
 
   private void adopt(int number, FoundPartition found, boolean hasUnreadParts) {
-    SectionIndex sections = hasUnreadParts ? found.settleAroundUnread() : found.settle();
+    SectionIndex sections =
+        hasUnreadParts ? found.settleAroundUnread(sparePages) : found.settle(sparePages);
     if (found.damaged || found.note.length > 0 || !found.shape.isUntouched()) {
       // Nobody counts on a shelved log to be complete.
       boolean damaged = (found.damaged || lostUnknown) && number < Partition.SHELF;
