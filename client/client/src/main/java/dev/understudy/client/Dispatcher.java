@@ -25,18 +25,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Dispatcher implements NodeConnection.Listener {
 
-  private static final long STALLED_AFTER_NANOS = 40_000_000;
-
-  /** Asking is cheap and moves no call, so it can start long before a failure is certain. */
-  private static final long SEEK_AFTER_NANOS = 200_000_000;
-
   /** A connection loses nothing, but a relay may. */
   private static final long RESEND_AFTER_NANOS = 3_000_000_000L;
 
   private static final int MAX_REISSUES = 3;
-
-  /** Each tick scans the table of lanes, so it shrinks to this after a burst. */
-  private static final int KEPT_LANE_SLOTS = 4096;
 
   private static final String BEHIND_FAILURE = "an earlier call on this key failed";
 
@@ -53,6 +45,7 @@ final class Dispatcher implements NodeConnection.Listener {
   private final ClusterClock clock;
   private final NodeConnections links;
   private final Navigator navigator;
+  private final Sweeper sweeper;
   private final OpenCalls calls = new OpenCalls();
   private final Int2ObjectHashMap<Lane> lanes = new Int2ObjectHashMap<>();
   private long openBytes;
@@ -75,6 +68,7 @@ final class Dispatcher implements NodeConnection.Listener {
     links = new NodeConnections(env, switchboard, routes, settings.maxConnections(), this);
     shedder = new Shedder(settings, routes, links, lanes::get, call -> drop(call, Shedder.REASON));
     navigator = new Navigator(routes, links, directory);
+    sweeper = new Sweeper(lanes, links, shedder);
     survey = new TimeSurvey(env, routes, links, directory);
   }
 
@@ -96,7 +90,7 @@ final class Dispatcher implements NodeConnection.Listener {
   }
 
   Lane lane(int partition) {
-    return lanes.computeIfAbsent(partition, (int absent) -> new Lane(absent));
+    return lanes.computeIfAbsent(partition, (int absent) -> new Lane(absent, sweeper.agenda));
   }
 
   void start(Call call) {
@@ -121,6 +115,10 @@ final class Dispatcher implements NodeConnection.Listener {
     if (lane.doubtsRoute && lane.nextLocateNanos == 0) {
       navigator.seek(lane, now);
     }
+    // A call that joins a lane's wait for its turn changes nothing that a tick looks at.
+    if (lane.turn == null || lane.doubtsRoute) {
+      sweeper.agenda.wake(lane);
+    }
     if (!ticking) {
       ticking = true;
       env.schedule(links.pace.tickNanos(), this::onTick);
@@ -131,11 +129,12 @@ final class Dispatcher implements NodeConnection.Listener {
     long now = env.nanos();
     links.recentNanos = now;
     links.rotate(now);
-    List<Lane> troubled = sweep(now);
+    List<Lane> troubled = sweeper.sweep(now);
+    shedder.onTick(calls.size(), openBytes, now);
     links.pace.onTroubledLanes(troubled.size(), now);
     links.onOpenCalls(calls.size());
     for (Lane lane : troubled) {
-      while (isOutOfTime(lane, now)) {
+      while (sweeper.isOutOfTime(lane, now)) {
         Call oldest = lane.oldest();
         if (oldest.link != null) {
           oldest.link.outbox.onTimedOut();
@@ -156,46 +155,6 @@ final class Dispatcher implements NodeConnection.Listener {
     } else {
       links.pace.onTroubledLanes(0, now);
     }
-  }
-
-  /** Drops the idle lanes, notes the stalled ones, and returns those that need attention. */
-  private List<Lane> sweep(long now) {
-    List<Lane> troubled = new ArrayList<>();
-    List<Lane> idle = new ArrayList<>();
-    for (Lane lane : lanes.values()) {
-      if (!lane.isWaiting(now)) {
-        idle.add(lane);
-        continue;
-      }
-      if (lane.stallIfQuietSince(now - beyondUsual(STALLED_AFTER_NANOS, lane))) {
-        links.sendSoon(Objects.requireNonNull(lane.target));
-      }
-      if (needsSearch(lane, now)
-          || (lane.hasUnsent() && lane.turn == null)
-          || isOutOfTime(lane, now)) {
-        troubled.add(lane);
-      }
-      shedder.look(lane, now);
-    }
-    shedder.onTick(calls.size(), openBytes, now);
-    idle.forEach(lane -> lanes.remove(lane.partition));
-    if (lanes.capacity() > Math.max(KEPT_LANE_SLOTS, 16 * lanes.size())) {
-      lanes.compact();
-    }
-    return troubled;
-  }
-
-  /** A queue can form at a node sooner than a client with few calls learns what is usual. */
-  private long beyondUsual(long nanos, Lane lane) {
-    return links.pace.beyondUsual(nanos, lane.target == null ? 0 : lane.target.outbox.queueNanos());
-  }
-
-  private boolean needsSearch(Lane lane, long now) {
-    return lane.doubtsRoute || lane.isLate(now - beyondUsual(SEEK_AFTER_NANOS, lane), now);
-  }
-
-  private boolean isOutOfTime(Lane lane, long now) {
-    return !lane.isEmpty() && now - lane.oldest().madeNanos >= shedder.timeoutNanos();
   }
 
   private void offer(Lane lane, NodeConnection link, long now) {
@@ -224,7 +183,7 @@ final class Dispatcher implements NodeConnection.Listener {
     if (link != null) {
       offer(lane, link, now);
     }
-    if (needsSearch(lane, now)) {
+    if (sweeper.needsSearch(lane, now)) {
       navigator.seek(lane, now);
     }
   }
@@ -322,6 +281,8 @@ final class Dispatcher implements NodeConnection.Listener {
   private void onExpired(Call call, NodeConnection link, byte[] horizon) {
     long horizonMillis = horizon.length >= Long.BYTES ? ByteBuffer.wrap(horizon).getLong() : 0;
     clock.onHorizon(horizonMillis, env.nanos());
+    // The partition has committed this answer like any other.
+    call.lane.onSuccess(call, links.recentNanos);
     if (call.explicit || call.doubts > 0 || call.reissues == MAX_REISSUES) {
       call.doubts += call.explicit ? 1 : 0;
       long aheadSeconds = (horizonMillis - clock.millis(env.nanos())) / 1000;
@@ -370,6 +331,7 @@ final class Dispatcher implements NodeConnection.Listener {
     }
     if (news) {
       lane.onNewRoute();
+      sweeper.agenda.wake(lane);
       if (!lane.isEmpty()) {
         advance(lane, env.nanos());
       }
@@ -408,6 +370,7 @@ final class Dispatcher implements NodeConnection.Listener {
       link.onSuspected();
       for (Lane lane : lanesAt(link)) {
         lane.doubtsRoute = true;
+        sweeper.agenda.wake(lane);
         navigator.seek(lane, env.nanos());
       }
     }

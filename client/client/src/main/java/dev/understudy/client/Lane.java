@@ -29,6 +29,9 @@ final class Lane {
 
   final int partition;
 
+  /** Its place in the {@link Agenda}. */
+  long agendaSlot;
+
   /** Where the calls that have been sent are waiting: at the primary, or at a relay. */
   @Nullable NodeConnection target;
 
@@ -55,6 +58,7 @@ final class Lane {
   /** Why the last attempt failed, for the caller if time runs out. */
   String trouble = "no answer came";
 
+  private final Agenda agenda;
   private @Nullable Call oldest;
   private @Nullable Call newest;
   private @Nullable Call firstUnsent;
@@ -81,8 +85,9 @@ final class Lane {
   /** The start of the first call that has timed out since the last success or new route. */
   private long unansweredSinceNanos = NEVER;
 
-  Lane(int partition) {
+  Lane(int partition, Agenda agenda) {
     this.partition = partition;
+    this.agenda = agenda;
   }
 
   boolean isEmpty() {
@@ -118,6 +123,16 @@ final class Lane {
         && waitingSinceNanos() <= sinceNanos;
   }
 
+  /**
+   * When time alone can next stall it or make it late, while its link stays as it is. It must not
+   * be late now.
+   */
+  long calmUntilNanos(long stalledAfterNanos, long lateAfterNanos, long now) {
+    long lateNanos = waitingSinceNanos() + lateAfterNanos;
+    long quietNanos = progressNanos + (stalled ? lateAfterNanos : stalledAfterNanos);
+    return Math.min(lateNanos > now ? lateNanos : NEVER, inFlight > 0 ? quietNanos : NEVER);
+  }
+
   /** Notes that the oldest call is about to end without an answer. */
   void onTimeout() {
     unansweredSinceNanos = waitingSinceNanos();
@@ -151,6 +166,7 @@ final class Lane {
   }
 
   void remove(Call call) {
+    agenda.wake(this);
     if (call.link == null) {
       unqueue(call);
     } else {
@@ -192,6 +208,7 @@ final class Lane {
   }
 
   void setTurn(Outbox.@Nullable Turn next) {
+    agenda.wake(this);
     countAsQueued(-unsent);
     turn = next;
     countAsQueued(unsent);
@@ -270,6 +287,7 @@ final class Lane {
       // Calls that keep being refused are the oldest, and would keep the link's window for ever.
       stall();
     }
+    agenda.wake(this);
     unqueue(call);
     call.attempts++;
     call.doubts++;
@@ -297,6 +315,7 @@ final class Lane {
 
   /** Stops waiting for a call's attempt, and lets it wait to be sent again. */
   void hold(Call call) {
+    agenda.wake(this);
     detach(call, Objects.requireNonNull(call.link));
     addUnsent(1);
     if (firstUnsent == null || call.serial < firstUnsent.serial) {
@@ -369,13 +388,13 @@ final class Lane {
 
   /**
    * After an overload each success makes room for two calls, so the window doubles with each round
-   * trip. Other refusals only meant that there was no primary, and now there is.
+   * trip. Other refusals only meant that the partition had no primary or was stuck, which is over.
    */
   void onSuccess(Call call, long now) {
     doubtsRoute = false;
     unansweredSinceNanos = NEVER;
     pauseNanos = 0;
-    if (!overloaded) {
+    if (!overloaded || now - Math.max(answeredNanos, oldest().startedNanos) > STUCK_NANOS) {
       resume();
     } else if (window < Integer.MAX_VALUE) {
       window++;

@@ -4,6 +4,7 @@ import dev.understudy.protocol.CallMessage.Share;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which calls a link sends next. Only so many are at the node at once, and the rest go
@@ -100,6 +101,12 @@ final class Outbox {
   /** Half of what a single lane leaves free. */
   boolean hasSpareRoom() {
     return movingCalls < window.calls() - window.calls() / 16;
+  }
+
+  /** The lane that has waited longest. It may have left the queue since. */
+  @Nullable Lane firstLane() {
+    Turn first = turns.peek();
+    return first == null ? null : first.lane;
   }
 
   boolean isEmpty() {

@@ -76,7 +76,7 @@ final class Shedder {
 
   /** Judges a new call. Only so many may wait as will soon be sent. */
   boolean refuses(int partition, int keyHash, long now) {
-    if (stopped || !overload.holds(now)) {
+    if (!sheds(now)) {
       return false;
     }
     Lane lane = lanes.apply(partition);
@@ -90,7 +90,23 @@ final class Shedder {
     return full;
   }
 
-  /** Comes for every lane before each {@link #onTick}. */
+  /**
+   * When the lane's oldest call will be out of time, or one will have waited too long to be sent.
+   */
+  long patientUntilNanos(Lane lane, long now) {
+    long endNanos = lane.oldest().madeNanos + Math.min(timeoutNanos, ENDLESS_NANOS);
+    long longNanos =
+        lane.hasUnsent() ? lane.firstUnsent().startedNanos + overload.longWaitNanos() : endNanos;
+    return longNanos < now && !sheds(now) ? endNanos : Math.min(endNanos, longNanos);
+  }
+
+  boolean sheds(long now) {
+    return !stopped && overload.holds(now);
+  }
+
+  /**
+   * Comes before each {@link #onTick}, for the lanes that are due and the first of each backlog.
+   */
   void look(Lane lane, long now) {
     anyHeldBack |= lane.isHeldBack(now);
     if (lane.waitsForTurn(now)) {
@@ -106,7 +122,7 @@ final class Shedder {
     boolean full =
         isNear(openCalls, settings.maxOpenCalls()) || isNear(openBytes, settings.maxOpenBytes());
     overload.onTick(!anyHeldBack, longestWaitNanos, openCalls, full, now);
-    if (!stopped && overload.holds(now)) {
+    if (sheds(now)) {
       shedOverlong(now);
     }
     overlong.clear();

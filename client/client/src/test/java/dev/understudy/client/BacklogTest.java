@@ -72,6 +72,30 @@ class BacklogTest {
   }
 
   @Test
+  void expiredWritesWidenAWindowThatRefusalsHaveShrunk() {
+    primary.answerAfterNanos = 100_000_000;
+    primary.script = request -> Status.OVERLOADED;
+    for (int i = 0; i < 2_000; i++) {
+      client.write(client.newId(), "hot", COMMAND, (outcome, body) -> answered++);
+    }
+    world.runFor(ofSeconds(1));
+
+    primary.script = request -> Status.EXPIRED;
+    world.await(() -> answered == 2_000, ofSeconds(3));
+  }
+
+  @Test
+  void aPartitionThatWasStuckGetsItsBacklogAtOnce() {
+    primary.answerAfterNanos = 100_000_000;
+    primary.script = request -> Status.OVERLOADED;
+    writeFor(8, i -> "hot");
+    world.runFor(ofSeconds(3));
+
+    primary.script = request -> Status.OK;
+    world.await(() -> answered == 800, ofMillis(550));
+  }
+
+  @Test
   void aStuckPartitionIsSentLittleAndHoldsUpNoOtherOnItsNode() {
     int stuck = Partitioning.partitionOf("stuck", PARTITIONS);
     primary.script = request -> request.partition() == stuck ? null : Status.OK;
