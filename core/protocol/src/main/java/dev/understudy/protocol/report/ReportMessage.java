@@ -176,6 +176,7 @@ public sealed interface ReportMessage {
   /**
    * The periodic status report.
    *
+   * @param notServing in rising order
    * @param restoring partitions that a restore has closed, whoever leads them
    * @param damaged partitions found damaged while running, repeated until the report is answered
    */

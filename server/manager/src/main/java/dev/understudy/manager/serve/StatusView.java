@@ -290,7 +290,7 @@ public final class StatusView {
         && isLed(config)
         && !isStalledByDoubt(config)
         && report.syncedVersion() >= config.term()
-        && !report.notServing().contains(config.partition());
+        && Collections.binarySearch(report.notServing(), config.partition()) < 0;
   }
 
   private boolean isClosed(Config config) {

@@ -43,7 +43,7 @@ final class Waiting {
     }
   }
 
-  /** The partitions that are led here, and not served. */
+  /** The partitions that are led here, and not served, in order. */
   List<Integer> notServing() {
     return Stream.concat(takingOver.stream(), serving.stream())
         .filter(
@@ -51,6 +51,7 @@ final class Waiting {
                 (!primary.isServing() || primary.impasse.isReached())
                     && primary.replica.primary() == primary)
         .map(primary -> primary.replica.partition)
+        .sorted()
         .toList();
   }
 }
