@@ -216,7 +216,7 @@ public final class WorkQueue {
 
   /** Whether there is enough to keep the worker going, though far from too much. */
   public boolean isLong() {
-    return bytes > fullBytes / 16;
+    return bytes > fullBytes / 4;
   }
 
   /** How long the tasks that wait will take, or 0 unless some have been waiting for a while. */
