@@ -37,11 +37,17 @@ public interface NodeLog {
    */
   void shelve(int partition, long baseIndex, long baseTerm);
 
-  /** The partition's shelved log, if it has one. The listener hears nothing about it. */
+  /** The partition's shelved log, if it has one. The listener hears only of its syncs. */
   @Nullable PartitionLog shelved(int partition);
 
-  /** Replaces a partition's log with its shelved one. */
+  /** Replaces a partition's log with the durable part of its shelved one. */
   void unshelve(int partition);
+
+  /**
+   * Puts a shelved log in front of the partition's, whose base it must hold. All of it must be
+   * durable, as must that base. No entry is copied, and a crash keeps both changes or neither.
+   */
+  void joinShelved(int partition);
 
   /** Forgets a partition's shelved log, if it has one. */
   void removeShelved(int partition);

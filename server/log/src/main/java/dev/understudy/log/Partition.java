@@ -241,6 +241,12 @@ final class Partition implements PartitionLog {
   }
 
   @Override
+  public boolean isFarBack(long index) {
+    long place = placeOf(index);
+    return place != NO_PLACE && endPlace() - place > log.recentBytes();
+  }
+
+  @Override
   public void readRuns(
       long fromIndex, int maxBytes, @Nullable Stretch stretch, Consumer<List<Entries>> then) {
     if (fromIndex <= unreadIndex) {
@@ -360,6 +366,26 @@ final class Partition implements PartitionLog {
     committedIndex = other.committedIndex;
     checkpointedIndex = other.checkpointedIndex;
     unreadIndex = other.unreadIndex;
+  }
+
+  /** Takes the entries through this log's base from another, which the caller then resets. */
+  void prepend(Partition earlier) {
+    long base = baseIndex();
+    if (Math.min(durableIndex(), earlier.durableIndex()) < base
+        || earlier.termAt(base) != termAt(base)) {
+      throw new IllegalStateException(earlier.summary() + " is not stored up to " + summary());
+    }
+    earlier.truncateAfter(base);
+    shape.extendBackBy(earlier.shape);
+    sections = earlier.sections().followedBy(sections());
+    earlier.sections = null;
+    log.trimmer.onHandover();
+    checkpointedIndex = earlier.checkpointedIndex;
+    reshape();
+  }
+
+  void dropUnsynced() {
+    truncateAfter(storedIndex);
   }
 
   boolean isShelved() {

@@ -96,6 +96,12 @@ final class Positions {
     lastTermIndex = index;
   }
 
+  /** The other must end at this one's base. */
+  void extendBackBy(Positions earlier) {
+    runs = List.copyOf(summary().extendedBackBy(earlier.summary()).runs());
+    baseIndex = earlier.baseIndex;
+  }
+
   void become(Positions other) {
     runs = other.runs;
     baseIndex = other.baseIndex;

@@ -167,6 +167,14 @@ final class SectionIndex {
     return rest;
   }
 
+  /** Adds the slots of an index that follows this one, and returns this. */
+  SectionIndex followedBy(SectionIndex later) {
+    if (later.size > 0) {
+      addRange(later, later.firstIndex(0), later.lastIndex);
+    }
+    return this;
+  }
+
   /** A copy in which the indexes that both cover lie where the other says. */
   SectionIndex overlaid(SectionIndex moved) {
     SectionIndex merged = new SectionIndex(spares);

@@ -198,7 +198,15 @@ public final class SharedLog implements NodeLog {
 
   @Override
   public void unshelve(int partition) {
-    numbered(partition).takeOver(numbered(partition | Partition.SHELF));
+    Partition shelf = numbered(partition | Partition.SHELF);
+    shelf.dropUnsynced();
+    numbered(partition).takeOver(shelf);
+    removeShelved(partition);
+  }
+
+  @Override
+  public void joinShelved(int partition) {
+    numbered(partition).prepend(numbered(partition | Partition.SHELF));
     removeShelved(partition);
   }
 
@@ -321,14 +329,19 @@ public final class SharedLog implements NodeLog {
     return Math.max(settings.segmentBytes(), scaled);
   }
 
+  /** So much of the log is read and sent in a moment. */
+  long recentBytes() {
+    return settings.segmentBytes() / 4;
+  }
+
   Manifest manifest(long segmentBytes) {
     return new Manifest(self, cluster, earlierBoots, witnessed, segmentBytes);
   }
 
   void reportDurable(Partition partition) {
     reportLogged(partition);
-    if (!partition.isShelved()) {
-      listener.onDurable(partition.number);
+    if (!partition.isShelved() || partition.exists()) {
+      listener.onDurable(partition.number & ~Partition.SHELF);
     }
   }
 

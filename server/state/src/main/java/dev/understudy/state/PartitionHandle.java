@@ -253,6 +253,27 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   }
 
   @Override
+  public long shelvedIndex() {
+    PartitionLog shelf = shelved ? node.log.shelved(partition) : null;
+    if (shelf == null
+        || !isInLog()
+        || recoverableEnd() == null
+        || shelf.unreadIndex() != 0
+        || currentLog.unreadIndex() != 0
+        || live instanceof Unconverted
+        || node.copies.isReceiving(partition)) {
+      return -1;
+    }
+    return live == null ? Objects.requireNonNull(durable).index() : live.appliedIndex();
+  }
+
+  @Override
+  public void joinShelved() {
+    node.log.joinShelved(partition);
+    shelved = false;
+  }
+
+  @Override
   public @Nullable Position recoverableEnd() {
     if (durable == null) {
       return null;

@@ -1,5 +1,6 @@
 package dev.understudy.state;
 
+import dev.understudy.log.NodeLog;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entries;
@@ -125,10 +126,16 @@ public interface PartitionState {
 
   /**
    * Resets the log to a base beyond the state, which stops existing. It and the old log, which must
-   * be durable, stay on the disk until a copy has taken their place: should every other replica be
+   * be durable, stay on the disk until they go on or a copy takes their place: should every other replica be
    * lost before then, they still hold the writes that this one had saved.
    */
   void shelve(long baseIndex, long baseTerm);
+
+  /** How far a shelved state has come, if it can go on from its log and no copy is due. Else -1. */
+  long shelvedIndex();
+
+  /** Makes such a state exist again. See {@link NodeLog#joinShelved}. */
+  void joinShelved();
 
   /**
    * The last entry that this node could go on from by itself, even after a power loss, or null if

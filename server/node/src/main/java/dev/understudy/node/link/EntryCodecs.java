@@ -1,5 +1,6 @@
 package dev.understudy.node.link;
 
+import dev.understudy.node.link.PeerMessage.Missed;
 import dev.understudy.node.link.PeerMessage.Fetched;
 import dev.understudy.node.link.PeerMessage.Prepare;
 import dev.understudy.protocol.Entries;
@@ -21,6 +22,22 @@ final class EntryCodecs {
 
   static Prepare decodePrepare(Decoder in) {
     return new Prepare(in.getVarInt(), in.getVar(), Entries.parse(in.getBytes()));
+  }
+
+  static void encodeMissed(Missed missed, Encoder out) {
+    out.putVar(missed.partition()).putVar(missed.runs().size());
+    for (Entries run : missed.runs()) {
+      out.putBytes(run.bytes());
+    }
+  }
+
+  static Missed decodeMissed(Decoder in) {
+    int partition = in.getVarInt();
+    List<Entries> runs = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      runs.add(Entries.parse(in.getBytes()));
+    }
+    return new Missed(partition, runs);
   }
 
   static void encodeFetched(Fetched fetched, Encoder out) {

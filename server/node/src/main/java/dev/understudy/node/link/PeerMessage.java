@@ -123,7 +123,7 @@ public sealed interface PeerMessage {
   enum Alignment {
     /** They agree through the index. */
     CONTINUE,
-    /** The follower starts again from that base, and needs a full copy. */
+    /** The follower starts again from that base, and fetches what lies before it afterwards. */
     RESET,
     /** The follower has committed entries that the primary lacks. It keeps them. */
     CONFLICT,
@@ -183,6 +183,13 @@ public sealed interface PeerMessage {
   /** No entries means that the sender no longer has them. */
   record Fetched(int partition, long ticket, List<Entry> entries) implements ToPrimary {}
 
+  /** Asks for the next entries that a shelved log lacks, of those through an index. */
+  record Lacks(int partition, long ticket, LogSummary shelf, long throughIndex)
+      implements ToPrimary {}
+
+  /** The answer. No entries means that the primary's log does not go on from the shelved one. */
+  record Missed(int partition, List<Entries> runs) implements ToReplica {}
+
   /** The sender does not follow. Grants after this on the link do not cover the partition. */
   record Withdraw(int partition, long ticket) implements ToPrimary {}
 
@@ -221,7 +228,9 @@ public sealed interface PeerMessage {
           .with(13, Testimony.class)
           .with(14, Cleared.class)
           .with(15, Replaced.class)
-          .with(80, Seal.class);
+          .with(80, Seal.class)
+          .with(90, Lacks.class, RoleCodecs::encodeLacks, RoleCodecs::decodeLacks)
+          .with(91, Missed.class, EntryCodecs::encodeMissed, EntryCodecs::decodeMissed);
 
   private static void encodeHeartbeat(Heartbeat beat, Encoder out) {
     out.putLong(beat.sentNanos).putLong(beat.sentWallMillis);

@@ -1,5 +1,6 @@
 package dev.understudy.node.link;
 
+import dev.understudy.node.link.PeerMessage.Lacks;
 import dev.understudy.node.link.PeerMessage.Align;
 import dev.understudy.node.link.PeerMessage.Alignment;
 import dev.understudy.node.link.PeerMessage.Configure;
@@ -74,17 +75,14 @@ final class RoleCodecs {
         in.getVar());
   }
 
-  static void encodeOpened(Opened opened, Encoder out) {
-    out.putVar(opened.log().runs().size());
-    for (LogSummary.Run run : opened.log().runs()) {
+  private static void encodeTerms(LogSummary log, Encoder out) {
+    out.putVar(log.runs().size());
+    for (LogSummary.Run run : log.runs()) {
       out.putVar(run.firstIndex()).putVar(run.term());
     }
-    out.putVar(opened.partition()).putVar(opened.ticket()).putVar(opened.log().lastIndex());
-    out.putByte(opened.standing().ordinal());
-    out.putVar(opened.commitIndex()).putVar(opened.graceNanos());
   }
 
-  static Opened decodeOpened(Decoder in) {
+  private static List<LogSummary.Run> decodeTerms(Decoder in) {
     List<LogSummary.Run> runs = new ArrayList<>();
     for (int left = in.getCount(); left > 0; left--) {
       runs.add(new LogSummary.Run(in.getVar(), in.getVar()));
@@ -92,6 +90,29 @@ final class RoleCodecs {
     if (runs.isEmpty()) {
       throw new MalformedException("a peer describes a log without a base");
     }
+    return runs;
+  }
+
+  static void encodeLacks(Lacks lacks, Encoder out) {
+    encodeTerms(lacks.shelf(), out);
+    out.putVar(lacks.partition()).putVar(lacks.ticket()).putVar(lacks.shelf().lastIndex());
+    out.putVar(lacks.throughIndex());
+  }
+
+  static Lacks decodeLacks(Decoder in) {
+    List<LogSummary.Run> runs = decodeTerms(in);
+    return new Lacks(in.getVarInt(), in.getVar(), new LogSummary(runs, in.getVar()), in.getVar());
+  }
+
+  static void encodeOpened(Opened opened, Encoder out) {
+    encodeTerms(opened.log(), out);
+    out.putVar(opened.partition()).putVar(opened.ticket()).putVar(opened.log().lastIndex());
+    out.putByte(opened.standing().ordinal());
+    out.putVar(opened.commitIndex()).putVar(opened.graceNanos());
+  }
+
+  static Opened decodeOpened(Decoder in) {
+    List<LogSummary.Run> runs = decodeTerms(in);
     return new Opened(
         in.getVarInt(),
         in.getVar(),

@@ -128,7 +128,7 @@ final class Applier implements ReadTurns.Reader {
   private void onRead(List<Entries> runs, boolean inStretch) {
     reading = false;
     hasTurn = true;
-    replica.node.replays.onRead(runs.stream().mapToLong(Entries::weightBytes).sum());
+    replica.node.replays.onRead(runs);
     // An entry past the commit point could still be replaced.
     long commitIndex = replica.commitIndex();
     readBack =

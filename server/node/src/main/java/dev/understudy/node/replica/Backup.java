@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import org.jspecify.annotations.Nullable;
 import dev.understudy.env.Environment;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
@@ -35,6 +36,7 @@ final class Backup implements Role {
    */
   private boolean isRoutine;
 
+  private @Nullable Backfill backfill;
   private boolean fetching;
   private long wholeAtIndex;
   private long ackedIndex = -1;
@@ -66,6 +68,8 @@ final class Backup implements Role {
       onAlign(align);
     } else if (message instanceof PeerMessage.Fetch fetch) {
       onFetch(fetch.fromIndex());
+    } else if (message instanceof PeerMessage.Missed missed && backfill != null) {
+      backfill.onMissed(missed.runs());
     }
   }
 
@@ -108,7 +112,10 @@ final class Backup implements Role {
     }
     stage = Stage.ALIGNED;
     wholeAtIndex = align.primaryLastIndex();
-    replica.aligner.ensureState();
+    if (!replica.state.exists()) {
+      backfill = new Backfill(replica, link, ticket);
+      backfill.advance();
+    }
     acknowledge();
   }
 
@@ -149,7 +156,10 @@ final class Backup implements Role {
     }
     stored = stored || log.isNoteDurable();
     // Where the answer only says what to send, the configuration shares a sync with those entries.
-    if (stage == Stage.STORING && (stored || !forEvidence)) {
+    // A learner may be told to shelve its log, which must be durable for that.
+    if (stage == Stage.STORING
+        && (stored
+            || (!forEvidence && (replica.isMember() || log.durableIndex() == log.lastIndex())))) {
       stage = Stage.FENCED;
       long graceNanos = Math.max(0, replica.graceEndNanos() - replica.node.parts.env().nanos());
       link.send(
@@ -161,6 +171,9 @@ final class Backup implements Role {
               replica.keptIndex(),
               graceNanos));
       replica.announce(Activity.FOLLOWING);
+    }
+    if (backfill != null) {
+      backfill.advance();
     }
     acknowledge();
   }

@@ -1,5 +1,8 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.node.link.Link;
+import java.util.List;
+import dev.understudy.protocol.Entries;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Stagger;
 import java.util.HashMap;
@@ -22,6 +25,11 @@ final class CatchUps {
 
   private final Environment env;
   private final Map<Integer, Peer> peers = new HashMap<>();
+
+  /** Reads one partition's old entries for the peer at the end of a link. */
+  interface Sender extends ReadTurns.Reader {
+    Link link();
+  }
 
   private final class Peer {
     final Set<Follower> opening = new HashSet<>();
@@ -83,9 +91,8 @@ final class CatchUps {
   }
 
   /** Has it wait for its turn to be sent the entries from that place in the log on. */
-  void join(Follower follower, long place) {
-    peerOf(follower).turns.join(follower, place);
-    reconsider(follower);
+  void join(Sender sender, long place) {
+    peerOf(sender).turns.join(sender, place);
   }
 
   /** Moves a waiting follower ahead, if writers have come to wait for it. */
@@ -97,32 +104,32 @@ final class CatchUps {
   }
 
   /** Notes the size of a batch that was read back from the disk. */
-  void onRead(Follower follower, long bytes) {
-    Peer peer = peers.get(follower.link.peer());
+  void onRead(Sender sender, List<Entries> runs) {
+    Peer peer = peers.get(sender.link().peer());
     if (peer != null) {
-      peer.turns.onRead(bytes);
+      peer.turns.onRead(runs);
       if (peer.turns.isCrowded()) {
         peer.busyUntilNanos = Math.max(peer.busyUntilNanos, env.nanos());
       }
     }
   }
 
-  /** Ends a follower's turn, or its wait for one. */
-  void leave(Follower follower) {
-    Peer peer = peers.get(follower.link.peer());
+  /** Ends a sender's turn, or its wait for one. */
+  void leave(Sender sender) {
+    Peer peer = peers.get(sender.link().peer());
     if (peer != null) {
-      peer.turns.leave(follower);
-      forgetIfDone(follower, peer);
+      peer.turns.leave(sender);
+      forgetIfDone(sender, peer);
     }
   }
 
-  private void forgetIfDone(Follower follower, Peer peer) {
+  private void forgetIfDone(Sender sender, Peer peer) {
     if (peer.opening.isEmpty() && peer.returning.isEmpty() && peer.turns.isIdle()) {
-      peers.remove(follower.link.peer());
+      peers.remove(sender.link().peer());
     }
   }
 
-  private Peer peerOf(Follower follower) {
-    return peers.computeIfAbsent(follower.link.peer(), unused -> new Peer());
+  private Peer peerOf(Sender sender) {
+    return peers.computeIfAbsent(sender.link().peer(), unused -> new Peer());
   }
 }

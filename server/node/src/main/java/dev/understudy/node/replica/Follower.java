@@ -18,7 +18,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's side of its attachment to one other replica: how far it is, and what to send it. */
-final class Follower implements ReadTurns.Reader {
+final class Follower implements CatchUps.Sender {
   /** A learner that falls this far behind is fed in batches, so that it holds up nobody. */
   private static final long MAX_UNACKED_ENTRIES = 16_384;
 
@@ -87,6 +87,8 @@ final class Follower implements ReadTurns.Reader {
 
   /** Whether it is to go on from the commit point, and has yet to acknowledge that. */
   private boolean skipsBacklog;
+
+  private @Nullable BackfillSource backfill;
 
   private long progressAt;
   private long progressNanos;
@@ -183,6 +185,26 @@ final class Follower implements ReadTurns.Reader {
       skipsBacklog = true;
       primary.onDetached(this);
     }
+  }
+
+  /** Starts it anew, if writes have come to wait for it while it is far back. */
+  void skipLongBacklog() {
+    if (stage == Stage.CATCHING_UP && shouldSkipFrom(nextIndex)) {
+      primary.onDetached(this);
+    }
+  }
+
+  /** Whether new writes go ahead of the committed entries from that index on. */
+  private boolean shouldSkipFrom(long index) {
+    if (isRequired() || !isAwaited() || index > replica.commitIndex()) {
+      return false;
+    }
+    Config config = replica.config();
+    return skipsBacklog
+        || (log.isFarBack(index)
+            && isOnAnotherMachine()
+            && !config.alone()
+            && !mayHoldSecondCopy(config));
   }
 
   Fitness fitness() {
@@ -283,6 +305,17 @@ final class Follower implements ReadTurns.Reader {
     replica.node.catchUps.onOpeningEnded(this);
     replica.node.catchUps.onReturnEnded(this);
     replica.node.catchUps.leave(this);
+    if (backfill != null) {
+      backfill.close();
+      backfill = null;
+    }
+  }
+
+  void onLacks(PeerMessage.Lacks question) {
+    if (backfill == null) {
+      backfill = new BackfillSource(replica, link);
+    }
+    backfill.onLacks(question);
   }
 
   void onOpened(Opened answer) {
@@ -337,7 +370,7 @@ final class Follower implements ReadTurns.Reader {
       sendAlign(Alignment.CONFLICT, log.baseIndex());
     } else if (!conflicts
         && common >= 0
-        && !(skipsBacklog && isAwaited() && !isRequired() && common < replica.commitIndex())
+        && !shouldSkipFrom(common + 1)
         && (theirs.log().lastIndex() > 0 || hasBeenMember() || replica.commitIndex() == 0)) {
       behindCommits = common < replica.commitIndex();
       sendAlign(Alignment.CONTINUE, common);
@@ -434,6 +467,12 @@ final class Follower implements ReadTurns.Reader {
   private void joinQueue() {
     queued = true;
     replica.node.catchUps.join(this, log.placeOf(nextIndex));
+    replica.node.catchUps.reconsider(this);
+  }
+
+  @Override
+  public Link link() {
+    return link;
   }
 
   @Override
@@ -470,7 +509,7 @@ final class Follower implements ReadTurns.Reader {
       primary.onDetached(this);
       return;
     }
-    replica.node.catchUps.onRead(this, runs.stream().mapToLong(Entries::weightBytes).sum());
+    replica.node.catchUps.onRead(this, runs);
     runs.forEach(this::send);
     sendCachedTail();
     cacheAfterIndex = Long.MAX_VALUE;

@@ -77,6 +77,7 @@ final class Followers implements Iterable<Follower> {
     }
     all = next.values().toArray(new Follower[0]);
     for (Follower follower : all) {
+      follower.skipLongBacklog();
       follower.open();
       primary.replica.node.catchUps.reconsider(follower);
     }

@@ -273,6 +273,9 @@ final class Primary implements Role {
       if (isLeading()) {
         follower.align();
       }
+    } else if (message instanceof PeerMessage.Lacks question) {
+      follower.onLacks(question);
+      return;
     } else if (message instanceof PeerMessage.Fetched fetched) {
       if (takeover != null && phase == Phase.FENCING) {
         takeover.onFetched(follower, fetched.entries());

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.protocol.Entries;
 import static dev.understudy.log.PartitionLog.NO_PLACE;
 
 import dev.understudy.env.Environment;
@@ -113,7 +114,11 @@ final class ReadTurns {
     }
   }
 
-  void onRead(long bytes) {
+  void onRead(List<Entries> runs) {
+    long bytes = 0;
+    for (Entries run : runs) {
+      bytes += run.weightBytes();
+    }
     usualBytes = Math.max(bytes, usualBytes - usualBytes / 8);
     readInStretch += bytes;
     lastReadNanos = env.nanos();

@@ -123,6 +123,11 @@ final class Replica extends Warmable {
   void start() {
     forEachPeer(config, Link::retain);
     onConfigured(true);
+    if (!member && isIntact() && primary() == null) {
+      // A former would otherwise begin its replay only once its primary sends it what it has missed.
+      restartAt(keptIndex());
+      applyCommitted();
+    }
   }
 
   /** Moves to a later configuration. */
@@ -224,7 +229,7 @@ final class Replica extends Warmable {
   }
 
   private void updateRetention() {
-    boolean whole = config.formers().isEmpty() && config.learners().isEmpty();
+    boolean whole = config.formers().isEmpty() && config.learners().isEmpty() && config.filling().isEmpty();
     if (retaining == whole) {
       retaining = !whole;
       log.retainAfter(whole ? Long.MAX_VALUE : commitIndex);

@@ -1,0 +1,81 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.log.PartitionLog;
+import dev.understudy.log.Stretch;
+import dev.understudy.node.link.Link;
+import dev.understudy.node.link.PeerMessage;
+import dev.understudy.protocol.Entries;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A primary's side of a follower's {@link Backfill}, for one attachment. */
+final class BackfillSource implements CatchUps.Sender {
+  private final Replica replica;
+  private final PartitionLog log;
+  private final Link link;
+  private long nextIndex;
+  private long throughIndex;
+  private boolean closed;
+
+  BackfillSource(Replica replica, Link link) {
+    this.replica = replica;
+    this.log = replica.log;
+    this.link = link;
+  }
+
+  void onLacks(PeerMessage.Lacks question) {
+    nextIndex = log.summary().commonIndex(question.shelf()) + 1;
+    throughIndex = question.throughIndex();
+    if (hasWhatIsLacked()) {
+      replica.node.catchUps.join(this, log.placeOf(nextIndex));
+    } else {
+      answer(List.of());
+    }
+  }
+
+  private boolean hasWhatIsLacked() {
+    return nextIndex > log.baseIndex() && nextIndex <= Math.min(throughIndex, log.lastIndex());
+  }
+
+  @Override
+  public void readBatch(int maxBytes, @Nullable Stretch stretch) {
+    if (hasWhatIsLacked()) {
+      log.readRuns(nextIndex, maxBytes, stretch, this::answer);
+    } else {
+      answer(List.of());
+    }
+  }
+
+  private void answer(List<Entries> read) {
+    if (closed) {
+      return;
+    }
+    List<Entries> runs = new ArrayList<>(read.size());
+    for (Entries run : read) {
+      if (run.firstIndex() <= throughIndex) {
+        runs.add(run.through(Math.min(run.lastIndex(), throughIndex)));
+      }
+    }
+    replica.node.catchUps.onRead(this, runs);
+    link.send(new PeerMessage.Missed(replica.partition, runs));
+    if (runs.isEmpty() || runs.get(runs.size() - 1).lastIndex() == throughIndex) {
+      replica.node.catchUps.leave(this);
+    }
+  }
+
+  void close() {
+    closed = true;
+    replica.node.catchUps.leave(this);
+  }
+
+  @Override
+  public Replica replica() {
+    return replica;
+  }
+
+  @Override
+  public Link link() {
+    return link;
+  }
+}
