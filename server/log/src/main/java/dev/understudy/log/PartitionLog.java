@@ -79,7 +79,10 @@ public interface PartitionLog {
   /** The place after all that has been logged, for any partition. */
   long endPlace();
 
-  /** Whether an entry is not in memory, and so much has been logged since that it is slow to read on. */
+  /**
+   * Whether an entry is not in memory, and so much has been logged since that it is slow to read
+   * on.
+   */
   boolean isFarBack(long index);
 
   /**

@@ -58,6 +58,52 @@ class ShelvedLogTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aShelvedLogIsFilledAndJoinedToTheNewOneThroughCrashesAndTrimming(long seed) {
+    SeededRandom random = new SeededRandom(seed);
+    Host host = new Host(seed, LogSettings.TINY).open();
+    for (int round = 0; round < 3; round++) {
+      host.append(0, 1 + random.nextInt(20));
+      host.sync();
+      long term = host.partition(0).summary().lastTerm();
+      long base = host.partition(0).lastIndex() + 1 + random.nextInt(8);
+      host.log().shelve(0, base, term);
+      host.partition(0).append(Host.entry(0, base + 1, term + 1));
+      host.sync();
+      for (PartitionLog shelf; (shelf = host.log().shelved(0)) != null; maybeCrash(host, random)) {
+        if (shelf.lastIndex() < base) {
+          shelf.append(Host.entry(0, shelf.lastIndex() + 1, term));
+        } else {
+          host.sync();
+          host.log().joinShelved(0);
+        }
+      }
+      host.sync();
+      if (random.nextBoolean()) {
+        churn(host);
+      }
+      maybeCrash(host, random);
+
+      assertFalse(host.partition(0).isDamaged());
+      assertEquals(base + 1, host.verify(0));
+    }
+  }
+
+  @Test
+  void entriesThatAShelfHasYetToSyncDoNotComeBackWithIt() {
+    Host host = new Host(1, LogSettings.TINY).open();
+    host.append(0, 5);
+    host.sync();
+    LogSummary old = host.partition(0).summary();
+    host.log().shelve(0, 50, old.lastTerm());
+    Objects.requireNonNull(host.log().shelved(0)).append(Host.entry(0, 6, old.lastTerm()));
+
+    host.log().unshelve(0);
+
+    assertEquals(old, host.partition(0).summary());
+  }
+
   @Test
   void damageCutsAShelvedLogAndIsReportedToNobody() {
     Host host = new Host(1, LogSettings.TINY).open();

@@ -1,7 +1,7 @@
 package dev.understudy.state;
 
-import dev.understudy.log.NodeLog;
 import dev.understudy.env.Address;
+import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -126,8 +126,8 @@ public interface PartitionState {
 
   /**
    * Resets the log to a base beyond the state, which stops existing. It and the old log, which must
-   * be durable, stay on the disk until they go on or a copy takes their place: should every other replica be
-   * lost before then, they still hold the writes that this one had saved.
+   * be durable, stay on the disk until they go on or a copy takes their place: should every other
+   * replica be lost before then, they still hold the writes that this one had saved.
    */
   void shelve(long baseIndex, long baseTerm);
 

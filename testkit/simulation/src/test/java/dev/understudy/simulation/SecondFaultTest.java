@@ -43,8 +43,8 @@ class SecondFaultTest {
       """;
 
   @Test
-  void aPauseWaitsForOnePassOverTheLog() throws IOException {
-    assertWaitsAtMost(3000, SCENARIO.formatted("20us", 6000, "pause"));
+  void aPauseDoesNotWaitForTheBacklog() throws IOException {
+    assertWaitsAtMost(900, SCENARIO.formatted("20us", 6000, "pause"));
   }
 
   @Test

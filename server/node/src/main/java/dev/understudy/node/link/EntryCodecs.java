@@ -1,7 +1,7 @@
 package dev.understudy.node.link;
 
-import dev.understudy.node.link.PeerMessage.Missed;
 import dev.understudy.node.link.PeerMessage.Fetched;
+import dev.understudy.node.link.PeerMessage.Missed;
 import dev.understudy.node.link.PeerMessage.Prepare;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;

@@ -123,14 +123,16 @@ public sealed interface PeerMessage {
   enum Alignment {
     /** They agree through the index. */
     CONTINUE,
-    /** The follower starts again from that base, and fetches what lies before it afterwards. */
+    /** The follower starts again from that base, and needs a full copy. */
     RESET,
     /** The follower has committed entries that the primary lacks. It keeps them. */
     CONFLICT,
     /**
      * As {@link #CONTINUE} if the follower's log ends in that very entry. If not, another comes.
      */
-    IF_SAME
+    IF_SAME,
+    /** As {@link #RESET}, but the primary has the entries between, and sends them when asked. */
+    SKIP
   }
 
   record Prepare(int partition, long commitIndex, Entries entries) implements ToReplica {}

@@ -1,9 +1,9 @@
 package dev.understudy.node.link;
 
-import dev.understudy.node.link.PeerMessage.Lacks;
 import dev.understudy.node.link.PeerMessage.Align;
 import dev.understudy.node.link.PeerMessage.Alignment;
 import dev.understudy.node.link.PeerMessage.Configure;
+import dev.understudy.node.link.PeerMessage.Lacks;
 import dev.understudy.node.link.PeerMessage.Open;
 import dev.understudy.node.link.PeerMessage.Opened;
 import dev.understudy.protocol.Config;

@@ -1,6 +1,5 @@
 package dev.understudy.node.replica;
 
-import org.jspecify.annotations.Nullable;
 import dev.understudy.env.Environment;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
@@ -11,6 +10,7 @@ import dev.understudy.node.link.PeerMessage.Prepare;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Entries;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A replica's side of one attachment to a primary, in whatever role it is named. */
 final class Backup implements Role {
@@ -98,7 +98,8 @@ final class Backup implements Role {
       return;
     }
     replica.node.divergences.onDiverged(replica.partition, false);
-    if (align.how() == PeerMessage.Alignment.RESET) {
+    boolean needsCopy = align.how() == PeerMessage.Alignment.RESET;
+    if (needsCopy || align.how() == PeerMessage.Alignment.SKIP) {
       if (!replica.aligner.resetTo(align.index(), align.term())) {
         replica.stopFollowing();
         return;
@@ -112,7 +113,9 @@ final class Backup implements Role {
     }
     stage = Stage.ALIGNED;
     wholeAtIndex = align.primaryLastIndex();
-    if (!replica.state.exists()) {
+    if (needsCopy) {
+      replica.aligner.ensureState();
+    } else if (!replica.state.exists()) {
       backfill = new Backfill(replica, link, ticket);
       backfill.advance();
     }

@@ -1,12 +1,12 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.node.link.Link;
-import java.util.List;
-import dev.understudy.protocol.Entries;
 import dev.understudy.env.Environment;
+import dev.understudy.node.link.Link;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Stagger;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 

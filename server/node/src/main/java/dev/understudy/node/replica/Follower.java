@@ -387,7 +387,7 @@ final class Follower implements CatchUps.Sender {
     } else {
       // Every member, also one that is about to be replaced, has the log up to this base.
       long base = replica.commitIndex();
-      sendAlign(Alignment.RESET, base);
+      sendAlign(conflicts || common < 0 ? Alignment.RESET : Alignment.SKIP, base);
       startAfter(base);
     }
     opened = null;

@@ -1,12 +1,12 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.protocol.Entries;
 import static dev.understudy.log.PartitionLog.NO_PLACE;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.log.Stretch;
+import dev.understudy.protocol.Entries;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

@@ -124,7 +124,8 @@ final class Replica extends Warmable {
     forEachPeer(config, Link::retain);
     onConfigured(true);
     if (!member && isIntact() && primary() == null) {
-      // A former would otherwise begin its replay only once its primary sends it what it has missed.
+      // A former would otherwise begin its replay only once its primary sends it what it has
+      // missed.
       restartAt(keptIndex());
       applyCommitted();
     }
@@ -229,7 +230,8 @@ final class Replica extends Warmable {
   }
 
   private void updateRetention() {
-    boolean whole = config.formers().isEmpty() && config.learners().isEmpty() && config.filling().isEmpty();
+    boolean whole =
+        config.formers().isEmpty() && config.learners().isEmpty() && config.filling().isEmpty();
     if (retaining == whole) {
       retaining = !whole;
       log.retainAfter(whole ? Long.MAX_VALUE : commitIndex);
