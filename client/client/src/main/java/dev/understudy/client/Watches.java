@@ -35,7 +35,7 @@ public final class Watches {
   final Map<Integer, WatchLink> links = new LinkedHashMap<>();
 
   private final Map<Integer, WatchedPartition> partitions = new LinkedHashMap<>();
-  final RecentPushes recent = new RecentPushes();
+  RecentPushes recent = new RecentPushes();
   private final ArrayDeque<Idle> idle = new ArrayDeque<>();
   private boolean ticking;
   private boolean closed;
@@ -168,6 +168,8 @@ public final class Watches {
     partitions.clear();
     idle.clear();
     List.copyOf(links.values()).forEach(WatchLink::close);
+    // A forced promotion may have lost what the old cluster pushed.
+    recent = new RecentPushes();
     switchboard = newSwitchboard;
     routes = newRoutes;
     open.forEach((number, waits) -> waits.forEach(wait -> placeAgain(number, wait, isDivided)));
