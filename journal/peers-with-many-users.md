@@ -58,3 +58,8 @@ Beside Aeron, a busy machine flattered the memory store, since a quiet one gives
 | Memory store: `scenarios/cost-per-write.toml`, 8 s after 16 s | 428,000 to 476,000 (21 to 23) | 377,000 to 435,000 (23 to 26) |
 
 The memory store's median is 7% lower. On disk each build's slowest run had a busy host, and that of `bc16f0af` had 62 reconfigurations with no fault.
+
+## Beside the store of runs
+
+[The manual](../docs/performance.md#beside-other-systems) has the three rounds. The peers were measured for 20 s, JRaft after 30 s of warm-up and Cassandra after 45. Cassandra still rose from 7,000 to 11,500 writes/s in those 20 s, so a longer warm-up would give it a tenth more.
+JRaft's peak is the mean of its seconds, since the record of its p99 was cut off. The memory store's drills were marked as failed: their p99 was over the scenario's limit of 20 ms, and their full reports were not kept.
