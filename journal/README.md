@@ -8,6 +8,7 @@ One file for each design decision: the problem, the options tried with their num
 - [The main job, and where the bottleneck is](main-job.md)
 - [The baseline](baseline.md)
 - [Folders, the public API and typed events](layout.md)
+- [Figures of earlier builds](earlier-figures.md)
 
 ## Recovery
 
@@ -55,6 +56,7 @@ One file for each design decision: the problem, the options tried with their num
 - [A dense node leaves and returns](leaving-and-returning.md)
 - [A node tells each client its share](shares.md)
 - [Working off a failure oldest first](oldest-first.md)
+- [The thresholds behind the rules](thresholds.md)
 
 ## Services and stores
 
@@ -82,7 +84,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Events, cursors and watches](events-and-watches.md)
 - [Messages between keys](messages.md)
 - [Rows cached by group, outside the heap](row-cache.md)
-- [A disk store of our own, which was not taken](store-of-runs.md)
+- [A disk store of our own](store-of-runs.md)
 - [A write for every key](for-each.md)
 - [Readers of the log](log-readers.md)
 
@@ -107,6 +109,7 @@ One file for each design decision: the problem, the options tried with their num
 - [JRaft and Cassandra, with many users](peers-with-many-users.md)
 - [The store of runs at size: merging, misses and space](runs-tuning.md)
 - [What makes slow writes slow](tail-of-writes.md)
+- [What the fixes of 31de97cf cost](cost-of-fixes.md)
 
 ## Scale
 
@@ -138,3 +141,4 @@ One file for each design decision: the problem, the options tried with their num
 - [Running the checks side by side](quick-checks.md)
 - [Whole applications in the emulator](applications.md)
 - [Checking the calls that no client makes](checking-later-calls.md)
+- [Runs of the audit and of the planted bugs](audit-runs.md)
