@@ -1,19 +1,17 @@
 package dev.understudy.cli.backup;
 
+import static dev.understudy.cli.backup.HandmadeArchive.BEGAN;
+import static dev.understudy.cli.backup.HandmadeArchive.START;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.process.support.Blocks;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.machine.Position;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -23,18 +21,15 @@ import org.junit.jupiter.api.io.TempDir;
 /** Where a restore stops in archives whose clocks or histories are amiss. */
 class CutTest {
   private static final long HOUR = 3_600_000;
-  private static final long BEGAN = 100 * HOUR;
   private static final Instant AT = Instant.ofEpochMilli(BEGAN + 5000);
-  private static final Position START = new Position(1, 1);
-  private static final byte[] NO_SCHEMA = {};
 
   @TempDir private Path directory;
-  private final ByteArrayOutputStream blocks = new ByteArrayOutputStream();
+  private final HandmadeArchive archive = new HandmadeArchive();
   private long index = START.index();
 
   @Test
   void theTimeOfAnOpeningEntryDoesNotCount() throws IOException {
-    archive(Entry.opening(2, ++index, BEGAN + HOUR, 60_000), 1000);
+    archive.add(0, Entry.opening(2, ++index, BEGAN + HOUR, 60_000), 1000);
     write(2, 2000, 2000);
     write(2, 6000, 6000);
 
@@ -76,7 +71,7 @@ class CutTest {
     write(1, 1000, 1000);
     write(1, 2000, 2000);
 
-    try (Backup backup = backupOf(new Position(2, 7))) {
+    try (Backup backup = archive.after(List.of(new Position(2, 7)), directory)) {
       assertTrue(backup.isSpliced(0));
       assertEquals(2, backup.cut(0, null).index());
     }
@@ -102,41 +97,12 @@ class CutTest {
 
   private void write(long term, long loggedMillis, long arrivedMillis) throws IOException {
     Write write = new Write(1, ++index, BEGAN, 0, new byte[1]);
-    archive(new Entry(term, index, BEGAN + loggedMillis, 0, write), arrivedMillis);
-  }
-
-  private void archive(Entry entry, long arrivedMillis) throws IOException {
-    long by = BEGAN + arrivedMillis;
-    append(
-        blocks,
-        Archive.block(
-            new Archive.Run(0, Entries.of(entry)), new Archive.Arrival(by - 1000, by, NO_SCHEMA)));
+    archive.add(0, new Entry(term, index, BEGAN + loggedMillis, 0, write), arrivedMillis);
   }
 
   private Cut cut(Position saved) throws IOException {
-    try (Backup backup = backupOf(saved)) {
+    try (Backup backup = archive.after(List.of(saved), directory)) {
       return backup.cut(0, AT);
     }
-  }
-
-  private Backup backupOf(Position saved) throws IOException {
-    BackupDirectory names = new BackupDirectory(directory);
-    Manifest manifest =
-        new Manifest(
-            "cluster",
-            Instant.ofEpochMilli(BEGAN).toString(),
-            NO_SCHEMA,
-            List.of(new Manifest.Part(saved, 0, "")),
-            List.of(START));
-    manifest.write(names.finished());
-    Files.write(names.archive(manifest), blocks.toByteArray());
-    try (OutputStream end = Files.newOutputStream(names.archiveEnd(manifest))) {
-      append(end, Archive.END.toBytes(new Archive.End(blocks.size(), BEGAN + 10_000)));
-    }
-    return new Backup(directory);
-  }
-
-  private static void append(OutputStream out, byte[] block) throws IOException {
-    Blocks.append(out, block, block.length);
   }
 }
