@@ -17,24 +17,29 @@ public final class Slots<T> {
 
   private volatile @Nullable Object[] items = new Object[4];
 
-  /** For a free slot the next free one, and for an item of a {@link Queue} the one behind it. */
+  /** For an item of a {@link Queue}, the one behind it. */
   private int[] links = new int[4];
 
-  private int firstFree = NONE;
-  private int used = 1;
+  private int count;
+  private int latest = NONE;
 
+  /**
+   * Numbers go round, so items that come together share cache lines, and mostly leave together too.
+   * A quarter stay free, which bounds the search.
+   */
   public int add(T item) {
-    int number = firstFree;
-    if (number != NONE) {
-      firstFree = links[number];
-    } else {
-      number = used++;
-      if (number == links.length) {
-        links = Arrays.copyOf(links, 2 * number);
-        items = Arrays.copyOf(items, 2 * number);
-      }
+    if (++count > links.length / 4 * 3) {
+      latest = links.length - 1;
+      links = Arrays.copyOf(links, 2 * links.length);
+      items = Arrays.copyOf(items, links.length);
     }
-    items[number] = item;
+    @Nullable Object[] all = items;
+    int number = latest;
+    do {
+      number = (number + 1) & (all.length - 1);
+    } while (number == NONE || all[number] != null);
+    all[number] = item;
+    latest = number;
     return number;
   }
 
@@ -46,8 +51,7 @@ public final class Slots<T> {
   public T remove(int number) {
     T item = get(number);
     items[number] = null;
-    links[number] = firstFree;
-    firstFree = number;
+    count--;
     return item;
   }
 
