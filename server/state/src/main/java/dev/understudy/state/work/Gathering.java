@@ -1,8 +1,7 @@
 package dev.understudy.state.work;
 
 import dev.understudy.state.work.WorkQueue.Task;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,15 +23,31 @@ final class Gathering {
   private int cost;
 
   private static final class Group {
-    final List<Task> tasks = new ArrayList<>(2);
+    Task oldest;
+
+    /** Null while there is only one, as is usual among thousands of tracks. */
+    @Nullable ArrayDeque<Task> later;
 
     /** A track gains a surplus only by a call, before which its list is released. */
     final boolean isBehindSurplus;
 
-    int cost;
-
-    Group(Track track) {
+    Group(Track track, Task task) {
+      oldest = task;
       isBehindSurplus = track.hasSurplus();
+    }
+
+    void add(Task task) {
+      later = later == null ? new ArrayDeque<>(3) : later;
+      later.add(task);
+    }
+
+    /** Moves on to the next task, if there is one. */
+    boolean advance() {
+      if (later == null || later.isEmpty()) {
+        return false;
+      }
+      oldest = later.remove();
+      return true;
     }
   }
 
@@ -47,12 +62,11 @@ final class Gathering {
       if (end - first == ring.length) {
         grow();
       }
-      group = new Group(track);
       track.gatheredAt = end++;
-      ring[slot(track.gatheredAt)] = group;
+      ring[slot(track.gatheredAt)] = new Group(track, task);
+    } else {
+      group.add(task);
     }
-    group.tasks.add(task);
-    group.cost += task.cost();
     cost += task.cost();
   }
 
@@ -74,37 +88,42 @@ final class Gathering {
    */
   void releaseOldest(int wantedCost, Consumer<Task> ifHeld, Consumer<Task> ifFree) {
     Group group = Objects.requireNonNull(ring[slot(first)]);
-    Consumer<Task> taker = group.isBehindSurplus ? ifHeld : ifFree;
-    int count = group.cost <= wantedCost ? group.tasks.size() : 0;
-    int taken = 0;
-    while (taken < wantedCost && count < group.tasks.size()) {
-      taken += group.tasks.get(count++).cost();
+    release(first, group, wantedCost, group.isBehindSurplus ? ifHeld : ifFree);
+  }
+
+  /** Reads so many of the oldest lists into the processor's cache. The caller must keep the sum. */
+  int warmOldest(int count) {
+    int sum = 0;
+    for (long number = first; number < Math.min(ripeEnd, first + count); number++) {
+      Group group = ring[slot(number)];
+      sum += group == null ? 0 : group.oldest.cost();
     }
-    if (count == group.tasks.size()) {
-      release(first, group, taker);
-    } else {
-      cost -= taken;
-      group.cost -= taken;
-      group.tasks.subList(0, count).forEach(taker);
-      group.tasks.subList(0, count).clear();
-    }
+    return sum;
   }
 
   /** Gives up a track's tasks, if it has any. */
   void release(Track track, Consumer<Task> taker) {
     Group group = groupOf(track);
     if (group != null) {
-      release(track.gatheredAt, group, taker);
+      release(track.gatheredAt, group, Integer.MAX_VALUE, taker);
     }
   }
 
-  private void release(long number, Group group, Consumer<Task> taker) {
-    ring[slot(number)] = null;
-    cost -= group.cost;
+  private void release(long number, Group group, int wantedCost, Consumer<Task> taker) {
+    int taken = 0;
+    boolean hasMore;
+    do {
+      taken += group.oldest.cost();
+      taker.accept(group.oldest);
+      hasMore = group.advance();
+    } while (hasMore && taken < wantedCost);
+    cost -= taken;
+    if (!hasMore) {
+      ring[slot(number)] = null;
+    }
     while (first < end && ring[slot(first)] == null) {
       first++;
     }
-    group.tasks.forEach(taker);
   }
 
   private void grow() {

@@ -310,6 +310,7 @@ public final class WorkQueue {
       int sliceCost =
           Math.max(LEAST_SLICE_COST, yieldsToCalls() ? 0 : gathering.cost() / SLICE_SHARE);
       int leave = gathering.cost() - Math.min(BATCH_COST, sliceCost);
+      warmer.keep(gathering.warmOldest(gathering.cost() - leave));
       while (gathering.hasRipe() && gathering.cost() > leave) {
         gathering.releaseOldest(gathering.cost() - leave, enqueue, letWait);
       }
