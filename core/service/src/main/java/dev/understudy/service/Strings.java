@@ -1,5 +1,8 @@
 package dev.understudy.service;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.nio.charset.StandardCharsets;
@@ -10,13 +13,17 @@ import java.nio.charset.StandardCharsets;
  */
 final class Strings {
   private static final char REPLACEMENT = 0xFFFD;
+  private static final long EACH_BYTE = 0x0101010101010101L;
+  private static final VarHandle LONG =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Strings() {}
 
   static void write(String text, Encoder out) {
-    int half = nextHalf(text, 0);
+    byte[] usual = text.getBytes(StandardCharsets.UTF_8);
+    int half = hasQuestionMark(usual) ? nextHalf(text, 0) : -1;
     if (half < 0) {
-      out.putString(text);
+      out.putBytes(usual);
       return;
     }
     Encoder bytes = new Encoder(text.length() + 2);
@@ -29,6 +36,20 @@ final class Strings {
     }
     putWhole(text.substring(from), bytes);
     out.putBytes(bytes.toBytes());
+  }
+
+  /** Looks at eight bytes at a time, where a search for halves takes each character by itself. */
+  private static boolean hasQuestionMark(byte[] bytes) {
+    long zeroBytes = 0;
+    int at = 0;
+    for (; at + Long.BYTES <= bytes.length; at += Long.BYTES) {
+      long difference = (long) LONG.get(bytes, at) ^ ('?' * EACH_BYTE);
+      zeroBytes |= (difference - EACH_BYTE) & ~difference & (EACH_BYTE << 7);
+    }
+    while (at < bytes.length && bytes[at] != '?') {
+      at++;
+    }
+    return zeroBytes != 0 || at < bytes.length;
   }
 
   private static void putWhole(String text, Encoder out) {
