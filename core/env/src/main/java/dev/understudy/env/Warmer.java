@@ -23,16 +23,7 @@ public final class Warmer {
 
   /** Warms the first so many. A few dozen at once is best. */
   public void warm(Warmable[] wholes, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += wholes[i].parts.length;
-    }
-    for (int i = 0; i < count; i++) {
-      for (Object part : wholes[i].parts) {
-        sum += read(part);
-      }
-    }
-    warmth += sum;
+    warmFirst(wholes, count, Integer.MAX_VALUE);
     for (; untilRelisting < count; untilRelisting += RELISTED_ONE_IN) {
       relist(wholes[untilRelisting]);
     }
@@ -45,9 +36,15 @@ public final class Warmer {
     for (int i = 0; i < count; i++) {
       sum += wholes[i].parts.length;
     }
+    // A list takes up to three cache lines.
     for (int i = 0; i < count; i++) {
       Object[] all = wholes[i].parts;
-      for (int part = 0; part < Math.min(parts, all.length); part++) {
+      int last = Math.min(parts, all.length) - 1;
+      sum += last < 0 ? 0 : read(all[last]) + read(all[last / 2]);
+    }
+    for (int i = 0; i < count; i++) {
+      Object[] all = wholes[i].parts;
+      for (int part = Math.min(parts, all.length) - 2; part >= 0; part--) {
         sum += read(all[part]);
       }
     }

@@ -225,6 +225,7 @@ final class BatchWriter {
     }
     int[] changed = new int[changes.partitions.size()];
     for (int i = 0; i < changed.length; i++) {
+      log.walk.before(changes.partitions, i, Partition::warm);
       log.walk.before(changes.partitions, i, Partition::warmForWriting);
       Partition partition = changes.partitions.get(i);
       partition.queued = false;
@@ -288,7 +289,10 @@ final class BatchWriter {
     syncNanos += syncNanos == 0 ? took : (took - syncNanos) / 8;
     position = issuedPosition;
     log.proofs.onSynced(position);
-    changes.partitions.forEach(Partition::onWritten);
+    for (int i = 0; i < changes.partitions.size(); i++) {
+      log.walk.before(changes.partitions, i, Partition::warm);
+      changes.partitions.get(i).onWritten();
+    }
     for (Carry carry : changes.carries) {
       carry.partition.onCarried(carry.moved, carry.cuts);
     }

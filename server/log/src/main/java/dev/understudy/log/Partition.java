@@ -185,22 +185,24 @@ final class Partition implements PartitionLog {
     if (cache != null) {
       cache.listParts(found);
     }
-    if (sections != null) {
-      found.add(sections);
-    }
   }
 
   @Override
   public long warm() {
-    return storedIndex
-        + checkpointAskedNanos
-        + (queued ? 1 : 0)
-        + (cache == null ? 0 : cache.count());
+    return number
+        + retainedAfter
+        + shape.warmEnd()
+        + (cache == null ? 0 : cache.warm());
+  }
+
+  @Override
+  public int warmOldestCached() {
+    return cache == null ? 0 : cache.warmOldest();
   }
 
   /** The same for its commit point. */
   long warmPositions() {
-    return warm() + shape.lastIndex();
+    return number + committedIndex + shape.warmEnd();
   }
 
   /** The same for a manifest. */
@@ -208,9 +210,9 @@ final class Partition implements PartitionLog {
     return shape.warm() + note.length;
   }
 
-  /** The same for what {@link #writeChanges} needs. */
+  /** The same for what else {@link #writeChanges} needs. */
   long warmForWriting() {
-    return warm() + (sections == null ? 0 : sections.warm());
+    return (cache == null ? 0 : cache.warmNewest()) + (sections == null ? 0 : sections.warm());
   }
 
   @Override

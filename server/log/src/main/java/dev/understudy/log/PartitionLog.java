@@ -55,6 +55,9 @@ public interface PartitionLog {
   /** Reads what appending and applying need into the cache. The caller must keep the sum. */
   long warm();
 
+  /** The same for the entries that are most likely applied next. */
+  int warmOldestCached();
+
   /** See {@link dev.understudy.env.Warmable#listParts}. */
   void listParts(List<Object> found);
 

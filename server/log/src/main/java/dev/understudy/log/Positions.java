@@ -32,6 +32,11 @@ final class Positions {
     return lastIndex;
   }
 
+  /** Reads all its fields into the processor's cache. The caller must keep the sum. */
+  long warmEnd() {
+    return baseIndex + lastTermIndex;
+  }
+
   boolean isUntouched() {
     return lastIndex == 0 && lastTerm == 0;
   }

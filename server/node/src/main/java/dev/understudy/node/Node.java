@@ -440,7 +440,7 @@ public final class Node {
     @Override
     public void expectDurable(int[] partitions) {
       if (replicas != null) {
-        replicas.expectDurable(partitions);
+        replicas.readAhead.expectDurable(partitions);
       }
     }
 

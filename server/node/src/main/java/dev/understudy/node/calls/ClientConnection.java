@@ -78,11 +78,11 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     int[] partitions = new int[messages.size()];
     int count = 0;
     for (CallMessage message : messages) {
-      if (message instanceof CallMessage.WriteRequest write) {
-        partitions[count++] = write.partition();
+      if (message instanceof Request request) {
+        partitions[count++] = request.partition();
       }
     }
-    calls.replicas.expect(partitions, count);
+    calls.replicas.readAhead.expect(partitions, count);
   }
 
   @Override

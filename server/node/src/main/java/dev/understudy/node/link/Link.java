@@ -254,21 +254,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   @Override
   public void expect(List<PeerMessage> messages) {
-    int[] partitions = new int[messages.size()];
-    int[] acked = new int[messages.size()];
-    int count = 0;
-    int acks = 0;
-    for (PeerMessage message : messages) {
-      if (message instanceof PeerMessage.Prepare prepare) {
-        partitions[count++] = prepare.partition();
-      } else if (message instanceof PeerMessage.Ack ack) {
-        acked[acks++] = ack.partition();
-      } else if (message instanceof PeerMessage.Commit commit) {
-        partitions[count++] = commit.partition();
-      }
-    }
-    links.listener.expect(partitions, count);
-    links.listener.expectAcks(acked, acks);
+    links.listener.expect(messages);
   }
 
   @Override

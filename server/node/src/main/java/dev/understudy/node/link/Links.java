@@ -82,11 +82,8 @@ public final class Links {
     /** This node has begun to complain of the peer. */
     void onSuspected(int peer);
 
-    /** A hint that messages about these partitions come next. */
-    default void expect(int[] partitions, int count) {}
-
-    /** The same for acks, which need less. */
-    default void expectAcks(int[] partitions, int count) {}
+    /** A hint that these messages come next. */
+    default void expect(List<PeerMessage> messages) {}
 
     void onMessage(Link link, PeerMessage.ToReplica message);
   }

@@ -46,12 +46,15 @@ final class Appends {
   private void endTurn() {
     isDue = false;
     while (!toCommit.isEmpty()) {
-      for (Primary primary : takeWarmed(toCommit)) {
+      Primary[] primaries = takeSome(toCommit);
+      node.readAhead.warmForCommit(replicasOf(primaries), primaries.length);
+      for (Primary primary : primaries) {
         primary.onCommitDue();
       }
     }
     while (!toLog.isEmpty()) {
-      Primary[] primaries = takeWarmed(toLog);
+      Primary[] primaries = takeSome(toLog);
+      node.readAhead.warmForAppending(replicasOf(primaries), primaries.length);
       for (Primary primary : primaries) {
         primary.writes.logRan();
       }
@@ -61,14 +64,19 @@ final class Appends {
     }
   }
 
-  private Primary[] takeWarmed(ArrayDeque<Primary> due) {
+  private static Primary[] takeSome(ArrayDeque<Primary> due) {
     Primary[] primaries = new Primary[Math.min(TOGETHER, due.size())];
-    Replica[] replicas = new Replica[primaries.length];
     for (int i = 0; i < primaries.length; i++) {
       primaries[i] = due.remove();
+    }
+    return primaries;
+  }
+
+  private static Replica[] replicasOf(Primary[] primaries) {
+    Replica[] replicas = new Replica[primaries.length];
+    for (int i = 0; i < primaries.length; i++) {
       replicas[i] = primaries[i].replica;
     }
-    node.warm(replicas, replicas.length);
-    return primaries;
+    return replicas;
   }
 }

@@ -196,7 +196,7 @@ final class Arrears {
     for (int i = 0; i < partitions.length; i++) {
       partitions[i] = jobs.get(i).partition();
     }
-    node.expect(partitions, partitions.length);
+    node.readAhead.expect(partitions, partitions.length);
     for (Job job : jobs) {
       job.run(node);
     }

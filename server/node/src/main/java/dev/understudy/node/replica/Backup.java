@@ -58,6 +58,11 @@ final class Backup implements Role {
     this.forEvidence = open.forEvidence();
   }
 
+  /** See {@link Replica#warmEnds}. */
+  int warmEnd() {
+    return ackedFitness.ordinal();
+  }
+
   void onMessage(PeerMessage.ToReplica message) {
     if (message instanceof Prepare prepare) {
       onPrepare(prepare);

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import java.util.List;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.Links;
 import dev.understudy.node.link.PeerMessage;
@@ -16,13 +17,8 @@ final class PeerRouter implements Links.Listener {
   }
 
   @Override
-  public void expect(int[] partitions, int count) {
-    node.expect(partitions, count);
-  }
-
-  @Override
-  public void expectAcks(int[] partitions, int count) {
-    node.expectAcks(partitions, count);
+  public void expect(List<PeerMessage> messages) {
+    node.readAhead.expect(messages);
   }
 
   @Override

@@ -15,7 +15,6 @@ import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.StoredConfig;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.Position;
-import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 final class Replica extends Warmable {
   /** How many of the first parts an ack needs: the primary and a usual set of followers. */
   static final int PARTS_FOR_AN_ACK = 5;
+
+  /** The same for appending, in either role. */
+  static final int PARTS_FOR_APPENDING = 9;
 
   final Replicas node;
   final int partition;
@@ -74,10 +76,12 @@ final class Replica extends Warmable {
     found.add(role);
     if (role instanceof Primary primary) {
       primary.followers.listParts(found);
+      found.add(primary.writes);
     }
-    Collections.addAll(found, config, applier);
     log.listParts(found);
+    found.add(config);
     state.listParts(found);
+    found.add(applier);
     if (role instanceof Primary primary) {
       primary.listParts(found);
     }
@@ -86,12 +90,17 @@ final class Replica extends Warmable {
   /** A larger part reaches into another cache line than its head's. The caller keeps the sum. */
   long warmEnds() {
     long sum = log.warm() + state.appliedIndex() + config.successor() + (config.alone() ? 1 : 0);
-    return sum + (role instanceof Primary primary ? primary.followers.warmEnds() : 0);
+    return sum + (role instanceof Primary primary ? primary.followers.warmEnds() : warmRole());
+  }
+
+  /** The same for a primary that appends. */
+  long warmEndsOfLog() {
+    return log.warm() + (role instanceof Primary primary ? primary.followers.ackedByAll() : 0);
   }
 
   /** The same for all that a sync usually needs. */
   int warmRole() {
-    return role instanceof Primary ? partition : 0;
+    return partition + (role instanceof Backup backup ? backup.warmEnd() : 0);
   }
 
   Config config() {

@@ -3,7 +3,6 @@ package dev.understudy.node.replica;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
-import dev.understudy.env.Warmer;
 import dev.understudy.node.NodeStats;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.Links;
@@ -55,6 +54,7 @@ public final class Replicas {
   final LargeResults largeResults;
   final Slots<Writes.Taken> takenWrites = new Slots<>();
   final Slots<Reads.Taken> takenReads = new Slots<>();
+  public final ReadAhead readAhead = new ReadAhead(this);
   final Appends appends;
   final CatchUps catchUps;
   final ReadTurns replays;
@@ -75,7 +75,6 @@ public final class Replicas {
   private final List<Primary> recentlyCalled = new ArrayList<>();
   private final Map<Replica, Long> damagedSinceNanos = new LinkedHashMap<>();
   private final IdWindows idWindows = new IdWindows(this);
-  private final Warmer warmer = new Warmer();
   private final Waiting waiting = new Waiting();
   private Encoder scratch = new Encoder(256);
   private long lastTicket;
@@ -249,56 +248,6 @@ public final class Replicas {
   /** Counts a request that was refused before it reached a replica. */
   public void countRefusal() {
     refused++;
-  }
-
-  /** A hint that events about these partitions come next. */
-  public void expect(int[] partitions, int count) {
-    Replica[] replicas = new Replica[count];
-    warm(replicas, guess(partitions, replicas));
-  }
-
-  /** The same for acks. */
-  void expectAcks(int[] partitions, int count) {
-    Replica[] replicas = new Replica[count];
-    int found = guess(partitions, replicas);
-    warmer.warmFirst(replicas, found, Replica.PARTS_FOR_AN_ACK);
-    long sum = 0;
-    for (int i = 0; i < found; i++) {
-      Primary primary = replicas[i].primary();
-      sum += primary == null ? 0 : primary.followers.ackedByAll();
-    }
-    warmer.keep(sum);
-  }
-
-  /** The same for syncs. */
-  public void expectDurable(int[] partitions) {
-    Replica[] replicas = new Replica[partitions.length];
-    long sum = 0;
-    for (int i = guess(partitions, replicas) - 1; i >= 0; i--) {
-      sum += replicas[i].warmRole();
-    }
-    warmer.keep(sum);
-  }
-
-  /** Looks up as many partitions as the array is long, and returns how many it has put there. */
-  private int guess(int[] partitions, Replica[] replicas) {
-    int found = 0;
-    for (int i = 0; i < replicas.length; i++) {
-      Replica replica = assignments.byPartition.guess(partitions[i]);
-      if (replica != null && (i == 0 || partitions[i] != partitions[i - 1])) {
-        replicas[found++] = replica;
-      }
-    }
-    return found;
-  }
-
-  void warm(Replica[] replicas, int count) {
-    warmer.warm(replicas, count);
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += replicas[i].warmEnds();
-    }
-    warmer.keep(sum);
   }
 
   public void onDurable(int partition) {

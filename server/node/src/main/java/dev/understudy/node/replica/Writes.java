@@ -96,7 +96,7 @@ final class Writes {
   }
 
   void listParts(List<Object> found) {
-    Collections.addAll(found, this, open, unnumbered, works);
+    Collections.addAll(found, open, unnumbered, works);
     Collections.addAll(found, works);
   }
 
@@ -302,6 +302,15 @@ final class Writes {
       lastLoggedIndex = first + count - 1;
       primary.append(new Entries(primary.term, first, count, out.toBytes()));
     }
+  }
+
+  /** Reads what the next answer needs into the processor's cache. The caller must keep the sum. */
+  long warmOldest() {
+    if (open.isEmpty()) {
+      return 0;
+    }
+    Taken oldest = open.oldest();
+    return oldest.caller.deadlineNanos() + (oldest.result == null ? 0 : oldest.result.length);
   }
 
   /** When the oldest numbered write was taken, or 0 if there is none. */

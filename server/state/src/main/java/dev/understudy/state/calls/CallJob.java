@@ -49,6 +49,11 @@ abstract class CallJob extends StoreJob {
   }
 
   @Override
+  public final int warm() {
+    return super.warm() + by.warmEnds();
+  }
+
+  @Override
   public int warmOutcome() {
     return track().mark() + (by.isAbandoned() || calls.isClosed() ? 1 : 0);
   }

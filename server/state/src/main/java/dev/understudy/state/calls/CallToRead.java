@@ -42,6 +42,11 @@ final class CallToRead extends CallJob {
   }
 
   @Override
+  public int warmOutcome() {
+    return warmBytes(result, 0, result.length) + super.warmOutcome();
+  }
+
+  @Override
   void deliver() {
     if (sawIndex <= calls.appliedIndex() || by.isAbandoned()) {
       send();

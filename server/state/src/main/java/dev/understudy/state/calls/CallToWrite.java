@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import java.util.Objects;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Completed;
@@ -38,6 +39,7 @@ final class CallToWrite extends CallJob {
             + warmBytes(effect.bytes(), effect.offset(), effect.length())
             + warmBytes(request.bytes(), request.offset(), request.length())
             + request.write().length()
+                        + (int) Objects.requireNonNull(ran).index()
             + then.warm()
             + super.warmOutcome();
   }

@@ -48,6 +48,11 @@ final class Pending {
     Collections.addAll(found, this, facts);
   }
 
+  /** Reads what the next write or its removal needs. The caller must keep the sum. */
+  int warm() {
+    return (int) (fact(first, INDEX) + fact(first, BUCKET) + fact(first + size, BUCKET));
+  }
+
   int size() {
     return size;
   }

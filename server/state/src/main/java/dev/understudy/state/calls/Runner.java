@@ -61,6 +61,11 @@ final class Runner {
     }
   }
 
+  /** Reads the parts that reach beyond their first cache line. The caller must keep the sum. */
+  int warmEnds() {
+    return pending.warm() + (instance == null ? 0 : instance.rows.warmEnd());
+  }
+
   /** Says, from the loop, that the term is over. */
   void abandon() {
     abandoned = true;

@@ -319,8 +319,13 @@ public final class StoreCalls {
 
   private final class ApplyRun extends StoreJob {
     private final Entries run;
+
+    // Kept from the run, so that reading ahead need not wait for it.
+    private final byte[] bytes;
+    private final int length;
     private final int count;
     private final int weightBytes;
+
     private final @Nullable Runner ranBy = runner;
     private Entry @Nullable [] decoded;
     private Mode foundMode = Mode.OPEN;
@@ -329,6 +334,8 @@ public final class StoreCalls {
     ApplyRun(Entries run) {
       super(StoreCalls.this);
       this.run = run;
+      bytes = run.bytes();
+      length = bytes.length;
       count = run.count();
       weightBytes = JOB_BYTES * count + run.weightBytes();
     }
@@ -340,7 +347,7 @@ public final class StoreCalls {
 
     @Override
     public int warm() {
-      return warmBytes(run.bytes(), 0, run.bytes().length);
+      return warmBytes(bytes, 0, length) + (ranBy == null ? 0 : ranBy.warmEnds()) + run.count();
     }
 
     @Override

@@ -56,7 +56,7 @@ public abstract class StoreJob implements WorkQueue.Task {
     for (int at = offset + Math.min(length, WARMED_BYTES) - 1; at >= offset; at -= LINE_BYTES) {
       sum += bytes[at];
     }
-    return sum;
+    return length == 0 ? 0 : sum + bytes[offset];
   }
 
   /** Tells of each write or call in it. */

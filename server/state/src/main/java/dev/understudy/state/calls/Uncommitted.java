@@ -79,6 +79,11 @@ final class Uncommitted {
     return (groups & bits) == bits;
   }
 
+  /** See {@link Runner#warmEnds}. */
+  int warmEnd() {
+    return layer == null ? 0 : 1;
+  }
+
   Rows appliedRows(byte[] name) {
     return applied.rows(name);
   }

@@ -90,6 +90,11 @@ final class IssueTimes {
     Collections.addAll(found, this, fields);
   }
 
+  /** Reads the newest span into the processor's cache. The caller must keep the sum. */
+  int warm() {
+    return (int) fields[FIELDS - 1];
+  }
+
   private int spanAtOrBefore(long millis) {
     int at = spans - 1;
     while (at >= 0 && get(at, FIRST) > millis) {

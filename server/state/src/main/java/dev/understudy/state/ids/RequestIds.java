@@ -320,6 +320,7 @@ public final class RequestIds {
   public int warm(long client) {
     byte[] record = table[homeOf(client)];
     return (record == null ? 0 : ClientRecord.weight(record))
+        + (times == null ? 0 : times.warm())
         + (lone == null ? 0 : lone.warm(client));
   }
 

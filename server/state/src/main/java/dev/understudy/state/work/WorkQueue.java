@@ -332,9 +332,10 @@ public final class WorkQueue {
     List<Task> batch = new ArrayList<>(Math.min(waiting.size(), mostCost));
     int calls = 0;
     for (int cost = 0; cost < mostCost && !pace.fillsABatch(calls) && !waiting.isEmpty(); ) {
-      calls += waiting.element().isCall() ? 1 : 0;
-      cost += waiting.element().cost();
-      batch.add(waiting.remove());
+      Task task = waiting.remove();
+      calls += task.isCall() ? 1 : 0;
+      cost += task.cost();
+      batch.add(task);
     }
     long now = env.nanos();
     outflow.onLeft(batch.size(), waiting.isEmpty(), now);
