@@ -1,10 +1,10 @@
 package dev.understudy.service;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
 /**

@@ -189,10 +189,7 @@ final class Partition implements PartitionLog {
 
   @Override
   public long warm() {
-    return number
-        + retainedAfter
-        + shape.warmEnd()
-        + (cache == null ? 0 : cache.warm());
+    return number + retainedAfter + shape.warmEnd() + (cache == null ? 0 : cache.warm());
   }
 
   @Override

@@ -69,7 +69,10 @@ final class Census {
 
   private void count(PartitionHandle handle, List<Size> found) {
     if (handle.takesSpace()) {
-      found.add(new Size(handle.partition, handle.storedBytes() + ballastBytes));
+      Size size = new Size(handle.partition, handle.storedBytes() + ballastBytes);
+      // A new one would outlive the young collections, and few have changed.
+      Size known = latest != null && found.size() < latest.size() ? latest.get(found.size()) : size;
+      found.add(known.equals(size) ? known : size);
     }
   }
 }

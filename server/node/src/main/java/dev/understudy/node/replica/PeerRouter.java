@@ -1,12 +1,12 @@
 package dev.understudy.node.replica;
 
-import java.util.List;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.Links;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import java.util.List;
 
 /** Takes what happens on the links to the replicas that it concerns. */
 final class PeerRouter implements Links.Listener {

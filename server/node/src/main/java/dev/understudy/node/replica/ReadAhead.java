@@ -1,8 +1,8 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.env.Warmer;
 import dev.understudy.node.link.PeerMessage;
 import java.util.List;
-import dev.understudy.env.Warmer;
 
 /**
  * Takes hints of what comes next for some dozens of partitions, and has a {@link Warmer} fetch what

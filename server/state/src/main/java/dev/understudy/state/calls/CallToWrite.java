@@ -1,10 +1,10 @@
 package dev.understudy.state.calls;
 
-import java.util.Objects;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.machine.PartitionMachine;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A write that runs on its own, and comes back as an entry with its effect. */
@@ -39,7 +39,7 @@ final class CallToWrite extends CallJob {
             + warmBytes(effect.bytes(), effect.offset(), effect.length())
             + warmBytes(request.bytes(), request.offset(), request.length())
             + request.write().length()
-                        + (int) Objects.requireNonNull(ran).index()
+            + (int) Objects.requireNonNull(ran).index()
             + then.warm()
             + super.warmOutcome();
   }

@@ -27,13 +27,16 @@ final class Memtable {
 
   final Arena arena;
   final ItemOrder order;
+  private final PagePool pool;
 
   /** Open addressing: a group's hash, which is never 0, in the high half, and its address. */
-  private long[] groups = new long[16];
+  private long[] groups;
 
   private int groupCount;
 
   Memtable(PagePool pool) {
+    this.pool = pool;
+    groups = pool.takeTable(16);
     arena = new Arena(pool);
     order = new ItemOrder(arena);
   }
@@ -46,6 +49,7 @@ final class Memtable {
   void release() {
     if (!isExported) {
       arena.release();
+      pool.giveBack(groups);
       groups = new long[0];
     }
   }
@@ -92,12 +96,13 @@ final class Memtable {
   int create(byte[] key, int hash) {
     if (++groupCount * 4 > groups.length * 3) {
       long[] old = groups;
-      groups = new long[2 * old.length];
+      groups = pool.takeTable(2 * old.length);
       for (long known : old) {
         if (known != 0) {
           enter(known);
         }
       }
+      pool.giveBack(old);
     }
     int group = arena.allocate(KEY + key.length);
     Arena.setInt(arena.array(group), Arena.offset(group) + KEY_LENGTH, key.length);

@@ -1,6 +1,7 @@
 package dev.understudy.state.runs;
 
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -17,10 +18,16 @@ final class PagePool {
   private final List<ArrayDeque<byte[]>> free =
       Stream.generate(ArrayDeque<byte[]>::new).limit(HALVINGS + 1).toList();
 
+  /** Tables of groups, by the logarithm of their length. */
+  private final List<ArrayDeque<long[]>> freeTables =
+      Stream.generate(() -> new ArrayDeque<long[]>(0)).limit(PAGE_BITS).toList();
+
   private long roomBytes;
+  private long tableRoomBytes;
 
   PagePool(long mostFreeBytes) {
     roomBytes = mostFreeBytes;
+    tableRoomBytes = mostFreeBytes / 16;
   }
 
   byte[] take(int halvings) {
@@ -30,6 +37,26 @@ final class PagePool {
     }
     roomBytes += page.length;
     return page;
+  }
+
+  /** It is all zeros. The length must be a power of two. */
+  long[] takeTable(int length) {
+    int order = Integer.numberOfTrailingZeros(length);
+    long[] table = order < freeTables.size() ? freeTables.get(order).pollLast() : null;
+    if (table == null) {
+      return new long[length];
+    }
+    tableRoomBytes += (long) Long.BYTES * length;
+    Arrays.fill(table, 0);
+    return table;
+  }
+
+  void giveBack(long[] table) {
+    int order = Integer.numberOfTrailingZeros(table.length);
+    if (order < freeTables.size() && tableRoomBytes > 0) {
+      tableRoomBytes -= (long) Long.BYTES * table.length;
+      freeTables.get(order).add(table);
+    }
   }
 
   void giveBack(byte[] page) {
