@@ -82,7 +82,7 @@ public final class Suspicions {
     accuser.accusing = List.copyOf(accusing);
     accuser.complainedNanos = sentNanos;
     if (!accusing.isEmpty()) {
-      weighSoon();
+      weighAfter(BRIEF_NANOS);
     }
   }
 
@@ -98,6 +98,10 @@ public final class Suspicions {
     complaints.put(accuser.node(), new Complaint(accuser, accuser.life(), suspicion, first, began));
     if (news && suspect.health() != Health.DOWN) {
       fleet.probe(suspect);
+      if (suspicion.reason() == Suspicion.Reason.DISK_STOPPED) {
+        // That is the suspect's own word, so its answer is not needed.
+        weighAfter(0);
+      }
     }
   }
 
@@ -110,10 +114,10 @@ public final class Suspicions {
     return standing(suspect).stream().anyMatch(each -> each.accuser.node() == accuser);
   }
 
-  private void weighSoon() {
+  private void weighAfter(long delayNanos) {
     if (!scheduled) {
       scheduled = true;
-      agenda.after(BRIEF_NANOS, this::weighAll);
+      agenda.after(delayNanos, this::weighAll);
     }
   }
 
@@ -134,7 +138,7 @@ public final class Suspicions {
     }
     losses.weigh();
     if (open) {
-      weighSoon();
+      weighAfter(BRIEF_NANOS);
     }
   }
 
