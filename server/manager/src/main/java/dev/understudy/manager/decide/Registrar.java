@@ -100,7 +100,7 @@ final class Registrar {
       replies.invite(link);
       return true;
     }
-    if (view == null && state.wasRemoved(link.life(), form.again())) {
+    if (view == null && state.bygones().wasRemoved(link.life(), form.again())) {
       reject(link, Orders.REMOVED, round);
       return true;
     }
@@ -243,8 +243,9 @@ final class Registrar {
   }
 
   private @Nullable KnownDisk lastOnDisk(@Nullable NodeView view, Member life) {
-    return state.lastOnDisk(
-        life, view == null ? null : new KnownDisk(view.record(), view.markPosition()));
+    return state
+        .bygones()
+        .lastOnDisk(life, view == null ? null : new KnownDisk(view.record(), view.markPosition()));
   }
 
   /** A proof counts only if it is of the last boot that was registered (rule 2). */

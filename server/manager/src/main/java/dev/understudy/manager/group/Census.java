@@ -137,7 +137,8 @@ final class Census {
   void onInventory(Member life, RebuildMessage.Inventory inventory) {
     highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(inventory.knownVersion()));
     onPromised(inventory.epoch());
-    if (remembered.wasRemoved(life, inventory.syncedVersion() != 0) && !knowsMore(inventory)) {
+    if (remembered.bygones().wasRemoved(life, inventory.syncedVersion() != 0)
+        && !knowsMore(inventory)) {
       removed.add(life.node());
       return;
     }
@@ -165,7 +166,7 @@ final class Census {
             .filter(this::knowsMore)
             .flatMap(each -> Stream.ofNullable(each.charter()))
             .toList();
-    for (NodeRecord last : remembered.removedNodes()) {
+    for (NodeRecord last : remembered.bygones().removedNodes()) {
       if (later.stream().noneMatch(charter -> charter.lists(last.node()))) {
         nodes.remove(last.node());
       }
@@ -218,8 +219,10 @@ final class Census {
 
   private @Nullable KnownDisk lastOnDisk(Member life) {
     NodeEntry entry = remembered.find(life.node());
-    return remembered.lastOnDisk(
-        life, entry == null ? null : new KnownDisk(entry.record(), entry.markPosition()));
+    return remembered
+        .bygones()
+        .lastOnDisk(
+            life, entry == null ? null : new KnownDisk(entry.record(), entry.markPosition()));
   }
 
   /**
@@ -314,7 +317,7 @@ final class Census {
     batch.enabledSchema = schema.toEnable(inventories());
     answers.keySet().retainAll(everyone);
     everyone.forEach(node -> batch.nodes.add(record(node, batch)));
-    remembered.removedNodes().stream()
+    remembered.bygones().removedNodes().stream()
         .filter(last -> !everyone.contains(last.node()))
         .forEach(batch::addRemoved);
     List<Config.Gap> forgotten =
@@ -330,7 +333,7 @@ final class Census {
         rebuilt.addAfter(last, displacedIn(last), forgotten, batch);
       }
     }
-    remembered.replacedDisks().stream()
+    remembered.bygones().replacedDisks().stream()
         .filter(disk -> everyone.contains(disk.record().node()))
         .forEach(batch.replacedDisks::add);
     rebuilt.complete(batch);

@@ -3,9 +3,6 @@ package dev.understudy.manager.group;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.link.NodeLink;
-import dev.understudy.manager.state.Outcomes;
-import dev.understudy.protocol.NodeIds;
-import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.NotLeader;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
@@ -13,7 +10,6 @@ import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.RebuildMessage.Enlisted;
 import dev.understudy.raft.Raft;
-import dev.understudy.raft.Seat;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
@@ -30,9 +26,6 @@ final class Rebuild {
 
   /** Time for every node that runs to reach a manager that has just started, and to answer. */
   private static final long ANSWER_NANOS = 3_000_000_000L;
-
-  /** How long a new group keeps a place open for a listed manager that has not answered. */
-  private static final long LATE_NANOS = 10_000_000_000L;
 
   /** Leaves room for terms that only absent managers and clients have heard of. */
   private static final int TERM_GAP = 1000;
@@ -60,8 +53,8 @@ final class Rebuild {
   private Phase phase = Phase.SURVEY;
   private Reply reply = progress("asking the managers");
   private @Nullable Census census;
+  private @Nullable NewGroup founded;
   private long roundNanos;
-  private long ledNanos;
   private long obeyedSinceNanos = Long.MAX_VALUE;
   private long longestSurveyNanos = ANSWER_NANOS;
 
@@ -71,7 +64,6 @@ final class Rebuild {
   private boolean wasLeaderless;
   private long emptyCluster;
   private long epoch;
-  private long partitionsInDoubt;
 
   /** Why it runs. */
   enum Cause {
@@ -183,8 +175,11 @@ final class Rebuild {
         && raft.epoch() != 0
         && (phase != Phase.FOUNDED || raft.epoch() > epoch)) {
       end(new Refused("another manager has rebuilt the group meanwhile"));
-    } else if (phase == Phase.FOUNDED) {
-      awaitVoters();
+    } else if (founded != null) {
+      Reply last = founded.awaitVoters(muster.answers(), groupHasFailed);
+      if (last != null) {
+        end(last);
+      }
     } else if (phase == Phase.FENCE && census != null) {
       fence(census);
     } else if (muster.isComplete() && areManagersReady(muster.answers())) {
@@ -310,34 +305,10 @@ final class Rebuild {
     } else if (hasEveryAnswer() && !asked.knowsTheSchema()) {
       end(new Refused(UNLIKE));
     } else if (hasEveryAnswer()) {
-      found(asked);
+      phase = Phase.FOUNDED;
+      reply = progress("the other managers are joining");
+      founded = new NewGroup(self, newSeats, asked, epoch, roundNanos);
     }
-  }
-
-  private void found(Census asked) {
-    partitionsInDoubt = asked.partitionsInDoubt();
-    List<Integer> images = asked.rolledBack();
-    Outcomes batch = asked.state(epoch);
-    String what = "the managers were rebuilt from " + asked.answeredNodes().size() + " nodes";
-    Event founding =
-        new Event(0, env.wallMillis(), Event.Kind.LAID_OUT, NodeIds.NONE, NodeIds.NONE, what);
-    batch.events.add(founding);
-    env.trace(-1, founding);
-    for (int node : images) {
-      String found = NodeIds.processName(node) + " restarted with less than it synced";
-      batch.events.add(
-          new Event(0, env.wallMillis(), Event.Kind.DISK_ROLLED_BACK, node, NodeIds.NONE, found));
-      env.reached("manager: a rebuild finds a rolled-back disk");
-      env.log(Environment.Level.ALARM, found);
-    }
-    env.reached("manager: the group is rebuilt from the nodes");
-    env.log(Environment.Level.WARN, what);
-    phase = Phase.FOUNDED;
-    ledNanos = env.nanos();
-    reply = progress("the other managers are joining");
-    List<Seat> learners = newSeats.learners();
-    batch.unseatedManagers.addAll(newSeats.unseatedBeside(learners));
-    raft.refound(asked.cluster, epoch, learners, batch.encode());
   }
 
   /** The number keeps two coordinators from choosing the same epoch. */
@@ -367,39 +338,11 @@ final class Rebuild {
     return all;
   }
 
-  private void awaitVoters() {
-    List<Seat> seats = raft.seats();
-    List<Integer> present = muster.answers().stream().map(Enlisted::id).toList();
-    List<Address> unseated = newSeats.unseatedBeside(seats);
-    if (raft.epoch() != epoch || raft.leader() == null || seats.isEmpty()) {
-      if (env.nanos() - ledNanos > 2 * ANSWER_NANOS && groupHasFailed.getAsBoolean()) {
-        end(progress("the new group has failed too, so the rebuild begins again"));
-      }
-      return;
-    }
-    ledNanos = env.nanos();
-    if ((unseated.isEmpty() || env.nanos() - roundNanos > LATE_NANOS)
-        && seats.stream().allMatch(seat -> seat.voter() || !present.contains(seat.id()))) {
-      long voters = seats.stream().filter(Seat::voter).count();
-      end(
-          done(
-              "the managers are rebuilt, and "
-                  + voters
-                  + " of them vote"
-                  + (unseated.isEmpty()
-                      ? ""
-                      : ". None answers at " + unseated + ": it joins when it is started")
-                  + (partitionsInDoubt == 0
-                      ? ""
-                      : ". " + partitionsInDoubt + " partitions wait for `understudy recover`")));
-    }
-  }
-
-  private static Reply progress(String text) {
+  static Reply progress(String text) {
     return new Progress(false, 1, text);
   }
 
-  private static Reply done(String text) {
+  static Reply done(String text) {
     return new Progress(true, 0, text);
   }
 }

@@ -3,11 +3,9 @@ package dev.understudy.manager.state;
 import dev.understudy.env.Address;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.index.NodeMap;
-import dev.understudy.manager.index.PartitionSet;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
-import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
@@ -26,32 +24,24 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed state and its indexes. Followers keep all of it, so they can lead at once. */
 public final class ClusterState {
   private static final int HISTORY_EVENTS = 5000;
-  private static final int KEPT_REPLACED_DISKS = 8;
   static final int INDEX_BITS = 40;
 
-  private final LongSupplier clock;
+  private final Shortfalls shortfalls;
+  private final Bygones bygones = new Bygones();
   private final Listener listener;
   final List<byte[]> schemas = new ArrayList<>();
   final TreeMap<Integer, NodeEntry> nodesInOrder = new TreeMap<>();
   private final NodeMap<NodeEntry> nodes = new NodeMap<>();
   final Map<Integer, Notes> notes = new TreeMap<>();
 
-  /** The last records of the nodes that an operator has removed, until they join anew. */
-  final Map<Integer, NodeRecord> removed = new TreeMap<>();
-
-  private final Map<Integer, List<KnownDisk>> replacedDisks = new TreeMap<>();
   private final List<Address> unseatedManagers = new ArrayList<>();
   private final Doubts doubts = new Doubts();
   private final ArrayDeque<Event> history = new ArrayDeque<>();
-  private final PartitionSet unsettled = new PartitionSet();
-  private final PartitionSet underReplicated = new PartitionSet();
-  private long[] shortSinceNanos = {};
 
   Config[] configs = {};
   private @Nullable ClusterPlan plan;
@@ -84,7 +74,7 @@ public final class ClusterState {
   }
 
   public ClusterState(LongSupplier clock, Listener listener) {
-    this.clock = clock;
+    shortfalls = new Shortfalls(this, clock);
     this.listener = listener;
   }
 
@@ -103,7 +93,7 @@ public final class ClusterState {
     if (batch.plan != null) {
       plan = batch.plan;
       configs = new Config[plan.partitions()];
-      shortSinceNanos = new long[plan.partitions()];
+      shortfalls.setPartitions(plan.partitions());
     }
     level = Math.max(level, batch.level);
     schemas.addAll(batch.newSchemas);
@@ -128,7 +118,7 @@ public final class ClusterState {
     batch.notes.forEach(note -> notes.put(note.partition(), note));
     batch.configs.forEach(config -> putConfig(stamped(config)));
     batch.removedNodes.forEach(this::removeNode);
-    batch.replacedDisks.forEach(this::keep);
+    batch.replacedDisks.forEach(bygones::keep);
     unseatedManagers.addAll(batch.unseatedManagers);
     unseatedManagers.removeAll(batch.seatedManagers);
     if (batch.savedDoubts != null) {
@@ -169,10 +159,10 @@ public final class ClusterState {
       entry = new NodeEntry(record);
       nodes.add(record.node(), entry);
       nodesInOrder.put(record.node(), entry);
-      removed.remove(record.node());
+      bygones.onJoined(record.node());
     }
     if (before != null && !before.life().sameDisk(record.life()) && !before.life().isLost()) {
-      keep(new KnownDisk(before, entry.markPosition));
+      bygones.keep(new KnownDisk(before, entry.markPosition));
     }
     entry.record = record;
     if (before == null || !before.life().equals(record.life())) {
@@ -183,37 +173,36 @@ public final class ClusterState {
       placement.setNode(record.node(), record.rack(), record.use());
     }
     for (int partition : entry.partitions()) {
-      classify(configs[partition]);
+      shortfalls.classify(configs[partition]);
     }
     listener.onNode(entry, before);
-  }
-
-  private void keep(KnownDisk disk) {
-    List<KnownDisk> disks =
-        replacedDisks.computeIfAbsent(disk.record().node(), unused -> new ArrayList<>());
-    disks.removeIf(each -> each.record().life().sameDisk(disk.record().life()));
-    disks.add(disk);
-    if (disks.size() > KEPT_REPLACED_DISKS) {
-      disks.remove(0);
-    }
-  }
-
-  /** The last boot that registered with that life's disk, given the node's latest on any disk. */
-  public @Nullable KnownDisk lastOnDisk(Member life, @Nullable KnownDisk latest) {
-    return Stream.concat(
-            Stream.ofNullable(latest), replacedDisks.getOrDefault(life.node(), List.of()).stream())
-        .filter(each -> each.record().life().sameDisk(life))
-        .findFirst()
-        .orElse(null);
-  }
-
-  public List<KnownDisk> replacedDisks() {
-    return replacedDisks.values().stream().flatMap(List::stream).toList();
   }
 
   /** See {@link Outcomes#unseatedManagers}. */
   public List<Address> unseatedManagers() {
     return List.copyOf(unseatedManagers);
+  }
+
+  public Bygones bygones() {
+    return bygones;
+  }
+
+  /** See {@link Shortfalls#unsettled}. */
+  public int[] unsettled() {
+    return shortfalls.unsettled();
+  }
+
+  public boolean isSettled(int partition) {
+    return shortfalls.isSettled(partition);
+  }
+
+  public int underReplicated() {
+    return shortfalls.underReplicated();
+  }
+
+  /** See {@link Shortfalls#shortSinceNanos}. */
+  public long shortSinceNanos(int partition) {
+    return shortfalls.shortSinceNanos(partition);
   }
 
   public Doubts doubts() {
@@ -232,8 +221,7 @@ public final class ClusterState {
     }
     nodes.remove(node);
     nodesInOrder.remove(node);
-    removed.put(node, entry.record);
-    replacedDisks.remove(node);
+    bygones.onRemoved(entry.record);
     doubts.onHeard(node);
     if (placement != null) {
       placement.setNode(node, entry.record.rack(), Placement.Use.DOWN);
@@ -327,7 +315,7 @@ public final class ClusterState {
       primary.primaries++;
       primary.lastAppointment = Math.max(primary.lastAppointment, config.term());
     }
-    classify(config);
+    shortfalls.classify(config);
     if (placement != null) {
       place(config, notes(partition));
     }
@@ -353,27 +341,6 @@ public final class ClusterState {
     placement()
         .setPartition(
             config.partition(), contains(holders, primary) ? primary : NodeIds.NONE, holders);
-  }
-
-  private void classify(Config config) {
-    int partition = config.partition();
-    if (underReplicated.set(partition, config.completeMembers() < plan().replicas())) {
-      shortSinceNanos[partition] = clock.getAsLong();
-    }
-    boolean settled =
-        config.members().size() == plan().replicas()
-            && config.members().contains(config.primary())
-            && config.learners().isEmpty()
-            && config.formers().isEmpty()
-            && config.filling().isEmpty()
-            && config.dismissed().isEmpty()
-            && config.successor() == NodeIds.NONE;
-    for (int i = 0; settled && i < config.members().size(); i++) {
-      Member member = config.members().get(i);
-      NodeRecord record = entry(member.node()).record;
-      settled = record.life().equals(member) && record.isAccepting();
-    }
-    unsettled.set(partition, !settled);
   }
 
   private void record(Event event) {
@@ -433,28 +400,6 @@ public final class ClusterState {
     return nodes.get(node);
   }
 
-  /**
-   * Whether that process ran when an operator removed its node. One that has started since may
-   * join.
-   *
-   * @param registered whether it says that managers have admitted it
-   */
-  public boolean wasRemoved(Member life, boolean registered) {
-    NodeRecord last = removed.get(life.node());
-    if (last == null) {
-      return false;
-    }
-    // Any other that was admitted may have joined since, under managers that are forgotten.
-    boolean mayBeEarlier =
-        last.life().isLost()
-            || last.earlierBoots().stream().anyMatch(earlier -> earlier.member().equals(life));
-    return last.life().equals(life) || (registered && mayBeEarlier);
-  }
-
-  public Collection<NodeRecord> removedNodes() {
-    return Collections.unmodifiableCollection(removed.values());
-  }
-
   public boolean isDown(int node) {
     NodeEntry entry = find(node);
     return entry != null && entry.record().health() == Health.DOWN;
@@ -482,27 +427,6 @@ public final class ClusterState {
       addresses.add(new NodeAddress(node, entry(node).record.address()));
     }
     return addresses;
-  }
-
-  /**
-   * The partitions that are not simply whole, on members that are up in their named boots.
-   * Ascending.
-   */
-  public int[] unsettled() {
-    return unsettled.toArray();
-  }
-
-  public boolean isSettled(int partition) {
-    return !unsettled.contains(partition);
-  }
-
-  public int underReplicated() {
-    return underReplicated.size();
-  }
-
-  /** Since when this manager has known the partition to lack members; now, if it does not. */
-  public long shortSinceNanos(int partition) {
-    return underReplicated.contains(partition) ? shortSinceNanos[partition] : clock.getAsLong();
   }
 
   public List<byte[]> schemas() {

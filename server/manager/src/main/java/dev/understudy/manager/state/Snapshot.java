@@ -23,10 +23,10 @@ public final class Snapshot implements Iterator<byte[]> {
     first.newSchemas.addAll(state.schemas);
     first.enabledSchema = state.enabledSchema();
     first.events.addAll(state.history());
-    state.removedNodes().forEach(first::addRemoved);
+    state.bygones().removedNodes().forEach(first::addRemoved);
     first.savedDoubts = state.doubts().save();
     first.doubtsConfirmed = state.doubts().areConfirmed();
-    first.replacedDisks.addAll(state.replacedDisks());
+    first.replacedDisks.addAll(state.bygones().replacedDisks());
     first.unseatedManagers.addAll(state.unseatedManagers());
     chunks.add(() -> first);
     addNodes(List.copyOf(state.entries()));

@@ -1,0 +1,75 @@
+package dev.understudy.manager.state;
+
+import dev.understudy.protocol.Member;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What the managers remember of removed nodes and replaced disks, in case one comes back. */
+public final class Bygones {
+  private static final int KEPT_REPLACED_DISKS = 8;
+
+  /** The last records of the nodes that an operator has removed, until they join anew. */
+  private final Map<Integer, NodeRecord> removed = new TreeMap<>();
+
+  private final Map<Integer, List<KnownDisk>> replacedDisks = new TreeMap<>();
+
+  void onJoined(int node) {
+    removed.remove(node);
+  }
+
+  void onRemoved(NodeRecord last) {
+    removed.put(last.node(), last);
+    replacedDisks.remove(last.node());
+  }
+
+  void keep(KnownDisk disk) {
+    List<KnownDisk> disks =
+        replacedDisks.computeIfAbsent(disk.record().node(), unused -> new ArrayList<>());
+    disks.removeIf(each -> each.record().life().sameDisk(disk.record().life()));
+    disks.add(disk);
+    if (disks.size() > KEPT_REPLACED_DISKS) {
+      disks.remove(0);
+    }
+  }
+
+  /** The last boot that registered with that life's disk, given the node's latest on any disk. */
+  public @Nullable KnownDisk lastOnDisk(Member life, @Nullable KnownDisk latest) {
+    return Stream.concat(
+            Stream.ofNullable(latest), replacedDisks.getOrDefault(life.node(), List.of()).stream())
+        .filter(each -> each.record().life().sameDisk(life))
+        .findFirst()
+        .orElse(null);
+  }
+
+  public List<KnownDisk> replacedDisks() {
+    return replacedDisks.values().stream().flatMap(List::stream).toList();
+  }
+
+  /**
+   * Whether that process ran when an operator removed its node. One that has started since may
+   * join.
+   *
+   * @param registered whether it says that managers have admitted it
+   */
+  public boolean wasRemoved(Member life, boolean registered) {
+    NodeRecord last = removed.get(life.node());
+    if (last == null) {
+      return false;
+    }
+    // Any other that was admitted may have joined since, under managers that are forgotten.
+    boolean mayBeEarlier =
+        last.life().isLost()
+            || last.earlierBoots().stream().anyMatch(earlier -> earlier.member().equals(life));
+    return last.life().equals(life) || (registered && mayBeEarlier);
+  }
+
+  public Collection<NodeRecord> removedNodes() {
+    return Collections.unmodifiableCollection(removed.values());
+  }
+}

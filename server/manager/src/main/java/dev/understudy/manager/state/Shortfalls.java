@@ -1,0 +1,67 @@
+package dev.understudy.manager.state;
+
+import dev.understudy.manager.index.PartitionSet;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
+import java.util.function.LongSupplier;
+
+/** The index of the partitions that lack something. */
+final class Shortfalls {
+  private final ClusterState state;
+  private final LongSupplier clock;
+  private final PartitionSet unsettled = new PartitionSet();
+  private final PartitionSet underReplicated = new PartitionSet();
+  private long[] shortSinceNanos = {};
+
+  Shortfalls(ClusterState state, LongSupplier clock) {
+    this.state = state;
+    this.clock = clock;
+  }
+
+  void setPartitions(int count) {
+    shortSinceNanos = new long[count];
+  }
+
+  void classify(Config config) {
+    int partition = config.partition();
+    if (underReplicated.set(partition, config.completeMembers() < state.plan().replicas())) {
+      shortSinceNanos[partition] = clock.getAsLong();
+    }
+    boolean settled =
+        config.members().size() == state.plan().replicas()
+            && config.members().contains(config.primary())
+            && config.learners().isEmpty()
+            && config.formers().isEmpty()
+            && config.filling().isEmpty()
+            && config.dismissed().isEmpty()
+            && config.successor() == NodeIds.NONE;
+    for (int i = 0; settled && i < config.members().size(); i++) {
+      Member member = config.members().get(i);
+      NodeRecord record = state.entry(member.node()).record;
+      settled = record.life().equals(member) && record.isAccepting();
+    }
+    unsettled.set(partition, !settled);
+  }
+
+  /**
+   * The partitions that are not simply whole, on members that are up in their named boots.
+   * Ascending.
+   */
+  int[] unsettled() {
+    return unsettled.toArray();
+  }
+
+  boolean isSettled(int partition) {
+    return !unsettled.contains(partition);
+  }
+
+  int underReplicated() {
+    return underReplicated.size();
+  }
+
+  /** Since when this manager has known the partition to lack members; now, if it does not. */
+  long shortSinceNanos(int partition) {
+    return underReplicated.contains(partition) ? shortSinceNanos[partition] : clock.getAsLong();
+  }
+}
