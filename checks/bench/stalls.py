@@ -5,7 +5,8 @@ import pathlib
 import re
 import time
 
-WINDOW_S = 0.6
+STEP_S = 0.1
+STEPS = 12
 LEAST_PAUSE_MS = 15
 KINDS = [
     ("C1", r"C1 "),
@@ -37,32 +38,44 @@ def thread_times(pid):
 
 
 class Window:
-    """Takes `WINDOW_S` to make, from the moment of a fault."""
+    """Takes `STEPS` times `STEP_S` to make, from the moment of a fault."""
 
-    def __init__(self, cluster, load_pid, victim, health):
+    def __init__(self, cluster, load_pid, clients, victim, health):
         self.health = health
         self.start_ms = time.time() * 1000
         processes = json.loads((cluster / "cluster.json").read_text())["processes"]
         self.pids = {each["name"]: each["pid"] for each in processes if each["name"] != victim}
         self.pids["load"] = load_pid
-        before = {name: thread_times(pid) for name, pid in self.pids.items()}
-        time.sleep(WINDOW_S)
         self.ran, self.waited = collections.Counter(), collections.Counter()
-        for name, pid in self.pids.items():
-            for task, (kind, ran, waited) in thread_times(pid).items():
-                _, ran_before, waited_before = before[name].get(task, (kind, 0, 0))
-                self.ran[name.split(":")[0], kind] += ran - ran_before
-                self.waited[name.split(":")[0], kind] += waited - waited_before
+        self.units = {"node": sum(name.startswith("node") for name in self.pids), "manager": 1, "load": clients}
+        before = self.sample()
+        for step in range(STEPS):
+            time.sleep(max(0, self.start_ms / 1000 + (step + 1) * STEP_S - time.time()))
+            after = self.sample()
+            for (name, task), (kind, ran, waited) in after.items():
+                _, ran_before, waited_before = before.get((name, task), (kind, 0, 0))
+                self.ran[name.split(":")[0], kind, step] += ran - ran_before
+                self.waited[name.split(":")[0], kind, step] += waited - waited_before
+            before = after
+
+    def sample(self):
+        return {(name, task): times for name, pid in self.pids.items() for task, times in thread_times(pid).items()}
 
     def threads(self):
-        """Milliseconds running and waiting to run: of the mean node, all managers, and the load."""
-        nodes = sum(name.startswith("node") for name in self.pids)
+        """A digit for each step: tenths of it on a core, and for loops after a + those waiting for one.
+
+        They are of the mean node, of all managers, and of the load's mean client.
+        """
         words = []
-        for role, unit in ("node", 1e6 * nodes), ("manager", 1e6), ("load", 1e6):
+        for role, unit in self.units.items():
             words.append(role + ":")
             for kind, _ in KINDS:
-                if self.ran[role, kind] >= 15 * unit:
-                    words.append(f"{kind} {self.ran[role, kind] / unit:.0f}+{self.waited[role, kind] / unit:.0f}")
+                ran, waited = (
+                    "".join(str(min(9, round(times[role, kind, step] / unit / STEP_S / 1e8))) for step in range(STEPS))
+                    for times in (self.ran, self.waited)
+                )
+                if max(ran) > "1":
+                    words.append(f"{kind} {ran}" + (f"+{waited}" if kind == "loop" and max(waited) > "1" else ""))
         return " ".join(words)
 
     def pauses(self, directory, until_ms):

@@ -13,6 +13,7 @@ import dev.understudy.protocol.operations.Span;
 import dev.understudy.workload.report.ClusterCounts;
 import dev.understudy.workload.scenario.Targets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,8 +45,7 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
   private final Operations operations;
   private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
 
-  /** Each leader knows only of its own time. */
-  private final Map<Integer, List<Span>> stepsByLeader = new ConcurrentHashMap<>();
+  private final List<Span> steps = new ArrayList<>();
 
   private volatile Status latest;
   private volatile boolean closed;
@@ -100,8 +100,18 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
 
   private void fetchSteps() {
     if (operations.send(new AskTimeline(), LOOK_PATIENCE).join() instanceof Timeline timeline) {
-      stepsByLeader.put(latest.leader(), timeline.spans());
+      timeline.spans().forEach(this::keep);
     }
+  }
+
+  /** A leader knows only the latest spans of its own time, and those may have grown. */
+  private synchronized void keep(Span span) {
+    steps.removeIf(
+        kept ->
+            kept.step() == span.step()
+                && kept.firstMillis() >= span.firstMillis()
+                && kept.lastMillis() <= span.lastMillis());
+    steps.add(span);
   }
 
   private synchronized void note(Status status) {
@@ -127,7 +137,9 @@ public final class ClusterWatch implements Targets.View, AutoCloseable {
   /** The steps of the failovers so far. */
   public List<Span> steps() {
     fetchSteps();
-    return stepsByLeader.values().stream().flatMap(List::stream).toList();
+    synchronized (this) {
+      return List.copyOf(steps);
+    }
   }
 
   Status latest() {
