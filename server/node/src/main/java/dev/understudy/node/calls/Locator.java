@@ -24,7 +24,7 @@ final class Locator {
   private final Map<Integer, Waiting> byPartition = new LinkedHashMap<>();
   private int questions;
 
-  private record Waiting(long sinceNanos, List<Consumer<CallMessage>> clients) {}
+  private record Waiting(long sinceNanos, Config known, List<Consumer<CallMessage>> clients) {}
 
   Locator(NodeClock clock, Replicas replicas) {
     this.clock = clock;
@@ -41,7 +41,7 @@ final class Locator {
       questions++;
       byPartition
           .computeIfAbsent(
-              question.partition(), unused -> new Waiting(clock.turnNanos(), new ArrayList<>()))
+              question.partition(), unused -> new Waiting(clock.turnNanos(), config, new ArrayList<>()))
           .clients()
           .add(client);
     }
@@ -55,9 +55,23 @@ final class Locator {
     Waiting waiting = byPartition.remove(partition);
     if (waiting != null) {
       questions -= waiting.clients().size();
-      Located answer = located(partition);
-      waiting.clients().forEach(client -> client.accept(answer));
+      Located answer = newsSince(waiting.known());
+      for (Consumer<CallMessage> client : waiting.clients()) {
+        client.accept(answer);
+      }
     }
+  }
+
+  /** A failure has thousands of answers for each client, and addresses would be most of each. */
+  private Located newsSince(Config known) {
+    Config config = replicas.configOf(known.partition());
+    if (config == null
+        || config.term() == known.term()
+        || !known.members().containsAll(config.members())) {
+      return located(known.partition());
+    }
+    List<Integer> needed = List.of(config.primary().node());
+    return new Located(known.partition(), config.route(), replicas.addressesOf(needed));
   }
 
   void onTick() {

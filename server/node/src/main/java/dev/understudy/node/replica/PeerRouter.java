@@ -27,13 +27,15 @@ final class PeerRouter implements Links.Listener {
       onOpen(link, open);
       return;
     } else if (message instanceof Configure news) {
-      if (!node.pushedConfigs.hasTakeoverFor(news.config())) {
+      if (!node.pushedConfigs.putOff(link.peer(), news)) {
         node.assignments.onRelayed(news);
       }
       return;
     } else if (message instanceof PeerMessage.Resigned resigned) {
       node.pushedConfigs.onResigned(resigned.partition(), resigned.term());
       return;
+    } else if (!(message instanceof PeerMessage.Commit || message instanceof PeerMessage.Ack)) {
+      node.pushedConfigs.takeIfPutOff(message.partition());
     }
     Replica replica = node.assignments.replica(message.partition());
     if (replica == null) {

@@ -1,6 +1,7 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.env.Environment;
+import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.protocol.Config;
 import java.util.List;
 import java.util.function.IntConsumer;
@@ -35,6 +36,9 @@ final class PushedConfigs {
 
   /** The terms that have resigned in favour of takeovers which have yet to begin. */
   private final Long2LongHashMap resignedTerms = new Long2LongHashMap(-1);
+
+  /** The versions that primaries have passed on, of partitions that are pending. */
+  private final Long2LongHashMap primariesVersions = new Long2LongHashMap(-1);
 
   // These may still list partitions whose configurations have been taken out of turn.
   private final IntArrayQueue takeovers = new IntArrayQueue();
@@ -86,10 +90,26 @@ final class PushedConfigs {
     }
   }
 
-  /** Whether a peer's news would only have this node begin a term before its turn. */
-  boolean hasTakeoverFor(Config news) {
-    return hasTakeover(news.partition())
-        && pending.get(news.partition()).version() >= news.version();
+  /** Returns false unless a peer's news is waiting here already, and so can await its turn. */
+  boolean putOff(int peer, Configure news) {
+    Config told = news.config();
+    Config waiting = pending.get(told.partition());
+    if (waiting == null
+        || waiting.version() < told.version()
+        || !news.era().equals(node.parts.managers().era())) {
+      return false;
+    }
+    if (peer == told.primary().node()) {
+      primariesVersions.put(told.partition(), told.version());
+    }
+    return true;
+  }
+
+  /** What a primary has passed on must be stored before the entries that follow it (rule 3). */
+  void takeIfPutOff(int partition) {
+    if (!primariesVersions.isEmpty() && primariesVersions.containsKey(partition)) {
+      take(partition);
+    }
   }
 
   boolean hasTakeover(int partition) {
@@ -163,15 +183,19 @@ final class PushedConfigs {
   /** The same, when a peer has passed on that version. */
   boolean take(int partition, long peersVersion) {
     Config config = pending.isEmpty() ? null : pending.remove(partition);
-    if (config != null && config.version() <= registeredVersion) {
-      node.assignments.adopt(config);
-    } else if (config != null) {
-      node.assignments.onPushed(config, peersVersion);
+    if (config == null) {
+      return false;
     }
-    if (config != null && resignedTerms.containsKey(partition)) {
+    long knownVersion = Math.max(peersVersion, primariesVersions.remove(partition));
+    if (config.version() <= registeredVersion) {
+      node.assignments.adopt(config);
+    } else {
+      node.assignments.onPushed(config, knownVersion);
+    }
+    if (resignedTerms.containsKey(partition)) {
       tellOfResignation(partition, resignedTerms.remove(partition));
     }
-    return config != null;
+    return true;
   }
 
   void takeAll() {
