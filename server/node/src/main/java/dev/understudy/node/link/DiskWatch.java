@@ -94,7 +94,8 @@ final class DiskWatch {
     List<Link> peers = links.stream().filter(Link::isUp).toList();
     timeSyncs(awake, peers);
     missesAPeer = waitNanos >= limitNanos && (missesAPeer || peers.size() < links.size());
-    logStopped |= waitNanos >= patienceNanos && isLogOutdone(awake, peers);
+    // The next tick would come after the limit.
+    logStopped |= waitNanos + tickNanos > patienceNanos && isLogOutdone(awake, peers);
     logStopped |= waitNanos >= (missesAPeer ? UNSEEN_PEER_STALLS : HOPELESS_STALLS) * limitNanos;
     long fadedNanos =
         Math.min(recentLagNanos - (awake < fadesAt ? 0 : tickNanos / 2), 2 * limitNanos);
