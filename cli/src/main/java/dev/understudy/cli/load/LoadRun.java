@@ -1,5 +1,7 @@
 package dev.understudy.cli.load;
 
+import dev.understudy.runtime.Preloader;
+import dev.understudy.protocol.CallMessage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProgressLine;
@@ -78,6 +80,7 @@ public final class LoadRun implements AutoCloseable {
       Security security,
       @Nullable BiConsumer<Integer, FaultyEnvironment> faulty,
       ClientSettings settings) {
+    Preloader.loadPackagesOf(Client.class, CallMessage.class);
     this.scenario = scenario;
     traffic = scenario.workload();
     untilAnswered = settings.withTimeoutNanos(Long.MAX_VALUE);

@@ -1,5 +1,7 @@
 package dev.understudy.remote;
 
+import dev.understudy.runtime.Preloader;
+import dev.understudy.protocol.CallMessage;
 import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
@@ -84,6 +86,7 @@ public final class Connection implements AutoCloseable {
 
   private Connection(List<Address> managers, Security security, ClientSettings settings) {
     allowance = new Allowance(settings);
+    Preloader.loadPackagesOf(Client.class, CallMessage.class);
     env = RealEnvironment.start(RuntimeOptions.client("client", security, this::onFatal));
     client =
         env.call(() -> Client.start(env, managers, settings, () -> ready.complete(true))).join();

@@ -1,5 +1,8 @@
 package dev.understudy.process;
 
+import dev.understudy.runtime.Preloader;
+import dev.understudy.log.NodeLog;
+import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Pacing;
 import dev.understudy.env.Rights;
@@ -111,6 +114,8 @@ public final class NodeCommand implements Callable<Integer> {
     Map<String, Object> actual = new TreeMap<>(settings.values());
     actual.put("store", (onDisk ? StoreKind.DISK : StoreKind.MEMORY).toString());
     actual.put("workers", (long) workers);
+    Preloader.loadPackagesOf(
+        NodeOptions.class, StateSettings.class, NodeLog.class, NodeIds.class, Environment.class);
     String description =
         new NodeStart(bound.implementation().getName(), new Settings(actual)).toText();
     return new Server(new Identity(Rights.NODE, id), server, turnGapNanos)

@@ -1,5 +1,6 @@
 package dev.understudy.node.calls;
 
+import java.util.function.Consumer;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Caller;
 import dev.understudy.protocol.CallMessage;
@@ -35,6 +36,10 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
   private final NodeParts parts;
   private final ConnectionClock clock = new ConnectionClock();
   private final LargeReads largeReads = new LargeReads(() -> channel().backlogBytes());
+
+  /** A lambda that a failover first made would cost the compiled code around it. */
+  private final Consumer<CallMessage> sender = this::send;
+
   private @Nullable Channel<CallMessage> channel;
   private long toldAgeNanos;
   private int toldPartition;
@@ -90,7 +95,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     if (message instanceof Request request) {
       onRequest(request);
     } else if (message instanceof CallMessage.Locate locate) {
-      calls.locator.locate(locate, this::send);
+      calls.locator.locate(locate, sender);
     } else if (message instanceof CallMessage.Ping) {
       send(new CallMessage.Pong(parts.clock().wallMillis()));
     } else if (message instanceof CallMessage.AskForSuspects) {
