@@ -1,7 +1,5 @@
 package dev.understudy.cli.load;
 
-import dev.understudy.runtime.Preloader;
-import dev.understudy.protocol.CallMessage;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProgressLine;
@@ -10,7 +8,9 @@ import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.process.support.Waiting;
+import dev.understudy.protocol.CallMessage;
 import dev.understudy.runtime.Halt;
+import dev.understudy.runtime.Preloader;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;

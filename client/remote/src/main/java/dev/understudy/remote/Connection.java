@@ -1,12 +1,12 @@
 package dev.understudy.remote;
 
-import dev.understudy.runtime.Preloader;
-import dev.understudy.protocol.CallMessage;
 import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Address;
+import dev.understudy.protocol.CallMessage;
+import dev.understudy.runtime.Preloader;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;

@@ -1,8 +1,8 @@
 package dev.understudy.runtime;
 
-import java.net.URI;
 import java.io.File;
 import java.io.IOException;
+import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.Collections;
 import java.util.zip.ZipEntry;

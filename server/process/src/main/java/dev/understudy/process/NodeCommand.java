@@ -1,11 +1,10 @@
 package dev.understudy.process;
 
-import dev.understudy.runtime.Preloader;
-import dev.understudy.log.NodeLog;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Pacing;
 import dev.understudy.env.Rights;
+import dev.understudy.log.NodeLog;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.options.StoreKind;
@@ -13,6 +12,7 @@ import dev.understudy.process.recording.Program;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Rack;
+import dev.understudy.runtime.Preloader;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;

@@ -1,6 +1,5 @@
 package dev.understudy.node.calls;
 
-import java.util.function.Consumer;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Caller;
 import dev.understudy.protocol.CallMessage;
@@ -13,6 +12,7 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.Glance;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One client's connection. It passes on the requests that have time and room, and answers. */

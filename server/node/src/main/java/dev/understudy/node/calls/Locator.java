@@ -41,7 +41,8 @@ final class Locator {
       questions++;
       byPartition
           .computeIfAbsent(
-              question.partition(), unused -> new Waiting(clock.turnNanos(), config, new ArrayList<>()))
+              question.partition(),
+              unused -> new Waiting(clock.turnNanos(), config, new ArrayList<>()))
           .clients()
           .add(client);
     }

@@ -140,9 +140,12 @@ final class Arrears {
 
   /** Keeps a call for its turn, unless it can begin at once or belongs elsewhere. */
   boolean keeps(Caller caller, Request request) {
-    if (items.isEmpty() && !node.pushedConfigs.hasTakeover(request.partition())) {
-      return false;
-    }
+    return (!items.isEmpty() || node.pushedConfigs.hasTakeover(request.partition()))
+        && keepIfLedHere(caller, request);
+  }
+
+  /** Apart from the path of every call, whose compiled code its first run would cost. */
+  private boolean keepIfLedHere(Caller caller, Request request) {
     Config config = node.configOf(request.partition());
     if (config == null || config.primary().node() != node.self.node()) {
       return false;
