@@ -45,6 +45,9 @@
     <!-- A module's tests run side by side in one JVM, so that they share its compiled code. -->
     <tests.perCore>1</tests.perCore>
     <tests.sideBySide>true</tests.sideBySide>
+    <!-- Pauses do not show in emulated time, so only the collector's throughput counts. Optimizing
+         costs more than it saves, the more so as all threads write to the same profiles. -->
+    <tests.emulating>-XX:+UseParallelGC -XX:+UseCondCardMark -XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=240m</tests.emulating>
   </properties>
 
   <dependencyManagement>
@@ -173,7 +176,7 @@
           **/cli/**, **/gateway/**, **/runtime/**, **/rocks/**, **/*$*,
           **/*Fuzz*, **/Many*, **/*ScenariosTest, **/ModelTest, **/RandomFaultTest, **/ExplorationTest,
           **/OwnServiceTest, **/InboxJudgeTest, **/SaturationTest, **/LoadBalanceTest,
-          **/SecondFaultTest, **/TwoRegionsTest
+          **/SecondFaultTest, **/TwoRegionsTest, **/SealTest, **/GatewayUnderFaultsTest
         </surefire.excludes>
       </properties>
     </profile>

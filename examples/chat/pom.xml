@@ -10,6 +10,10 @@
   <artifactId>understudy-chat</artifactId>
   <description>A chat backend on messages, timers and events, with the users that test it.</description>
 
+  <properties>
+    <argLine>${tests.emulating}</argLine>
+  </properties>
+
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-api</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-workload</artifactId><scope>provided</scope></dependency>

@@ -13,7 +13,7 @@
   <properties>
     <!-- These tests fill or watch their JVM's memory, threads and log, so each has it alone. -->
     <tests.sideBySide>false</tests.sideBySide>
-    <forkCount>0.125C</forkCount>
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>

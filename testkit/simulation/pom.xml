@@ -11,8 +11,7 @@
   <description>Whole clusters in the emulator: faults, checkers, exploration.</description>
 
   <properties>
-    <!-- Pauses do not show in emulated time, so only the collector's throughput counts. -->
-    <argLine>-XX:+UseParallelGC -XX:+UseCondCardMark</argLine>
+    <argLine>${tests.emulating}</argLine>
   </properties>
 
   <dependencies>

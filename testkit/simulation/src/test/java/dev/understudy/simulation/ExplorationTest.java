@@ -23,7 +23,7 @@ class ExplorationTest {
 
   @Test
   void aFixedSetOfSeedsPasses() {
-    Explorer.Findings findings = explorer.threads(2).shrink(0).explore(1, 60);
+    Explorer.Findings findings = explorer.threads(4).shrink(0).explore(1, 60);
     assertEquals(
         List.of(),
         findings.failures().stream()

@@ -15,7 +15,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
 
 /**
  * The gateway's pipelines between Redis libraries and a whole cluster, under drawn faults. For more
@@ -25,26 +27,30 @@ class GatewayUnderFaultsTest {
   private static final int FAULTS = 8;
   private static final int KEPT_MESSAGES = 10_000;
 
-  @Test
-  void commandsTakeEffectOnceAndInOrder() {
-    long first = Long.getLong("gateway.first", 1);
-    for (long seed = first; seed < first + Long.getLong("gateway.seeds", 20); seed++) {
-      String idWindow = seed % 2 == 0 ? "5s" : "300s";
-      try (Story story =
-          new Story(
-              seed,
-              "fleet.partitions",
-              3,
-              "workload.keep",
-              KEPT_MESSAGES,
-              "settings.inbox_state",
-              List.of("store", "key", "heap").get((int) (seed % 3)),
-              "settings.id_window",
-              idWindow)) {
-        new Episode(story, new SeededRandom(seed)).run();
-      } catch (AssertionError | RuntimeException failure) {
-        throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
-      }
+  @TestFactory
+  Stream<DynamicTest> commandsTakeEffectOnceAndInOrder() {
+    return Seeds.sideBySide(
+        Long.getLong("gateway.first", 1),
+        Long.getLong("gateway.seeds", 20),
+        GatewayUnderFaultsTest::run);
+  }
+
+  private static void run(long seed) {
+    String idWindow = seed % 2 == 0 ? "5s" : "300s";
+    try (Story story =
+        new Story(
+            seed,
+            "fleet.partitions",
+            3,
+            "workload.keep",
+            KEPT_MESSAGES,
+            "settings.inbox_state",
+            List.of("store", "key", "heap").get((int) (seed % 3)),
+            "settings.id_window",
+            idWindow)) {
+      new Episode(story, new SeededRandom(seed)).run();
+    } catch (AssertionError | RuntimeException failure) {
+      throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
     }
   }
 

@@ -1,17 +1,16 @@
 package dev.understudy.simulation;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.workload.scenario.Scenario;
-import java.io.IOException;
-import java.io.InputStream;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -20,12 +19,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class OpenScenariosTest {
   @Test
-  void aLastMemberThatNoNodeHearsGoesOnInTime() throws IOException {
+  void aLastMemberThatNoNodeHearsGoesOnInTime() {
     assertHolds("mute-last-member", 940017231);
   }
 
   @Test
-  void twoNodesCutApartBesideAHungDiskGoOnInTime() throws IOException {
+  void twoNodesCutApartBesideAHungDiskGoOnInTime() {
     assertHolds("cut-pair-beside-hung-disk", 940018930);
   }
 
@@ -33,26 +32,26 @@ class OpenScenariosTest {
   @ExpectedToFail(
       value = "the links carry less than is offered",
       withExceptions = AssertionError.class)
-  void largeWritesOnLossyLinksAreSavedInTime() throws IOException {
+  void largeWritesOnLossyLinksAreSavedInTime() {
     assertHolds("alone-on-lossy-links", 940003239);
   }
 
-  @Test
-  void aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks() throws IOException {
+  @TestFactory
+  Stream<DynamicTest> aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks() {
     // One seed in four showed it, and which ones changed with the build.
-    assertHolds("recovered-on-lossy-links", 940017959, 40);
+    return holdsInEach("recovered-on-lossy-links", 940017959, 40);
   }
 
-  @Test
-  void aSlowStandInServesInTimeLongAfterARecovery() throws IOException {
-    assertHolds("slow-stand-in-after-an-early-recovery", 1, 24);
+  @TestFactory
+  Stream<DynamicTest> aSlowStandInServesInTimeLongAfterARecovery() {
+    return holdsInEach("slow-stand-in-after-an-early-recovery", 1, 24);
   }
 
   @Test
   @ExpectedToFail(
       value = "recoveries, and the crashes after them, meet a disk that takes 800 ms for a sync",
       withExceptions = AssertionError.class)
-  void aSlowStandInServesInTimeJustAfterARecovery() throws IOException {
+  void aSlowStandInServesInTimeJustAfterARecovery() {
     assertEquals(List.of(), longWaits("slow-stand-in-after-a-recovery", 1, 60).toList());
   }
 
@@ -60,64 +59,68 @@ class OpenScenariosTest {
   @ExpectedToFail(
       value = "going on alone takes many syncs, of 800 ms each",
       withExceptions = AssertionError.class)
-  void aLastMemberWithASlowDiskGoesOnInTime() throws IOException {
+  void aLastMemberWithASlowDiskGoesOnInTime() {
     assertHolds("last-member-with-a-slow-disk", 1345, 30);
   }
 
-  @Test
-  void aNodeThatIsCutFromAllOthersAfterRebootsHoldsNothingUp() throws IOException {
-    assertHolds("cut-from-all-after-reboots", 1, 100);
+  @TestFactory
+  Stream<DynamicTest> aNodeThatIsCutFromAllOthersAfterRebootsHoldsNothingUp() {
+    return holdsInEach("cut-from-all-after-reboots", 1, 100);
   }
 
-  @Test
-  void aConflictingCopyBesideACutHoldsNothingUp() throws IOException {
-    assertHolds("conflicting-copy-beside-a-cut", 1, 60);
+  @TestFactory
+  Stream<DynamicTest> aConflictingCopyBesideACutHoldsNothingUp() {
+    return holdsInEach("conflicting-copy-beside-a-cut", 1, 60);
   }
 
-  @Test
-  void aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed() throws IOException {
+  @TestFactory
+  Stream<DynamicTest> aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed() {
     // The check of P4 is not mended. No seed is known to show that with the store of runs.
-    assertHolds("only-whole-copy-hangs", 990303259, 600);
+    return holdsInEach("only-whole-copy-hangs", 990303259, 600);
   }
 
   @Test
-  void twoNodesOfSeveralLoopsThatAreCutApartGoOnInTime() throws IOException {
+  void twoNodesOfSeveralLoopsThatAreCutApartGoOnInTime() {
     assertHolds("cut-pair-of-two-loops", 990317148);
   }
 
-  @Test
-  void aMemberThatIsCutOffBesideAPausedAndARestartedOneGoesOnInTime() throws IOException {
+  @TestFactory
+  Stream<DynamicTest> aMemberThatIsCutOffBesideAPausedAndARestartedOneGoesOnInTime() {
     // One seed in 400 showed a wait of 16 s while each worker had a store to open.
-    assertHolds("cut-after-pauses-and-a-restart", 990433800, 3000);
+    return holdsInEach("cut-after-pauses-and-a-restart", 990433800, 3000);
   }
 
   @Test
   @ExpectedToFail(
       value = "the check of P4 expects a rebuild though the managers have a leader",
       withExceptions = AssertionError.class)
-  void managersThatRecoverWithoutARebuildAreNotBlamed() throws IOException {
+  void managersThatRecoverWithoutARebuildAreNotBlamed() {
     assertHolds("repaired-manager-beside-a-wiped-one", 990438264, 4);
   }
 
-  private static void assertHolds(String name, long seed) throws IOException {
+  private static Stream<DynamicTest> holdsInEach(String name, long firstSeed, int seeds) {
+    return Seeds.sideBySide(firstSeed, seeds, seed -> assertHolds(name, seed));
+  }
+
+  private static void assertHolds(String name, long seed) {
     assertHolds(name, seed, 1);
   }
 
-  private static void assertHolds(String name, long firstSeed, int seeds) throws IOException {
+  private static void assertHolds(String name, long firstSeed, int seeds) {
     longWaits(name, firstSeed, seeds).findFirst().ifPresent(Assertions::fail);
   }
 
   /** The reports of the seeds that break P4. Any other failure throws what no mark expects. */
-  private static Stream<String> longWaits(String name, long firstSeed, int seeds)
-      throws IOException {
-    try (InputStream file =
-        requireNonNull(OpenScenariosTest.class.getResourceAsStream("/open/" + name + ".toml"))) {
-      Scenario scenario = Scenario.parse(new String(file.readAllBytes(), UTF_8));
-      return LongStream.range(firstSeed, firstSeed + seeds)
-          .mapToObj(seed -> new Simulation(scenario, Subject.inbox(), seed).run())
-          .filter(result -> !result.report().ok())
-          .map(OpenScenariosTest::requireLongWait);
-    }
+  private static Stream<String> longWaits(String name, long firstSeed, int seeds) {
+    Scenario scenario = read(name);
+    return LongStream.range(firstSeed, firstSeed + seeds)
+        .mapToObj(seed -> new Simulation(scenario, Subject.inbox(), seed).run())
+        .filter(result -> !result.report().ok())
+        .map(OpenScenariosTest::requireLongWait);
+  }
+
+  private static Scenario read(String name) {
+    return Scenario.read(Path.of("src/test/resources/open", name + ".toml"));
   }
 
   private static String requireLongWait(Result failed) {

@@ -8,7 +8,10 @@ import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -57,12 +60,11 @@ class OverloadScenariosTest {
     assertTrue(number(report, "refused") > 1000);
   }
 
-  @Test
-  void anOverloadOfSlowCallsOnManyPartitionsEndsWithinASecond() {
+  @TestFactory
+  Stream<DynamicTest> anOverloadOfSlowCallsOnManyPartitionsEndsWithinASecond() {
     // Batches that outgrow their time show in only some seeds.
-    for (long seed = 1; seed <= 60; seed++) {
-      run(new Explorer(Subject.inbox(), null).scenario(35_005_199), seed);
-    }
+    return Seeds.sideBySide(
+        1, 60, seed -> run(new Explorer(Subject.inbox(), null).scenario(35_005_199), seed));
   }
 
   @Test
