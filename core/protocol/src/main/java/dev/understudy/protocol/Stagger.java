@@ -33,7 +33,11 @@ public enum Stagger {
   public long delayNanos(int partition, int partitions) {
     double ahead = partition * GOLDEN_RATIO % 1 * (1 - RISE / 2);
     double share = ahead < RISE / 2 ? Math.sqrt(2 * RISE * ahead) : ahead + RISE / 2;
-    long spanNanos = Math.min(nanosEach * Math.max(0, partitions - atOnce), longestNanos);
-    return (long) (share * (double) spanNanos);
+    return (long) (share * (double) spanNanos(partitions));
+  }
+
+  /** How long a change to so many partitions takes. */
+  public long spanNanos(int partitions) {
+    return Math.min(nanosEach * Math.max(0, partitions - atOnce), longestNanos);
   }
 }

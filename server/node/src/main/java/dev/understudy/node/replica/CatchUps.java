@@ -24,6 +24,7 @@ final class CatchUps {
   private static final long LULL_NANOS = 150_000_000L;
 
   private final Environment env;
+  private final WriteDelay writeDelay;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
   /** Reads one partition's old entries for the peer at the end of a link. */
@@ -39,10 +40,11 @@ final class CatchUps {
     final Set<Follower> returning = new HashSet<>();
 
     int mostReturning;
-    long busyUntilNanos;
+    final JoinTurns joins = new JoinTurns(env, writeDelay);
   }
 
-  CatchUps(Environment env) {
+  CatchUps(Environment env, WriteDelay writeDelay) {
+    this.writeDelay = writeDelay;
     this.env = env;
   }
 
@@ -65,8 +67,7 @@ final class CatchUps {
     peer.returning.add(learner);
     if (peer.returning.size() > Math.max(peer.mostReturning, ReadTurns.CROWD)) {
       peer.mostReturning = peer.returning.size();
-      peer.busyUntilNanos = env.nanos() + LULL_NANOS;
-      peer.turns.gatherUntil(peer.busyUntilNanos);
+      peer.turns.gatherUntil(env.nanos() + LULL_NANOS);
     }
   }
 
@@ -74,20 +75,26 @@ final class CatchUps {
   void onReturnEnded(Follower follower) {
     Peer peer = peers.get(follower.link.peer());
     if (peer != null && peer.returning.remove(follower)) {
+      peer.joins.forget(follower);
       forgetIfDone(follower, peer);
     }
   }
 
-  /** A peer that is busy with many partitions' backlogs or admissions is slow to acknowledge. */
-  boolean isTurnToAdmit(Follower learner, Replica replica) {
+  /** A peer that is busy with many partitions' backlogs is slow to acknowledge. */
+  boolean isCrowded(Follower learner) {
     Peer peer = peers.get(learner.link.peer());
-    if (peer == null || peer.turns.isCrowded()) {
-      return peer == null;
+    return peer != null && peer.turns.isCrowded();
+  }
+
+  /** See {@link JoinTurns#isTurnOf}. */
+  boolean isTurnToJoin(Follower learner) {
+    Peer peer = peers.get(learner.link.peer());
+    if (peer == null || peer.mostReturning == 0 || !peer.returning.contains(learner)) {
+      return true;
     }
     // The peer has about as many replicas as this node, and all their primaries admit it at once.
-    long delayNanos =
-        Stagger.RETURN.delayNanos(replica.partition, replica.node.assignments.replicas().size());
-    return peer.busyUntilNanos == 0 || env.nanos() - peer.busyUntilNanos >= delayNanos;
+    long spanNanos = Stagger.RETURN.spanNanos(learner.replica().node.assignments.replicas().size());
+    return peer.joins.isTurnOf(learner, spanNanos / peer.mostReturning);
   }
 
   /** Has it wait for its turn to be sent the entries from that place in the log on. */
@@ -108,9 +115,6 @@ final class CatchUps {
     Peer peer = peers.get(sender.link().peer());
     if (peer != null) {
       peer.turns.onRead(runs);
-      if (peer.turns.isCrowded()) {
-        peer.busyUntilNanos = Math.max(peer.busyUntilNanos, env.nanos());
-      }
     }
   }
 

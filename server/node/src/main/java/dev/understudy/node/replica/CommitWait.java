@@ -107,6 +107,7 @@ final class CommitWait {
       long waitedNanos = parts.clock().turnNanos() - oldestNanos;
       parts.state().observeWriteLatency(waitedNanos);
       parts.managers().noteCommit(waitedNanos);
+      replica.node.writeDelay.onCommit(waitedNanos);
       if (waitedNanos >= Span.LATE_MILLIS * 1_000_000L) {
         parts.noteStep(Span.Step.LATE_COMMIT);
       }

@@ -62,7 +62,7 @@ final class Follower implements CatchUps.Sender {
   /** Whether a learner is being proposed, so that its acks and lease are needed (rule 6). */
   boolean candidate;
 
-  private final Primary primary;
+  final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
   private Stage stage = Stage.DETACHED;
@@ -160,10 +160,11 @@ final class Follower implements CatchUps.Sender {
     return stage == Stage.LIVE && ackedIndex >= liveAtIndex;
   }
 
-  /** Whether its node has other partitions to catch up on, and has not taken long over them. */
+  /** Whether its node has other partitions to catch up on, or to join first. */
   boolean isBusyElsewhere() {
-    return !replica.node.catchUps.isTurnToAdmit(this, replica)
-        && replica.node.parts.clock().awakeNanos() - alignedAt < CROWDED_NANOS;
+    CatchUps catchUps = replica.node.catchUps;
+    boolean isPatient = replica.node.parts.clock().awakeNanos() - alignedAt < CROWDED_NANOS;
+    return (isPatient && catchUps.isCrowded(this)) || !catchUps.isTurnToJoin(this);
   }
 
   /** Whether it follows, or is about to, and no long backlog keeps it from standing in. */

@@ -44,11 +44,6 @@ final class ReadTurns {
   /** After this, a crowd goes on without those that have not finished their stretch. */
   private static final long STRAGGLING_NANOS = 2_000_000_000L;
 
-  /** A crowd rests between stretches while writes here wait this long. */
-  private static final long BEHIND_NANOS = 50_000_000L;
-
-  private static final int SAMPLED_FOR_WRITES = 128;
-
   /** One partition's reading. It has its turn until it leaves or joins again. */
   interface Reader {
     Replica replica();
@@ -155,18 +150,18 @@ final class ReadTurns {
       grantStretch();
     } else if (!gathering) {
       gathering = true;
-      env.schedule(Math.max(BEHIND_NANOS / 2, gathersUntilNanos - env.nanos()), this::onGathered);
+      env.schedule(Math.max(WriteDelay.LONG_NANOS / 2, gathersUntilNanos - env.nanos()), this::onGathered);
     }
   }
 
+  /** It gives way to a failure's changes, and for a while to writes that are behind. */
   private boolean mayRest() {
-    return env.nanos() - lastReadNanos < 2 * STRETCH_NANOS
-        && waiting.keySet().stream()
-            .limit(SAMPLED_FOR_WRITES)
-            .map(Reader::replica)
-            .filter(replica -> replica.log.endPlace() < restsUntilPlace)
-            .map(Replica::primary)
-            .anyMatch(primary -> primary != null && primary.commitWait.nanos() > BEHIND_NANOS);
+    Replica any = waiting.keySet().iterator().next().replica();
+    return !any.node.arrears.isEmpty()
+        || !any.node.pushedConfigs.isEmpty()
+        || (any.node.writeDelay.isLong()
+            && env.nanos() - lastReadNanos < 2 * STRETCH_NANOS
+            && any.log.endPlace() < restsUntilPlace);
   }
 
   private void onGathered() {

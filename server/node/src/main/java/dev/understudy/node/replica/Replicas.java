@@ -56,6 +56,7 @@ public final class Replicas {
   final Slots<Reads.Taken> takenReads = new Slots<>();
   public final ReadAhead readAhead = new ReadAhead(this);
   final Appends appends;
+  final WriteDelay writeDelay;
   final CatchUps catchUps;
   final ReadTurns replays;
   final HeldHistories heldHistories;
@@ -102,7 +103,8 @@ public final class Replicas {
     this.arrears = new Arrears(this);
     this.pushedConfigs = new PushedConfigs(this, registeredVersion, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
-    this.catchUps = new CatchUps(parts.env());
+    this.writeDelay = new WriteDelay(parts.clock());
+    this.catchUps = new CatchUps(parts.env(), writeDelay);
     this.replays = new ReadTurns(parts.env(), ReadTurns.CROWD);
     this.appends = new Appends(this);
     this.links = new Links(parts, new PeerRouter(this));
