@@ -46,8 +46,8 @@ public final class Hearing {
   private long handingOverUntilNanos;
   private boolean weighingDue;
 
-  /** The first time is since when it has reached those managers. */
-  private record Said(ReportMessage.Reach reach, long sinceNanos, long atNanos) {}
+  /** The first time is since when it has reached those managers, and whether it was down then. */
+  private record Said(ReportMessage.Reach reach, long sinceNanos, boolean wasDown, long atNanos) {}
 
   /** The last argument says of a node whether the managers have given it up. */
   public Hearing(Environment env, Raft raft, int id, IntPredicate isDown) {
@@ -74,7 +74,11 @@ public final class Hearing {
     Said before = byNode.get(node);
     boolean same = before != null && before.reach.managers().equals(reach.managers());
     long now = env.nanos();
-    byNode.put(node, new Said(reach, before != null && same ? before.sinceNanos : now, now));
+    byNode.put(
+        node,
+        before != null && same
+            ? new Said(reach, before.sinceNanos, before.wasDown, now)
+            : new Said(reach, now, isDown.test(node), now));
     Seat leader = raft.leader();
     if (leader != null && !reach.managers().contains(leader.id())) {
       weighAfter(patienceNanos());
@@ -120,7 +124,8 @@ public final class Hearing {
   private boolean hasLasted(int node, Said said) {
     long now = env.nanos();
     return now - said.sinceNanos >= patienceNanos()
-        && (!isDown.test(node) || now - Math.max(said.sinceNanos, ledSinceNanos) >= REDIAL_NANOS);
+        && ((!isDown.test(node) && !said.wasDown)
+            || now - Math.max(said.sinceNanos, ledSinceNanos) >= REDIAL_NANOS);
   }
 
   /** Of the counted nodes that reach this manager, and not that one. */

@@ -267,7 +267,9 @@ public final class Suspicions {
         if (culprit == suspect) {
           return true;
         }
-      } else if (agenda.now() - airedFrom(complaint, suspect) < CUT_NANOS) {
+      } else if (agenda.now() - airedFrom(complaint, suspect) < CUT_NANOS
+          || agenda.now() - complaint.accuser.changedNanos < RETURN_NANOS) {
+        // An accuser that has just come back may still be dialling.
         closed = false;
       } else {
         agenda.reached("manager: a cut between two live nodes");

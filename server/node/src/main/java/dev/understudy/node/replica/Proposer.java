@@ -193,7 +193,8 @@ final class Proposer {
   private boolean isReadyToJoin(Follower learner) {
     return learner.keepsUp()
         && learner.fitness() == Fitness.WHOLE
-        && (primary.followers.isShortOfAMachine() || (learner.link.isSteady() && !learner.isBusyElsewhere()));
+        && (primary.followers.isShortOfAMachine()
+            || (learner.link.isSteady() && !learner.isBusyElsewhere()));
   }
 
   /** A second disk for new writes, which need not hold the state yet. */

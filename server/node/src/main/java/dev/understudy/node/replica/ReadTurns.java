@@ -150,7 +150,8 @@ final class ReadTurns {
       grantStretch();
     } else if (!gathering) {
       gathering = true;
-      env.schedule(Math.max(WriteDelay.LONG_NANOS / 2, gathersUntilNanos - env.nanos()), this::onGathered);
+      env.schedule(
+          Math.max(WriteDelay.LONG_NANOS / 2, gathersUntilNanos - env.nanos()), this::onGathered);
     }
   }
 
