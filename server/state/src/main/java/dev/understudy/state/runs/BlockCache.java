@@ -23,12 +23,19 @@ final class BlockCache {
   private static final int ALLOCATOR_BYTES = 64;
 
   private static final int FEWEST_LARGE_CHUNKS = 16;
-  private static final int LONGEST_BLOCK = LEAST_CHUNK_BYTES / 4;
+  private static final int PIECE_BYTES = LEAST_CHUNK_BYTES / 4;
+
+  /** As a divisor. A longer block would push out too much, or be gone before it is used. */
+  private static final int LONGEST_SHARE = 8;
+
+  /** In the place of a file's number. */
+  private static final long NOTES = -1;
+
   private static final int BYTES_FOR_A_SLOT = 512;
   private static final int WAYS = 4;
 
-  /** An entry starts with its file's number and its offset there. */
-  private static final int HEAD_BYTES = 2 * Long.BYTES;
+  /** An entry starts with its file's number, its offset there and its length. */
+  private static final int HEAD_BYTES = 2 * Long.BYTES + Integer.BYTES;
 
   private static final int TAG_BITS = 8;
   private static final long TAG_MASK = (1 << TAG_BITS) - 1;
@@ -53,23 +60,53 @@ final class BlockCache {
     next = 2 * capacity;
   }
 
-  /** Copies a block out, if it is here. */
-  synchronized boolean get(RunFile file, long offset, byte[] into, int at, int length) {
-    long address = find(file, offset);
-    if (address < 0) {
-      return false;
-    }
-    chunkAt(address).get(offsetOf(address) + HEAD_BYTES, into, at, length);
-    if (next - address > capacity / 4 * 3) {
-      put(file, offset, into, at, length);
+  boolean canHold(int length) {
+    return length <= capacity / LONGEST_SHARE;
+  }
+
+  /** Copies a block out, if all of it is here. */
+  boolean get(RunFile file, long offset, byte[] into, int at, int length) {
+    for (int done = 0; done < length; done += PIECE_BYTES) {
+      if (copyOut(file.number, offset + done, into, at + done) < 0) {
+        return false;
+      }
     }
     return true;
   }
 
-  synchronized void put(RunFile file, long offset, byte[] block, int at, int length) {
-    if (length > LONGEST_BLOCK) {
-      return;
+  void put(RunFile file, long offset, byte[] block, int at, int length) {
+    for (int done = 0; done < length && canHold(length); done += PIECE_BYTES) {
+      enter(file.number, offset + done, block, at + done, Math.min(PIECE_BYTES, length - done));
     }
+  }
+
+  /** Copies out a note of {@link GroupRoots}, and returns its length or else -1. */
+  int getNote(long name, byte[] into, int at) {
+    return copyOut(NOTES, name, into, at);
+  }
+
+  void putNote(long name, byte[] note, int length) {
+    enter(NOTES, name, note, 0, length);
+  }
+
+  private synchronized int copyOut(long file, long offset, byte[] into, int at) {
+    long address = find(file, offset);
+    if (address < 0) {
+      return -1;
+    }
+    ByteBuffer chunk = chunkAt(address);
+    int length = chunk.getInt(offsetOf(address) + 2 * Long.BYTES);
+    if (length > into.length - at) {
+      return -1;
+    }
+    chunk.get(offsetOf(address) + HEAD_BYTES, into, at, length);
+    if (next - address > capacity / 4 * 3) {
+      enter(file, offset, into, at, length);
+    }
+    return length;
+  }
+
+  private synchronized void enter(long file, long offset, byte[] block, int at, int length) {
     if (slots.length == WAYS) {
       slots = new long[Integer.highestOneBit((int) Math.min(1 << 28, capacity / BYTES_FOR_A_SLOT))];
     }
@@ -79,8 +116,9 @@ final class BlockCache {
     next = address + size;
     int start = offsetOf(address);
     chunkAt(address)
-        .putLong(start, file.number)
+        .putLong(start, file)
         .putLong(start + Long.BYTES, offset)
+        .putInt(start + 2 * Long.BYTES, length)
         .put(start + HEAD_BYTES, block, at, length);
     long hash = hashOf(file, offset);
     int first = firstSlotOf(hash);
@@ -95,7 +133,7 @@ final class BlockCache {
     slots[chosen] = address << TAG_BITS | (hash & TAG_MASK);
   }
 
-  private long find(RunFile file, long offset) {
+  private long find(long file, long offset) {
     long hash = hashOf(file, offset);
     int first = firstSlotOf(hash);
     for (int slot = first; slot < first + WAYS; slot++) {
@@ -106,18 +144,18 @@ final class BlockCache {
     return -1;
   }
 
-  private boolean isOf(long slot, long hash, RunFile file, long offset) {
+  private boolean isOf(long slot, long hash, long file, long offset) {
     long address = slot >>> TAG_BITS;
     if (((slot ^ hash) & TAG_MASK) != 0 || next - address > capacity) {
       return false;
     }
     ByteBuffer chunk = chunkAt(address);
-    return chunk.getLong(offsetOf(address)) == file.number
+    return chunk.getLong(offsetOf(address)) == file
         && chunk.getLong(offsetOf(address) + Long.BYTES) == offset;
   }
 
-  private static long hashOf(RunFile file, long offset) {
-    long hash = file.placeOf(offset) * 0xBF58476D1CE4E5B9L;
+  private static long hashOf(long file, long offset) {
+    long hash = RunFile.placeOf(file, offset) * 0xBF58476D1CE4E5B9L;
     // A product alone puts evenly spaced blocks into few sets.
     hash = (hash ^ (hash >>> 31)) * 0x94D049BB133111EBL;
     return hash ^ (hash >>> 40);

@@ -1,7 +1,9 @@
 package dev.understudy.state.runs;
 
 import dev.understudy.env.BlockingReads;
+import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads blocks for one get or scan, through the cache, into room that the next will use again. A
@@ -9,6 +11,9 @@ import java.util.ArrayDeque;
  */
 final class CachedReader implements BlockSource {
   private static final int ROOM_BYTES = 64 << 10;
+
+  /** Where a note is put together. */
+  final Encoder draft = new Encoder(0);
 
   private final Pool pool;
   private final byte[] room = new byte[ROOM_BYTES];
@@ -64,13 +69,23 @@ final class CachedReader implements BlockSource {
     if (pool.cache.get(run.file, offset, into, at, blockLength)) {
       return new Block(into, at, at + blockLength);
     }
-    if (!waits && pool.reads.areSlow()) {
+    if (!waits && pool.cache.canHold(blockLength) && pool.reads.areSlow()) {
       throw new Uncached();
     }
     run.fill(pool.reads, offset, into, at, length);
     Block block = run.checked(offset, into, at, length);
     pool.cache.put(run.file, offset, into, at, blockLength);
     return block;
+  }
+
+  /** The bytes of a note of {@link GroupRoots}, if the cache has it. */
+  @Nullable Block note(long name) {
+    int length = pool.cache.getNote(name, room, used);
+    if (length < 0) {
+      return null;
+    }
+    used += length;
+    return new Block(room, used - length, used);
   }
 
   /** Its blocks may no longer be used. One that is never closed is only garbage. */

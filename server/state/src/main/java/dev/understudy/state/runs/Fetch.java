@@ -30,14 +30,14 @@ final class Fetch extends Miss {
   private final RunWorker worker;
 
   /** The call's own, and then the guesses. */
-  private final List<Consumer<BlockSource>> reads = new ArrayList<>();
+  private final List<Consumer<CachedReader>> reads = new ArrayList<>();
 
   /** The hashes of the groups that it reads, changed for each of their ends. */
   private final Set<Integer> covered = new HashSet<>();
 
   private int partsLeft;
 
-  Fetch(GroupRows group, byte @Nullable [] firstKey, int step, Consumer<BlockSource> read) {
+  Fetch(GroupRows group, byte @Nullable [] firstKey, int step, Consumer<CachedReader> read) {
     this.group = group;
     this.firstKey = firstKey;
     this.step = step;
@@ -73,7 +73,7 @@ final class Fetch extends Miss {
     Long startNanos = env.nanos();
     worker.fetchingSince.add(startNanos);
     for (int first = 0; first < reads.size(); first += READS_IN_A_ROW) {
-      List<Consumer<BlockSource>> part =
+      List<Consumer<CachedReader>> part =
           reads.subList(first, Math.min(reads.size(), first + READS_IN_A_ROW));
       partsLeft++;
       env.offloadRead(
@@ -87,7 +87,7 @@ final class Fetch extends Miss {
     }
   }
 
-  private boolean readIntoCache(Consumer<BlockSource> read) {
+  private boolean readIntoCache(Consumer<CachedReader> read) {
     CachedReader reader = worker.readers.take(true);
     try {
       read.accept(reader);

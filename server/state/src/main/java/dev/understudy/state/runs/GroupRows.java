@@ -14,7 +14,7 @@ final class GroupRows implements Rows {
   final Layers layers;
   final int hash;
 
-  private final byte[] groupKey;
+  final byte[] groupKey;
 
   /** For one get or change at a time. */
   private final Item item = new Item();
@@ -28,6 +28,11 @@ final class GroupRows implements Rows {
     this.layers = layers;
     groupKey = GroupKeys.of(name);
     hash = Memtable.hashOf(groupKey, layers.worker.tableSeed);
+  }
+
+  /** Other groups may have the same. */
+  long noteName() {
+    return (long) layers.partition << Integer.SIZE | Integer.toUnsignedLong(hash);
   }
 
   boolean isNamed(byte[] name) {
@@ -46,7 +51,7 @@ final class GroupRows implements Rows {
   }
 
   /** Reads the blocks that a get would. Several threads may, while the partition waits. */
-  void fetchRow(byte[] key, BlockSource source) {
+  void fetchRow(byte[] key, CachedReader source) {
     Cut row = Cut.before(key);
     Item found = new Item();
     if (!isInMemory(row, found)) {
@@ -55,12 +60,12 @@ final class GroupRows implements Rows {
   }
 
   /** The same for a descent. */
-  void fetchHighest(int rows, BlockSource source) {
+  void fetchHighest(int rows, CachedReader source) {
     skim(merge(Cut.after(Rows.key(-1)), Cut.before(new byte[0]), true, source), Math.max(1, rows));
   }
 
   /** The same for the first row past a summary. A queue's follows its latest deletions. */
-  void fetchLowest(BlockSource source) {
+  void fetchLowest(CachedReader source) {
     Cut start = Cut.before(new byte[0]);
     Cut end = Cut.after(Rows.key(-1));
     Cut deleted = merge(start, end, false, source).newestLeadingDeletion();
@@ -100,11 +105,11 @@ final class GroupRows implements Rows {
     }
   }
 
-  private boolean isStored(Cut row, BlockSource source, Item into) {
-    Cut name = Cut.before(groupKey);
-    for (Run run : layers.runs) {
-      if (run.find(run.root(source), name, source, into)
-          && run.find(Block.inside(into), row, source, into)) {
+  private boolean isStored(Cut row, CachedReader source, Item into) {
+    GroupRoots roots = new GroupRoots(this, source);
+    for (int i = 0; i < roots.runs.length; i++) {
+      Block root = roots.in(i);
+      if (root != null && roots.runs[i].find(root, row, source, into)) {
         return true;
       }
     }
@@ -166,8 +171,9 @@ final class GroupRows implements Rows {
     CachedReader reader = layers.worker.readers.take(true);
     try {
       long bytes = 0;
-      for (Run run : layers.runs) {
-        Cursor at = cursorIn(run, Cut.before(groupKey), false, low, reader);
+      GroupRoots roots = new GroupRoots(this, reader);
+      for (int i = 0; i < roots.runs.length; i++) {
+        Cursor at = cursorIn(roots, i, false, low, reader);
         while (at != null && at.valid && at.low.compareTo(high) < 0) {
           if (at.kind == Item.CHILD && (at.low.compareTo(low) < 0 || at.high.compareTo(high) > 0)) {
             at.open(low);
@@ -253,8 +259,9 @@ final class GroupRows implements Rows {
     }
   }
 
-  private Merge merge(Cut start, Cut limit, boolean descending, BlockSource source) {
-    Cursor[] cursors = new Cursor[1 + layers.frozen.length + layers.runs.length];
+  private Merge merge(Cut start, Cut limit, boolean descending, CachedReader source) {
+    GroupRoots roots = new GroupRoots(this, source);
+    Cursor[] cursors = new Cursor[1 + layers.frozen.length + roots.runs.length];
     int count = 0;
     for (int i = -1; i < layers.frozen.length; i++) {
       Memtable table = i < 0 ? layers.active : layers.frozen[i].table();
@@ -263,21 +270,19 @@ final class GroupRows implements Rows {
         cursors[count++] = table.cursor(found, descending, start);
       }
     }
-    Cut name = Cut.before(groupKey);
-    for (Run run : layers.runs) {
-      Cursor cursor = cursorIn(run, name, descending, start, source);
+    for (int i = 0; i < roots.runs.length; i++) {
+      Cursor cursor = cursorIn(roots, i, descending, start, source);
       if (cursor != null) {
         cursors[count++] = cursor;
       }
     }
+    roots.leaveNote();
     return new Merge(cursors, count, descending, start, limit);
   }
 
   private static @Nullable Cursor cursorIn(
-      Run run, Cut name, boolean descending, Cut start, BlockSource source) {
-    Item found = new Item();
-    return run.find(run.root(source), name, source, found)
-        ? new TreeCursor(run, source, Block.inside(found), descending, start)
-        : null;
+      GroupRoots roots, int run, boolean descending, Cut start, BlockSource source) {
+    Block root = roots.in(run);
+    return root == null ? null : new TreeCursor(roots.runs[run], source, root, descending, start);
   }
 }

@@ -22,6 +22,7 @@ final class Layers implements StoreCalls.Backing, Groups {
   /** The loop's side, which the worker only passes back. */
   final RunState state;
 
+  final int partition;
   final RunWorker worker;
   final Track track = new Track();
 
@@ -48,6 +49,9 @@ final class Layers implements StoreCalls.Backing, Groups {
   /** Whether the running call has read anything. */
   boolean hasRead;
 
+  /** Whether a scan has left a note in the cache. Until then a get need not look for one. */
+  boolean hasNotes;
+
   private final Position found;
   private @Nullable PartitionMachine machine;
   private @Nullable String damage;
@@ -59,6 +63,7 @@ final class Layers implements StoreCalls.Backing, Groups {
     this.state = state;
     this.worker = worker;
     this.damage = damage;
+    partition = stored.partition();
     found = stored.position();
     runs = stored.runs().toArray(Run[]::new);
   }

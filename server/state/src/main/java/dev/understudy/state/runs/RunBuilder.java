@@ -30,6 +30,12 @@ final class RunBuilder {
 
   private static final int LEADING_BYTES = 256;
 
+  /**
+   * The last deletions before a run's rows are often of recent rows. In one block with those of the
+   * oldest, they would have every scan between the two read it.
+   */
+  private static final int INLINE_DELETIONS = 3;
+
   /** Gets the blocks as they are made. */
   @Nullable BlockCache cache;
 
@@ -56,7 +62,7 @@ final class RunBuilder {
   private enum Stage {
     LEADING,
     /**
-     * Old rows' deletions get blocks of their own, so that the first block of rows spans little.
+     * Old rows' deletions get a tree of their own, so that that of the rows spans little.
      */
     DELETIONS,
     REST
@@ -101,7 +107,7 @@ final class RunBuilder {
       }
       stage = kind == Item.ROW ? Stage.REST : Stage.DELETIONS;
     } else if (stage == Stage.DELETIONS && kind == Item.ROW) {
-      rows.closeLeaves();
+      rows.finishInto(root, INLINE_DELETIONS);
       stage = Stage.REST;
     }
     return rows.roomFor(0, size);
@@ -110,7 +116,7 @@ final class RunBuilder {
   /** A group without items is left out. */
   void endGroup(Cut key) {
     if (stage != Stage.LEADING) {
-      rows.finishInto(root);
+      rows.finishInto(root, 0);
       stage = Stage.LEADING;
     }
     if (root.count() > 0) {
@@ -125,7 +131,7 @@ final class RunBuilder {
 
   /** Another run may follow. */
   Run endRun(byte[] ids, long deletions, long coveredBytes, long sinceHour) {
-    groups.finishInto(root);
+    groups.finishInto(root, 0);
     int rootLength = write(root, root.count());
     root.clear();
     long treeBytes = position() - runStart;
@@ -196,12 +202,6 @@ final class RunBuilder {
       return block;
     }
 
-    void closeLeaves() {
-      while (levels.get(0).count() > 0) {
-        closeFirstLeaf(levels.get(0));
-      }
-    }
-
     private void closeFirstLeaf(BlockBuilder leaves) {
       boolean fits = leaves.length() <= blockBytes;
       close(0, fits ? leaves.count() : Math.max(1, leaves.countBefore(blockBytes) - 1));
@@ -212,19 +212,20 @@ final class RunBuilder {
       store(level, items, parent);
     }
 
-    void finishInto(BlockBuilder top) {
+    /** Up to so many last items go there themselves, if they are small. */
+    void finishInto(BlockBuilder top, int lastItems) {
       BlockBuilder leaves = levels.get(0);
       if (lastBytes > 0 && leaves.length() > lastBytes && leaves.count() > 1) {
         close(0, Math.min(leaves.count() - 1, leaves.countBefore(leaves.length() - lastBytes)));
       }
       for (int level = levels.size() - 1; level >= 0; level--) {
         BlockBuilder block = levels.get(level);
-        if (block.length() <= inlineBytes) {
-          top.addAll(block);
-          block.clear();
-        } else {
-          store(level, block.count(), top);
+        if (block.length() > inlineBytes) {
+          int firstSmall = block.countBefore(block.length() - inlineBytes);
+          store(level, Math.max(firstSmall, block.count() - (level == 0 ? lastItems : 0)), top);
         }
+        top.addAll(block);
+        block.clear();
       }
     }
 

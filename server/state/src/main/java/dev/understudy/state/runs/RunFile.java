@@ -37,6 +37,10 @@ final class RunFile {
 
   /** Tells the blocks of all files apart, for checksums and caches. */
   long placeOf(long offset) {
+    return placeOf(number, offset);
+  }
+
+  static long placeOf(long number, long offset) {
     return number * 0x9E3779B97F4A7C15L + offset;
   }
 }
