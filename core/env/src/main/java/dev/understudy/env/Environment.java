@@ -1,5 +1,6 @@
 package dev.understudy.env;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -75,6 +76,14 @@ public interface Environment {
   /** As {@link #offload}, for a read that waits for the disk. Many run at once, in any order. */
   default <T> void offloadRead(Supplier<T> work, Consumer<T> then) {
     offloadBulk(work, then);
+  }
+
+  /**
+   * Lets offloaded work make such reads side by side, and waits for as long as they are quick.
+   * Returns whether all have ended. If not, each may be running, may run later, or never.
+   */
+  default boolean readTogether(List<? extends Runnable> reads) {
+    return false;
   }
 
   /**

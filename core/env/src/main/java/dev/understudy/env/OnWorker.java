@@ -1,5 +1,6 @@
 package dev.understudy.env;
 
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -19,6 +20,11 @@ public record OnWorker(Environment loop, int first) implements Environment {
   @Override
   public <T> void offloadRead(Supplier<T> work, Consumer<T> then) {
     loop.offloadRead(work, then);
+  }
+
+  @Override
+  public boolean readTogether(List<? extends Runnable> reads) {
+    return loop.readTogether(reads);
   }
 
   @Override

@@ -142,6 +142,10 @@ final class DataDirectory implements Storage {
     return reads;
   }
 
+  boolean isSlowToRead() {
+    return reads.times.isDeviceSlow(System.nanoTime());
+  }
+
   private Path routeTo(String name) {
     return route.resolve(name);
   }

@@ -1,8 +1,7 @@
 package dev.understudy.runtime;
 
 /**
- * Says whether a thread should hand its next read to another. That takes two turns of the loop,
- * which is far longer than most reads, so it pays only if the thread would do little but wait.
+ * Says whether a thread should hand its next read to another. Its call must then run again, so it pays only if the thread would do little but wait.
  */
 final class ReadTimes {
   /** A read from the page cache takes a few microseconds, and one from a fast disk this long. */
@@ -46,7 +45,10 @@ final class ReadTimes {
   }
 
   boolean areSlow(long nowNanos) {
-    return evenAtNanos.get()[0] > nowNanos + STRETCH_NANOS
-        || (usualNanos > SLOW_NANOS && nowNanos - judgedAtNanos < MEMORY_NANOS);
+    return evenAtNanos.get()[0] > nowNanos + STRETCH_NANOS || isDeviceSlow(nowNanos);
+  }
+
+  boolean isDeviceSlow(long nowNanos) {
+    return usualNanos > SLOW_NANOS && nowNanos - judgedAtNanos < MEMORY_NANOS;
   }
 }

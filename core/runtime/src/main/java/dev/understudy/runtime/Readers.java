@@ -1,6 +1,10 @@
 package dev.understudy.runtime;
 
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
@@ -9,6 +13,9 @@ import java.util.stream.IntStream;
 final class Readers implements Executor {
   /** Enough to keep a solid-state disk busy. */
   private static final int COUNT = 16;
+
+  /** If no read ends for so long, a worker has better things to do than wait. */
+  private static final long PATIENCE_MILLIS = 10;
 
   private final List<Worker> threads;
   private final AtomicIntegerArray unfinished = new AtomicIntegerArray(COUNT);
@@ -28,6 +35,33 @@ final class Readers implements Executor {
               read.run();
               unfinished.decrementAndGet(chosen);
             });
+  }
+
+  /** Returns whether all have ended. A thread takes several, which saves waking others. */
+  boolean runAll(List<? extends Runnable> reads) {
+    Queue<Runnable> left = new ConcurrentLinkedQueue<>(reads);
+    CountDownLatch open = new CountDownLatch(reads.size());
+    for (int woken = 0; woken < COUNT && 2 * woken < reads.size(); woken++) {
+      execute(
+          () -> {
+            for (Runnable read = left.poll(); read != null; read = left.poll()) {
+              read.run();
+              open.countDown();
+            }
+          });
+    }
+    try {
+      for (long before = Long.MAX_VALUE; open.getCount() < before; ) {
+        before = open.getCount();
+        if (open.await(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)) {
+          return true;
+        }
+      }
+    } catch (InterruptedException ignored) {
+      // A service's method may leave its thread's flag set.
+    }
+    left.clear();
+    return false;
   }
 
   private int leastBusy() {

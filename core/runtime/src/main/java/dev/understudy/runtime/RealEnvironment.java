@@ -201,6 +201,11 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
+  public boolean readTogether(List<? extends Runnable> reads) {
+    return directory != null && !directory.isSlowToRead() && readers.runAll(reads.stream().<Runnable>map(read -> () -> loop.guard(read)).toList());
+  }
+
+  @Override
   public <T> void offloadBulk(Supplier<T> work, Consumer<T> then) {
     runOn(bulkWorker, work, then);
   }

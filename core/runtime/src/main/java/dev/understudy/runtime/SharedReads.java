@@ -39,7 +39,7 @@ final class SharedReads implements BlockingReads {
   private Iterator<String> nextToClose = Collections.emptyIterator();
   private volatile boolean closed;
 
-  private final ReadTimes times = new ReadTimes();
+  final ReadTimes times = new ReadTimes();
 
   SharedReads(Function<String, Path> paths) {
     this.paths = paths;

@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -125,6 +126,11 @@ public final class FaultyEnvironment implements Environment {
   @Override
   public <T> void offloadRead(Supplier<T> work, Consumer<T> then) {
     real.offloadRead(work, then);
+  }
+
+  @Override
+  public boolean readTogether(List<? extends Runnable> reads) {
+    return real.readTogether(reads);
   }
 
   @Override

@@ -23,7 +23,6 @@ abstract class CallJob extends StoreJob {
   private int cost = 1;
   private boolean late;
   private @Nullable Miss miss;
-  private boolean isMissNew;
   private byte misses;
 
   CallJob(StoreCalls calls, Runner by, Request request, long deadlineNanos) {
@@ -83,10 +82,6 @@ abstract class CallJob extends StoreJob {
     if (by.isAbandoned()) {
       return null;
     }
-    if (miss != null) {
-      miss.deliver();
-      miss = null;
-    }
     SystemHandler handler = request.handler();
     if (!late && handler != null && handler.onlyUsesRows()) {
       runOnRows(machine);
@@ -124,15 +119,16 @@ abstract class CallJob extends StoreJob {
 
   private void onMiss(Miss missed) {
     miss = missed;
-    isMissNew = true;
     misses++;
   }
 
   @Override
   public final @Nullable Miss takeMiss() {
-    boolean isNew = isMissNew;
-    isMissNew = false;
-    return isNew ? miss : null;
+    Miss taken = miss;
+    if (taken != null) {
+      miss = null;
+    }
+    return taken;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.understudy.state.rows;
 
+import java.util.List;
+
 /**
  * Ends a call whose rows are on the disk, so that the worker need not wait for them. The call runs
  * again once they have been fetched. It is an error, so that services do not catch it by chance.
@@ -14,9 +16,9 @@ public abstract class Miss extends Error {
   /** Has the read also bring that row of its partition. */
   public abstract void expect(byte[] group, byte[] key);
 
+  /** What {@link #fetch} does, for other threads. Each acts once, however often it is run. */
+  public abstract List<? extends Runnable> reads();
+
   /** Starts the read, and calls back however it ends. Both happen on the loop. */
   public abstract void fetch(Runnable done);
-
-  /** Hands over what was read, on the worker, just before the call runs again. */
-  public abstract void deliver();
 }

@@ -30,7 +30,7 @@ final class Fetch extends Miss {
   private final RunWorker worker;
 
   /** The call's own, and then the guesses. */
-  private final List<Consumer<CachedReader>> reads = new ArrayList<>();
+  private final List<Read> reads = new ArrayList<>();
 
   /** The hashes of the groups that it reads, changed for each of their ends. */
   private final Set<Integer> covered = new HashSet<>();
@@ -42,7 +42,7 @@ final class Fetch extends Miss {
     this.firstKey = firstKey;
     this.step = step;
     worker = group.layers.worker;
-    reads.add(read);
+    reads.add(new Read(read));
     covered.add(step < 0 ? ~group.hash : group.hash);
   }
 
@@ -55,14 +55,14 @@ final class Fetch extends Miss {
   void expect(byte[] name, byte @Nullable [] key, boolean lowest, boolean highest) {
     GroupRows other = new GroupRows(group.layers, name);
     if (key != null && covered.add(other.hash)) {
-      reads.add(source -> other.fetchRow(key, source));
+      reads.add(new Read(source -> other.fetchRow(key, source)));
     }
     if (lowest && covered.add(other.hash >>> 1)) {
-      reads.add(other::fetchLowest);
+      reads.add(new Read(other::fetchLowest));
     }
     if (highest && covered.add(~other.hash)) {
       int rows = worker.likelyRows(true);
-      reads.add(source -> other.fetchHighest(rows, source));
+      reads.add(new Read(source -> other.fetchHighest(rows, source)));
     }
   }
 
@@ -73,11 +73,11 @@ final class Fetch extends Miss {
     Long startNanos = env.nanos();
     worker.fetchingSince.add(startNanos);
     for (int first = 0; first < reads.size(); first += READS_IN_A_ROW) {
-      List<Consumer<CachedReader>> part =
+      List<Read> part =
           reads.subList(first, Math.min(reads.size(), first + READS_IN_A_ROW));
       partsLeft++;
       env.offloadRead(
-          () -> part.stream().allMatch(this::readIntoCache),
+          () -> part.stream().allMatch(Read::intoCache),
           unused -> {
             if (--partsLeft == 0) {
               worker.fetchingSince.remove(startNanos);
@@ -87,19 +87,39 @@ final class Fetch extends Miss {
     }
   }
 
-  private boolean readIntoCache(Consumer<CachedReader> read) {
-    CachedReader reader = worker.readers.take(true);
-    try {
-      read.accept(reader);
-    } catch (DiskStore.Failure forTheCallToFind) {
-      return false;
-    } finally {
-      reader.close();
-    }
-    return true;
+  @Override
+  public List<? extends Runnable> reads() {
+    return reads;
   }
 
-  /** The cache has it. */
-  @Override
-  public void deliver() {}
+  /** The partition goes on once each has been run, so a second thread waits for the first. */
+  private final class Read implements Runnable {
+    private final Consumer<CachedReader> read;
+    private boolean isDone;
+
+    Read(Consumer<CachedReader> read) {
+      this.read = read;
+    }
+
+    @Override
+    public void run() {
+      intoCache();
+    }
+
+    synchronized boolean intoCache() {
+      if (isDone) {
+        return true;
+      }
+      isDone = true;
+      CachedReader reader = worker.readers.take(true);
+      try {
+        read.accept(reader);
+      } catch (DiskStore.Failure forTheCallToFind) {
+        return false;
+      } finally {
+        reader.close();
+      }
+      return true;
+    }
+  }
 }

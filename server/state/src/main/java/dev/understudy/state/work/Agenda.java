@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Agenda {
   private static final int WARMED_TOGETHER = 64;
 
+  /** So many keep the disk busy, so that a wrong guess would only take the place of a read. */
+  private static final int ENOUGH_MISSES = 4;
+
   private final Environment env;
   private final Warmer warmer = new Warmer();
   private final WorkQueue.Batches batches;
@@ -65,7 +68,7 @@ final class Agenda {
     tasks.addAll(batch);
     List<Running> delayed = List.of();
     int calls = 0;
-    for (int warmed = next; next < tasks.size(); ) {
+    for (int warmed = next; next < tasks.size() || fetchMissed(); ) {
       // An engine looks ahead too, through the partitions' objects.
       while (warmed < Math.min(tasks.size(), next + WARMED_TOGETHER)) {
         int from = warmed;
@@ -84,7 +87,6 @@ final class Agenda {
       }
       Invocation call = task.run();
       if (call != null) {
-        calls++;
         env.did(Work.CALL);
         Running watched = new Running(task, call);
         if (!runWatched(watched)) {
@@ -92,20 +94,47 @@ final class Agenda {
         } else if (delaying && delayed.isEmpty()) {
           watched.park();
           delayed = List.of(watched);
+          calls++;
           continue;
         }
         conclude(task);
+        calls += Objects.requireNonNull(track).isAside() ? 0 : 1;
       } else {
         endOrPark(task);
       }
     }
-    missed.forEach(each -> batches.onMissed(each.miss, Objects.requireNonNull(each.track.parked)));
+    guessAhead();
     Ended ended = new Ended(done, delayed, missed, calls, batches.end());
     missed = new ArrayList<>(0);
     done = new ArrayList<>();
     tasks.clear();
     next = 0;
     return ended;
+  }
+
+  /**
+   * Returns whether the tracks that missed can go on at once. A fetch through the loop takes two of
+   * its turns, which would limit a partition to some dozens a second.
+   */
+  private boolean fetchMissed() {
+    if (missed.isEmpty()) {
+      return false;
+    } else if (missed.size() < ENOUGH_MISSES) {
+      guessAhead();
+    }
+    List<Runnable> reads = new ArrayList<>();
+    missed.forEach(each -> reads.addAll(each.miss.reads()));
+    if (!env.readTogether(reads)) {
+      return false;
+    }
+    while (!missed.isEmpty()) {
+      unpark(missed.remove(missed.size() - 1).track);
+    }
+    return true;
+  }
+
+  private void guessAhead() {
+    missed.forEach(each -> batches.onMissed(each.miss, Objects.requireNonNull(each.track.parked)));
   }
 
   private void warm(List<Task> coming) {
