@@ -1,9 +1,11 @@
 package dev.understudy.state.runs;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,19 @@ class BlockCacheTest {
     assertTrue(misses < 40, misses + " misses");
     long held = IntStream.range(0, 40_000).filter(block -> holds(written, block)).count();
     assertTrue(held > 0 && (held + 25) * BLOCK_BYTES <= LIMIT_BYTES, held + " blocks");
+  }
+
+  @Test
+  void aLongBlockIsFoundOnlyWhole() {
+    RunFile file = new RunFile(1);
+    byte[] block = new byte[LIMIT_BYTES / 8];
+    new Random(1).nextBytes(block);
+    cache.put(file, 0, block, 0, block.length);
+    byte[] found = new byte[block.length];
+    assertTrue(cache.get(file, 0, found, 0, found.length));
+    assertArrayEquals(block, found);
+    IntStream.range(0, 230).forEach(other -> put(new RunFile(2), other));
+    assertFalse(cache.get(file, 0, found, 0, found.length));
   }
 
   private void put(RunFile file, int block) {

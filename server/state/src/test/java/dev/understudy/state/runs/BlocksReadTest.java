@@ -57,6 +57,25 @@ class BlocksReadTest implements BlockSource {
   }
 
   @Test
+  void aKeyBetweenOldDeletionsAndRecentChangesCostsNone() {
+    byte[] deletion = new byte[Item.size(Long.BYTES, 0)];
+    for (int row = 0; row <= 100; row++) {
+      Item.begin(deletion, 0, Item.DELETED, key(row < 100 ? row : 990), 0);
+      builder.add(Item.DELETED, deletion, 0, deletion.length);
+    }
+    for (int row = 1000; row < 1100; row++) {
+      builder.addRow(key(row), VALUE, 0, VALUE.length);
+    }
+    builder.endGroup(key(0));
+    Run run = builder.endRun(new byte[0], 0, 0, 0);
+    Block root = onlyGroupOf(run);
+    leaves = 0;
+    assertFalse(run.find(root, key(100), this, found));
+    assertEquals(0, leaves);
+    assertTrue(run.find(root, key(990), this, found));
+  }
+
+  @Test
   void aGroupsNewestPageCostsOne() {
     for (int rows = 20; rows < 300; rows++) {
       for (int row = 0; row < rows; row++) {
