@@ -77,7 +77,7 @@ final class Fetch extends Miss {
           reads.subList(first, Math.min(reads.size(), first + READS_IN_A_ROW));
       partsLeft++;
       env.offloadRead(
-          () -> part.stream().allMatch(Read::intoCache),
+          () -> endAll(part),
           unused -> {
             if (--partsLeft == 0) {
               worker.fetchingSince.remove(startNanos);
@@ -85,6 +85,15 @@ final class Fetch extends Miss {
             }
           });
     }
+  }
+
+  /** After a failure it makes no more, but must still wait for those that others are making. */
+  private static boolean endAll(List<Read> part) {
+    boolean isSound = true;
+    for (Read read : part) {
+      isSound &= read.end(isSound);
+    }
+    return isSound;
   }
 
   @Override
@@ -103,14 +112,15 @@ final class Fetch extends Miss {
 
     @Override
     public void run() {
-      intoCache();
+      end(true);
     }
 
-    synchronized boolean intoCache() {
-      if (isDone) {
+    synchronized boolean end(boolean isWanted) {
+      boolean isDue = isWanted && !isDone;
+      isDone = true;
+      if (!isDue) {
         return true;
       }
-      isDone = true;
       CachedReader reader = worker.readers.take(true);
       try {
         read.accept(reader);
