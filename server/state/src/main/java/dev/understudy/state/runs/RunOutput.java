@@ -29,6 +29,10 @@ final class RunOutput {
     builder = new RunBuilder(file, buffer);
   }
 
+  long unsyncedBytes() {
+    return builder.outputOffset() + builder.output().length() - syncedLength;
+  }
+
   /** Writes what the builder has made. It syncs when told to, or when much is unsynced. */
   void write(boolean sync, Completion done) {
     catalog.whenItExists(orFail(() -> writeNow(sync, done), done));
@@ -47,7 +51,7 @@ final class RunOutput {
           done.onComplete(failure);
         };
     file.length = builder.outputOffset() + out.length();
-    if (sync || file.length - syncedLength >= UNSYNCED_BYTES) {
+    if (sync || unsyncedBytes() >= UNSYNCED_BYTES) {
       syncedLength = file.length;
       target.writeAndSync(builder.outputOffset(), out.array(), out.length(), written);
     } else {

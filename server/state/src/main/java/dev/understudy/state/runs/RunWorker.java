@@ -88,10 +88,15 @@ final class RunWorker implements WorkQueue.Batches {
     if (bytes != layers.chargedBytes) {
       activeBytes += bytes - layers.chargedBytes;
       layers.chargedBytes = bytes;
-      if (bytes > roomBytes / LARGEST_SHARE + PagePool.PAGE_BYTES) {
+      if (bytes > roomBytes / LARGEST_SHARE + PagePool.PAGE_BYTES && isWorthFreezing(layers)) {
         freeze(layers);
       }
     }
+  }
+
+  /** Each takes a copy of the request ids, and a third would only wait behind the second. */
+  private static boolean isWorthFreezing(Layers layers) {
+    return layers.frozen.length < 2;
   }
 
   void freeze(Layers layers) {
@@ -155,7 +160,8 @@ final class RunWorker implements WorkQueue.Batches {
     if (!frozen.isEmpty()) {
       newlyFrozen = new ArrayList<>();
     }
-    boolean full = frozenBytes > Math.max(LEAST_SPARE_BYTES, roomBytes / 2);
+    long waitingBytes = frozenBytes + Math.max(0, activeBytes - mostBytes);
+    boolean full = waitingBytes > Math.max(LEAST_SPARE_BYTES, roomBytes / 2);
     boolean hasChanges = !changed.isEmpty();
     return () -> onBatch(frozen, full, hasChanges);
   }
@@ -166,7 +172,7 @@ final class RunWorker implements WorkQueue.Batches {
     for (Layers layers : changed) {
       if (bytes >= wantedBytes || layers.changedNanos > changedByNanos) {
         break;
-      } else if (!layers.track.isAside()) {
+      } else if (!layers.track.isAside() && isWorthFreezing(layers)) {
         chosen.add(layers);
         bytes += layers.chargedBytes;
       }

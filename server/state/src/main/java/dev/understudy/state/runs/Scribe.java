@@ -70,7 +70,7 @@ final class Scribe {
           this::fill,
           isLast ->
               output.write(
-                  isLast || mayRest.getAsBoolean(),
+                  isLast || (mayRest.getAsBoolean() && output.unsyncedBytes() >= STEP_BYTES),
                   failure -> onWritten(isLast, startNanos, failure)));
     }
 
