@@ -1,7 +1,8 @@
 package dev.understudy.runtime;
 
 /**
- * Says whether a thread should hand its next read to another. Its call must then run again, so it pays only if the thread would do little but wait.
+ * Says whether a thread should hand its next read to another. Its call must then run again, so it
+ * pays only if the thread would do little but wait.
  */
 final class ReadTimes {
   /** A read from the page cache takes a few microseconds, and one from a fast disk this long. */

@@ -202,7 +202,9 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
 
   @Override
   public boolean readTogether(List<? extends Runnable> reads) {
-    return directory != null && !directory.isSlowToRead() && readers.runAll(reads.stream().<Runnable>map(read -> () -> loop.guard(read)).toList());
+    return directory != null
+        && !directory.isSlowToRead()
+        && readers.runAll(reads.stream().<Runnable>map(read -> () -> loop.guard(read)).toList());
   }
 
   @Override

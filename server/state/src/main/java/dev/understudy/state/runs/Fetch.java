@@ -73,8 +73,7 @@ final class Fetch extends Miss {
     Long startNanos = env.nanos();
     worker.fetchingSince.add(startNanos);
     for (int first = 0; first < reads.size(); first += READS_IN_A_ROW) {
-      List<Read> part =
-          reads.subList(first, Math.min(reads.size(), first + READS_IN_A_ROW));
+      List<Read> part = reads.subList(first, Math.min(reads.size(), first + READS_IN_A_ROW));
       partsLeft++;
       env.offloadRead(
           () -> endAll(part),

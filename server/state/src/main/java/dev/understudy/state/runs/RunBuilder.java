@@ -61,9 +61,7 @@ final class RunBuilder {
   /** Where a group's next item goes. */
   private enum Stage {
     LEADING,
-    /**
-     * Old rows' deletions get a tree of their own, so that that of the rows spans little.
-     */
+    /** Old rows' deletions get a tree of their own, so that that of the rows spans little. */
     DELETIONS,
     REST
   }
