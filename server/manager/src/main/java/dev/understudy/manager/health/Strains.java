@@ -201,13 +201,13 @@ public final class Strains {
   }
 
   /**
-   * A healthy node is behind too while it takes thousands of roles, as after a failure or a start.
+   * A healthy node is behind too while it takes thousands of roles or catches up, as after a failure or a start.
    * Its own relief is no excuse.
    */
   private boolean isExcused(NodeView view, Patience patience) {
     Account account = view.account;
-    long longestNanos = isDoubted(view) ? patience.doubtedExcuseNanos : LONGEST_EXCUSE_NANOS;
-    return agenda.now() - account.reconfiguredNanos < SETTLING_NANOS
+    long longestNanos = isDoubted(view) && isWaitedFor(view) ? patience.doubtedExcuseNanos : LONGEST_EXCUSE_NANOS;
+    return (agenda.now() - account.reconfiguredNanos < SETTLING_NANOS || !view.entry.isCompleteEverywhere())
         && agenda.now() - account.soundNanos < longestNanos
         && account.failedNanos < account.soundNanos;
   }
