@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a node to join some others. The emptiest node would be best for balance, but a new choice
  * for each partition would soon make everyone a peer of everyone. So a node that already holds
- * something with them is preferred, while it is at most one copyset's worth fuller.
+ * something with them is preferred, while it is at most half a copyset's worth fuller, and evening out would not take the replica away again.
  */
 final class HolderChoice {
   private static final int SAMPLED_RACKS = 8;
@@ -69,7 +69,7 @@ final class HolderChoice {
     }
     Holder familiar = familiar(staying, fits);
     boolean close =
-        familiar != null && familiar.replicas < burden(stranger, staying) + copysetWorth();
+        familiar != null && familiar.replicas < burden(stranger, staying) + (copysetWorth() + 1) / 2 && (familiar.replicas <= stranger.replicas || familiar.replicas < evenBand().high());
     return close ? familiar : stranger;
   }
 
@@ -124,6 +124,10 @@ final class HolderChoice {
     int extraCopysets =
         Math.max(0, node.copysets.size() - copysetsPerNode - 1) + (otherLoop ? 2 : 0);
     return node.replicas + extraCopysets * copysetWorth() / 2;
+  }
+
+  private Band evenBand() {
+    return Band.around((double) holdings.partitions() * holdings.replicas / holdings.racks.nodes());
   }
 
   private long copysetWorth() {
