@@ -164,6 +164,45 @@ class DiskSpaceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void aSmallDiskThatWouldFillInSecondsGivesReplicasAwayInTime(String store) {
+    assertNothingIsRefused(store, "log_bytes = '4MB'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void oneThatItsPartitionsHaveOutgrownCatchesUpOnlyOnWhatFits(String store) {
+    assertNothingIsRefused(store, "[[fault]]\nat = '1s'\ndo = 'kill'\ntarget = 'node:0'\nfor = '25s'");
+  }
+
+  private static void assertNothingIsRefused(String store, String more) {
+    String toml =
+        """
+        [fleet]
+        nodes = 4
+        racks = 4
+        partitions = 48
+        disk_size = ["30MB", "500MB", "500MB", "500MB"]
+        [workload]
+        users = 1000
+        zipf = 0
+        rate = 200
+        body_bytes = [8000, 16000]
+        duration = "35s"
+        [expect]
+        refused_for_space = 0
+        fullest_disk_percent = 90
+        [settings]
+        segment_bytes = "128KB"
+        checkpoint_bytes = "1MB"
+        store = "%s"
+        %s
+        """;
+    Scenario scenario = Scenario.parse(toml.formatted(store, more));
+    assertEquals(List.of(), new Simulation(scenario, Subject.inbox(), 1).run().report().violations());
+  }
+
   @Test
   void aLostNodeOfLargeReplicasIsMadeGoodOnManyAtOnce() {
     // One node takes 290 MB/s, so by itself it would need 330 s for its twelve.

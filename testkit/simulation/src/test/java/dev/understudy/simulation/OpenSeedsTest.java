@@ -25,9 +25,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "writes are refused for 35 s after the join",
-      withExceptions = AssertionError.class)
   void aFullClusterTakesWritesSoonAfterNodesJoin() {
     assertHoldsWithOtherTimingsToo(2_100_042_194);
   }

@@ -28,6 +28,7 @@ final class Balancer {
   private final Repairs repairs;
   private final Loads loads;
   private final Relief relief;
+  private final Growth growth = new Growth();
   private long dueNanos;
 
   Balancer(Facts facts, Handovers handovers, Repairs repairs) {
@@ -53,6 +54,7 @@ final class Balancer {
       return;
     }
     loads.weigh(now);
+    growth.sample(facts.state.placement(), now);
     Map<Integer, Boolean> calm = new HashMap<>();
     IntPredicate isCalm = node -> calm.computeIfAbsent(node, this::isCalm);
     int limit = Math.min(MOST_MOVES, Math.max(64, fleet.views().size() / 4));

@@ -221,7 +221,7 @@ public final class Planner {
   /** Takes what a node says of its space, once the partitions are laid out. */
   public void onDisk(NodeView view, @Nullable DiskUse disk) {
     state.placement().setDisk(view.node(), disk);
-    if (disk != null && disk.room() != Room.ENOUGH) {
+    if (disk != null && (disk.room() != Room.ENOUGH || state.placement().isOutgrown(view.node()))) {
       for (int partition : view.entry().partitions()) {
         if (!state.config(partition).learners().isEmpty()) {
           agenda.review(partition);

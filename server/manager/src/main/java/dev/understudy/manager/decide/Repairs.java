@@ -114,12 +114,12 @@ final class Repairs {
    * machine for the log is worth even a full disk.
    */
   private boolean mayLearnForSpace(NodeView view, Draft draft) {
-    DiskUse disk = nearlyFullDisk(view);
-    if (disk == null || StandIns.isNeeded(draft)) {
+    if (!isTight(view, draft) || StandIns.isNeeded(draft)) {
       return true;
     }
     int[] others = Arrays.stream(holders(draft)).filter(node -> node != view.node()).toArray();
-    if (DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())
+    DiskUse disk = diskOf(view);
+    if (disk != null && DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())
         && others.length < facts.replicas()
         && chooseTarget(draft, others) == NodeIds.NONE) {
       return true;
@@ -128,9 +128,15 @@ final class Repairs {
     return false;
   }
 
-  private static @Nullable DiskUse nearlyFullDisk(NodeView view) {
-    DiskUse disk = view.report() == null ? null : view.report().disk();
-    return disk != null && disk.room() != Room.ENOUGH ? disk : null;
+  /** Whether its disk is nearly full, or would be once it had caught up. */
+  private boolean isTight(NodeView view, Draft draft) {
+    DiskUse disk = diskOf(view);
+    return (disk != null && disk.room() != Room.ENOUGH)
+        || (draft.isIntactFormer(view.node()) && facts.state.placement().isOutgrown(view.node()));
+  }
+
+  private static @Nullable DiskUse diskOf(NodeView view) {
+    return view.report() == null ? null : view.report().disk();
   }
 
   /** Members that have died together have no peer to report them, and look sound for a while. */
@@ -195,7 +201,7 @@ final class Repairs {
           || view.record().draining()
           || (view.health() == Health.SLOW
               && facts.hasPassed(fleet.strains().replacedAtNanos(view), draft))
-          || (view.health() == Health.UP && nearlyFullDisk(view) != null)
+          || (view.health() == Health.UP && isTight(view, draft))
           || Siblings.isBesideABetterLoop(view.node(), draft)
           || missing == 0) {
         continue;
@@ -274,11 +280,17 @@ final class Repairs {
   }
 
   private boolean startCopy(Draft draft, NodeView target) {
-    int source = slots.freeSource(sources(draft), target.node());
+    int source = holdsAnIdleSlot(draft) ? sources(draft).get(0) : slots.freeSource(sources(draft), target.node());
     if (source != NodeIds.NONE) {
       draft.learners.add(new Config.Learner(target.node(), target.life().disk(), source));
     }
     return source != NodeIds.NONE;
+  }
+
+  /** Stand-ins get their slots unasked. Those that have no room for a copy could keep them all. */
+  private boolean holdsAnIdleSlot(Draft draft) {
+    return draft.learners.isEmpty()
+        && Facts.any(draft.members(), each -> draft.isFilling(each.node()) && isTight(facts.view(each), draft));
   }
 
   /** The backups where there are any, since the primary has more to do. */

@@ -123,6 +123,16 @@ public final class Placement {
     holdings.disks.onReport(holdings.node(node), use);
   }
 
+  /** Whether a node lacks the room to catch up on all that it has. */
+  public boolean isOutgrown(int node) {
+    return holdings.disks.isOutgrown(holdings.node(node));
+  }
+
+  /** Has disks judged as they will be once each replica has grown by so much. */
+  public void expectGrowth(long bytes) {
+    holdings.disks.growthBytes = bytes;
+  }
+
   /** Whether a node's disk can take a copy of a partition that those nodes hold. */
   public boolean hasRoom(int node, int partition, int[] holders) {
     List<Holder> others = Arrays.stream(holders).mapToObj(holdings::node).toList();

@@ -31,11 +31,14 @@ final class SpaceMoves {
     List<Holder> up = holdings.nodes().stream().filter(Holder::isUp).toList();
     double least = up.stream().mapToDouble(node -> disks.fill(node, 0)).min().orElse(0);
     double tight = Math.max(Disks.TIGHT, least + MARGIN);
+    boolean anyRoomy = up.stream().anyMatch(node -> disks.fits(node, 0, Disks.ROOMY));
+    Predicate<Holder> easy =
+        node -> (anyRoomy ? disks.fillSoon(node, 0) : disks.fill(node, 0)) <= tight;
     List<Holder> givers = new ArrayList<>(up);
-    givers.removeIf(node -> disks.fill(node, 0) <= tight);
+    givers.removeIf(easy);
     givers.sort(Comparator.comparingDouble(node -> -disks.fill(node, 0)));
     while (!givers.isEmpty()) {
-      givers.removeIf(node -> disks.fill(node, 0) <= tight || !giveOne(node));
+      givers.removeIf(node -> easy.test(node) || !giveOne(node));
     }
   }
 
