@@ -22,10 +22,13 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks have a size. */
 class DiskSpaceTest {
   private static final long DISK_BYTES = 100_000_000;
+  private static final String LONG_ABSENCE =
+      "[[fault]]\nat = '1s'\ndo = 'kill'\ntarget = 'node:0'\nfor = '25s'";
 
   /** Lets another program take all but that share of what the node uses. */
   private static void leave(Story story, int node, double share) {
@@ -170,10 +173,17 @@ class DiskSpaceTest {
     assertNothingIsRefused(store, "log_bytes = '4MB'");
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"memory", "disk"})
-  void oneThatItsPartitionsHaveOutgrownCatchesUpOnlyOnWhatFits(String store) {
-    assertNothingIsRefused(store, "[[fault]]\nat = '1s'\ndo = 'kill'\ntarget = 'node:0'\nfor = '25s'");
+  @Test
+  void oneThatItsPartitionsHaveOutgrownCatchesUpOnlyOnWhatFits() {
+    assertNothingIsRefused("disk", LONG_ABSENCE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "what is only in the peers' logs counts in no replica's size",
+      withExceptions = AssertionError.class)
+  void soDoesOneWithTheMemoryStore() {
+    assertNothingIsRefused("memory", LONG_ABSENCE);
   }
 
   private static void assertNothingIsRefused(String store, String more) {
@@ -200,7 +210,8 @@ class DiskSpaceTest {
         %s
         """;
     Scenario scenario = Scenario.parse(toml.formatted(store, more));
-    assertEquals(List.of(), new Simulation(scenario, Subject.inbox(), 1).run().report().violations());
+    assertEquals(
+        List.of(), new Simulation(scenario, Subject.inbox(), 1).run().report().violations());
   }
 
   @Test

@@ -23,7 +23,8 @@ final class Growth {
         sampledBytes == 0 ? 0 : (double) (bytes - sampledBytes) / (double) (now - sampledNanos);
     // Files that are being rewritten count twice for a moment, so one sample proves nothing.
     double seenBytes = AHEAD_NANOS * Math.min(bytesPerNano, lastBytesPerNano);
-    expectedBytes = Math.max(seenBytes, expectedBytes * Math.exp((double) (sampledNanos - now) / AHEAD_NANOS));
+    expectedBytes =
+        Math.max(seenBytes, expectedBytes * Math.exp((double) (sampledNanos - now) / AHEAD_NANOS));
     placement.expectGrowth((long) expectedBytes);
     sampledNanos = now;
     sampledBytes = bytes;

@@ -114,6 +114,8 @@ final class Relief {
 
   private double busyPercent(int node, NodeView from) {
     NodeView view = fleet.view(node);
-    return view != from && fleet.isSteady(view) && !fleet.strains().isDoubted(view) ? view.strain().busyPercent() : 100;
+    return view != from && fleet.isSteady(view) && !fleet.strains().isDoubted(view)
+        ? view.strain().busyPercent()
+        : 100;
   }
 }

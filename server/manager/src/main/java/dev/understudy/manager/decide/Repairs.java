@@ -119,7 +119,8 @@ final class Repairs {
     }
     int[] others = Arrays.stream(holders(draft)).filter(node -> node != view.node()).toArray();
     DiskUse disk = diskOf(view);
-    if (disk != null && DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())
+    if (disk != null
+        && DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())
         && others.length < facts.replicas()
         && chooseTarget(draft, others) == NodeIds.NONE) {
       return true;
@@ -280,7 +281,10 @@ final class Repairs {
   }
 
   private boolean startCopy(Draft draft, NodeView target) {
-    int source = holdsAnIdleSlot(draft) ? sources(draft).get(0) : slots.freeSource(sources(draft), target.node());
+    int source =
+        holdsAnIdleSlot(draft)
+            ? sources(draft).get(0)
+            : slots.freeSource(sources(draft), target.node());
     if (source != NodeIds.NONE) {
       draft.learners.add(new Config.Learner(target.node(), target.life().disk(), source));
     }
@@ -290,7 +294,9 @@ final class Repairs {
   /** Stand-ins get their slots unasked. Those that have no room for a copy could keep them all. */
   private boolean holdsAnIdleSlot(Draft draft) {
     return draft.learners.isEmpty()
-        && Facts.any(draft.members(), each -> draft.isFilling(each.node()) && isTight(facts.view(each), draft));
+        && Facts.any(
+            draft.members(),
+            each -> draft.isFilling(each.node()) && isTight(facts.view(each), draft));
   }
 
   /** The backups where there are any, since the primary has more to do. */

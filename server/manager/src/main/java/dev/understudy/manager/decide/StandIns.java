@@ -80,7 +80,7 @@ final class StandIns {
   }
 
   /** A node that asks to register may be the second machine. The review offers again if not. */
-  void withdrawOffer(Draft draft) {
+  static void withdrawOffer(Draft draft) {
     if (draft.solo == Config.Solo.OFFERED) {
       draft.solo = Config.Solo.FORBIDDEN;
     }

@@ -201,13 +201,15 @@ public final class Strains {
   }
 
   /**
-   * A healthy node is behind too while it takes thousands of roles or catches up, as after a failure or a start.
-   * Its own relief is no excuse.
+   * A healthy node is behind too while it takes thousands of roles or catches up, as after a
+   * failure or a start. Its own relief is no excuse.
    */
   private boolean isExcused(NodeView view, Patience patience) {
     Account account = view.account;
-    long longestNanos = isDoubted(view) && isWaitedFor(view) ? patience.doubtedExcuseNanos : LONGEST_EXCUSE_NANOS;
-    return (agenda.now() - account.reconfiguredNanos < SETTLING_NANOS || !view.entry.isCompleteEverywhere())
+    long longestNanos =
+        isDoubted(view) && isWaitedFor(view) ? patience.doubtedExcuseNanos : LONGEST_EXCUSE_NANOS;
+    return (agenda.now() - account.reconfiguredNanos < SETTLING_NANOS
+            || !view.entry.isCompleteEverywhere())
         && agenda.now() - account.soundNanos < longestNanos
         && account.failedNanos < account.soundNanos;
   }

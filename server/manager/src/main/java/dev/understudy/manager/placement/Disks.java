@@ -70,18 +70,14 @@ final class Disks {
     return (double) (use.stateBytes() + comingBytes + moreBytes) / use.capacityBytes();
   }
 
-  /**
-   * Whether its replicas have no room to become as large as the other nodes'. What they have missed
-   * is for a while both in the log and in the store.
-   */
+  /** Whether its replicas would not fit if they were as large as the other nodes'. */
   boolean isOutgrown(Holder node) {
     DiskUse use = node.disk;
     if (use == null || reportedStates == use.states()) {
       return false;
     }
     long eachBytes = (reportedBytes - use.stateBytes()) / (reportedStates - use.states());
-    long missedBytes = use.states() * eachBytes - use.stateBytes();
-    return missedBytes > 0 && use.stateBytes() + 2 * missedBytes > use.capacityBytes();
+    return use.states() * eachBytes > use.capacityBytes();
   }
 
   /** The same after the growth that is expected. */
@@ -89,9 +85,14 @@ final class Disks {
     return fill(node, moreBytes + node.replicas * growthBytes);
   }
 
-  /** Whether it has room now, and would stay within that fill. It is roomy only if that will last. */
+  /**
+   * Whether it has room now, and would stay within that fill. It is roomy only if that will last.
+   */
   boolean fits(Holder node, long bytes, double mostFill) {
-    return node.disk == null || (node.disk.room() == Room.ENOUGH && (mostFill <= ROOMY ? fillSoon(node, bytes + growthBytes) : fill(node, bytes)) <= mostFill);
+    return node.disk == null
+        || (node.disk.room() == Room.ENOUGH
+            && (mostFill <= ROOMY ? fillSoon(node, bytes + growthBytes) : fill(node, bytes))
+                <= mostFill);
   }
 
   /** Says of each partition of those holders whether it {@link #fits} into the node. */

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds a node to join some others. The emptiest node would be best for balance, but a new choice
  * for each partition would soon make everyone a peer of everyone. So a node that already holds
- * something with them is preferred, while it is at most half a copyset's worth fuller, and evening out would not take the replica away again.
+ * something with them is preferred, while it is at most half a copyset's worth fuller, and evening
+ * out would not take the replica away again.
  */
 final class HolderChoice {
   private static final int SAMPLED_RACKS = 8;
@@ -69,7 +70,9 @@ final class HolderChoice {
     }
     Holder familiar = familiar(staying, fits);
     boolean close =
-        familiar != null && familiar.replicas < burden(stranger, staying) + (copysetWorth() + 1) / 2 && (familiar.replicas <= stranger.replicas || familiar.replicas < evenBand().high());
+        familiar != null
+            && familiar.replicas < burden(stranger, staying) + (copysetWorth() + 1) / 2
+            && (familiar.replicas <= stranger.replicas || familiar.replicas < evenBand().high());
     return close ? familiar : stranger;
   }
 
