@@ -6,8 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -29,14 +28,7 @@ final class Names {
 
   private final Map<String, CompletableFuture<Optional<InetAddress>>> pending =
       new ConcurrentHashMap<>();
-  private final ThreadPoolExecutor threads =
-      new ThreadPoolExecutor(
-          MAX_THREADS,
-          MAX_THREADS,
-          1,
-          TimeUnit.SECONDS,
-          new LinkedBlockingQueue<>(),
-          OwnThreads.factory("names"));
+  private final ExecutorService threads = OwnThreads.onDemand("names", MAX_THREADS);
   private final Service service;
   private final LongSupplier nanos;
 
@@ -48,7 +40,6 @@ final class Names {
   Names(Service service, LongSupplier nanos) {
     this.service = service;
     this.nanos = nanos;
-    threads.allowCoreThreadTimeOut(true);
   }
 
   /** Gives nothing for an unknown host. */

@@ -309,7 +309,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws SSLException {
     if (event instanceof SslHandshakeCompletionEvent handshake) {
       if (!handshake.isSuccess()) {
-        reject(network.explainTls(handshake.cause()));
+        onHandshakeFailed(handshake.cause());
         return;
       }
       Identity proved =
@@ -318,6 +318,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         throw new SSLPeerUnverifiedException("the listener has no server's certificate");
       }
       onReady(context.channel(), proved);
+    }
+  }
+
+  /** A caller may give up a dial, as when it has raced two. That leaves nothing to mend here. */
+  private void onHandshakeFailed(Throwable cause) {
+    if (dialed || cause instanceof SSLException) {
+      reject(network.explainTls(cause));
+    } else {
+      end(false, "closed by the other side");
     }
   }
 

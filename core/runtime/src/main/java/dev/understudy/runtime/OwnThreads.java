@@ -6,7 +6,11 @@ import java.io.StringWriter;
 import java.util.Collections;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -33,6 +37,15 @@ public final class OwnThreads {
       LoggerFactory.getLogger("service")
           .warn(LogLine.of("The thread " + thread.getName() + " has ended: " + trace));
     }
+  }
+
+  /** A pool of at most so many threads, which end when it has had no work for a second. */
+  static ExecutorService onDemand(String name, int threads) {
+    ThreadPoolExecutor pool =
+        new ThreadPoolExecutor(
+            threads, threads, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory(name));
+    pool.allowCoreThreadTimeOut(true);
+    return pool;
   }
 
   /** Its threads do not keep the process alive. */

@@ -17,6 +17,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
@@ -38,6 +39,13 @@ public final class Tls {
   private static final Logger LOG = LoggerFactory.getLogger("tls");
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
   private static final Duration REMIND_EVERY = Duration.ofHours(1);
+
+  /**
+   * Checking and making signatures is two thirds of a handshake. A loop that did it for thousands
+   * of connections would answer nobody for seconds.
+   */
+  private static final Executor SIGNATURES =
+      OwnThreads.onDemand("tls-handshakes", Math.min(4, Runtime.getRuntime().availableProcessors()));
 
   private final Path directory;
   private final Identity holder;
@@ -98,7 +106,7 @@ public final class Tls {
   private SslHandler handler(
       Channel channel, Function<Credentials, SslContext> side, Runnable onDistrust) {
     Credentials keys = current;
-    SslHandler handler = side.apply(keys).newHandler(channel.alloc());
+    SslHandler handler = side.apply(keys).newHandler(channel.alloc(), SIGNATURES);
     peers.watch(channel, handler, keys, onDistrust);
     return handler;
   }
