@@ -44,6 +44,11 @@ public final class Manager {
   private static final long FOUNDING_PERIOD_NANOS = 100_000_000L;
   private static final long HANDOVER_NANOS = 1_500_000_000L;
 
+  /** One turn may hear from every node, and another leader would be no quicker at that. */
+  private static final long BUSY_NANOS_FOR_100_NODES = 10_000_000L;
+
+  private static final long LONGEST_BUSY_NANOS = 400_000_000L;
+
   /** Time for a deposed leader's last messages to leave before its process does. */
   private static final long LINGER_NANOS = 50_000_000L;
 
@@ -331,6 +336,11 @@ public final class Manager {
     @Override
     public void onCluster(long cluster) {
       switchboard.identify(cluster, self());
+    }
+
+    @Override
+    public long busyNanos() {
+      return Math.min(LONGEST_BUSY_NANOS, state.entries().size() / 100 * BUSY_NANOS_FOR_100_NODES);
     }
 
     @Override

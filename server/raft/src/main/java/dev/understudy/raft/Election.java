@@ -77,8 +77,9 @@ final class Election {
     }
     heardLeaderTerm = replica.term();
     heardLeaderNanos = env.nanos();
-    loyalUntilNanos = heardLeaderNanos + replica.noise.stretch(LOYALTY_NANOS);
-    standIn(replica.noise.stretch(SILENCE_NANOS) + stagger(leader));
+    long busyNanos = replica.state.busyNanos();
+    loyalUntilNanos = heardLeaderNanos + replica.noise.stretch(LOYALTY_NANOS) + busyNanos;
+    standIn(replica.noise.stretch(SILENCE_NANOS) + busyNanos + stagger(leader));
   }
 
   /** Tells a leader whose machine is gone from one that has only paused. */

@@ -32,7 +32,7 @@ final class Replica implements Links.Listener {
   private final RaftOptions options;
   final Founding founding;
   private final Runnable notifySoon;
-  private final Replicated state;
+  final Replicated state;
   private @Nullable Leader leader;
   private long announcedSequence;
   private long ticks;

@@ -35,6 +35,11 @@ public interface Replicated {
     return null;
   }
 
+  /** How much longer than usual a leader whose machine answers may be silent, for its work. */
+  default long busyNanos() {
+    return 0;
+  }
+
   /** This manager leads, and has applied every command of earlier terms. */
   default void onLeading(long term) {}
 

@@ -43,6 +43,21 @@ class ElectionTest {
   }
 
   @Test
+  void aLeaderWithMuchWorkMayPauseLongerButIsReplacedAsSoonIfItsMachineIsGone() {
+    Group group = Group.running(1, 3);
+    group.managers.forEach(manager -> manager.tally.busyNanos = ofMillis(400).toNanos());
+    group.world.runFor(ofSeconds(1));
+    Machine leader = group.awaitLeader().machine;
+    leader.pause();
+    group.world.runFor(ofMillis(650));
+    leader.resume();
+    group.world.runFor(ofSeconds(1));
+    assertEquals(1, group.agreement.elections());
+    leader.powerLoss();
+    assertTrue(group.commitsWithin(ofMillis(250)));
+  }
+
+  @Test
   void aKilledLeaderIsReplacedWithoutWaitingOutItsSilence() {
     Group group = Group.running(1, 5);
     group.world.runFor(ofSeconds(1));

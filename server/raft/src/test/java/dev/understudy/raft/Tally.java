@@ -23,6 +23,7 @@ final class Tally implements Replicated {
   long digest;
   int lastCommandBytes;
   int restores;
+  long busyNanos;
 
   Tally(int id, Agreement agreement, long paddingBytes) {
     this.id = id;
@@ -35,6 +36,11 @@ final class Tally implements Replicated {
     digest = SeededRandom.mix(SeededRandom.mix(digest, term), Arrays.hashCode(command));
     lastCommandBytes = command.length;
     agreement.onApplied(term, index, ++count, digest);
+  }
+
+  @Override
+  public long busyNanos() {
+    return busyNanos;
   }
 
   @Override
