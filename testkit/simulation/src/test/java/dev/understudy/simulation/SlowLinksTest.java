@@ -10,6 +10,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,6 +60,20 @@ class SlowLinksTest {
 
       assertAllSucceedWithin(ofSeconds(60), story, calls);
       assertEquals(before, story.count(change));
+    }
+  }
+
+  @Test
+  void aNewLinkMayTakeLongerToOpenThanAnOpenOneMayBeSilent() {
+    try (Story story = new Story(1, "fleet.nodes", 4L, "fleet.racks", 4L)) {
+      List<Machine> spare = new ArrayList<>(story.nodes());
+      story.config().members().forEach(member -> spare.remove(story.node(member.node())));
+      spare.get(0).degradeNetwork(0, ofMillis(250));
+      story.run(ofSeconds(10));
+
+      new StoryOperator(story).finish(new OperatorMessage.Drain(story.backups().get(0)));
+
+      assertEquals(0, story.count(VERDICT.orElse(Seen.decided(Event.Kind.CUT))));
     }
   }
 

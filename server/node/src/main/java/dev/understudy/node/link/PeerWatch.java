@@ -2,6 +2,7 @@ package dev.understudy.node.link;
 
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.PeerMessage.Health;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.wire.Channel;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,12 @@ final class PeerWatch {
 
   /** For how many setbacks a link must have been steady before its silence is a surprise. */
   private static final int PUNCTUAL_SETBACKS = 7;
+
+  /**
+   * A first heartbeat comes after a look-up, a handshake and several round trips. A complaint must
+   * still be settled before a primary gives that peer up by itself.
+   */
+  private static final int OPENING_SETBACKS = 2;
 
   private final Links links;
   private final Link link;
@@ -48,6 +55,10 @@ final class PeerWatch {
   }
 
   void onOpen(boolean sameLife) {
+    // Later greetings do not count, since a path may carry nothing else.
+    if (link.remote().equals(Member.NOBODY)) {
+      onSpoke();
+    }
     heartbeats = sameLife ? heartbeats : 0;
     onAnswered();
     onUnsteady();
@@ -127,6 +138,7 @@ final class PeerWatch {
     // Peers that start together are all busy loading code and opening their partitions.
     boolean starting = !isSettled() && links.isStarting();
     int setbacks = starting ? Patience.NOISE_SETBACKS : links.doubtsItself() ? 1 : 0;
+    setbacks = Math.max(setbacks, heartbeats == 0 ? OPENING_SETBACKS : 0);
     setbacks = Math.max(setbacks, link.isCongested() ? Congestion.PATIENCE_SETBACKS : 0);
     return Math.max(silenceNanos(), setbacks * links.timing.setbackNanos());
   }
