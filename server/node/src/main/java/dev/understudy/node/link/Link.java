@@ -33,6 +33,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   private boolean up;
   private boolean carriesData;
+  private boolean idle;
   private boolean heartbeatMayRide;
   private boolean roundDue;
   private long heartbeatSentNanos;
@@ -305,12 +306,22 @@ public final class Link implements Channel.Handler<PeerMessage> {
     if (dialler.onTick(awake)) {
       return true;
     }
-    if (nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() * 3 / 4) {
+    if (nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() * 3 / 4 || isTurnToBeat(nowNanos)) {
       sendHeartbeat(false);
     } else {
       heartbeatMayRide = nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() / 4;
     }
     return true;
+  }
+
+  /**
+   * The ends of an idle link take turns, about half a heartbeat apart. Each then carries TCP's
+   * acknowledgement of the other's, which after 40 ms would take a packet of its own.
+   */
+  private boolean isTurnToBeat(long nowNanos) {
+    return idle
+        && heartbeatSentNanos < leases.grantedNanos()
+        && nowNanos - leases.grantedNanos() >= links.timing.heartbeatNanos() / 4;
   }
 
   /** Whether some partition needs it. */
@@ -369,10 +380,10 @@ public final class Link implements Channel.Handler<PeerMessage> {
         || isSaturated()) {
       watch.onUnsteady();
     }
-    // On an idle link, a heartbeat that leaves now also carries TCP's acknowledgement of this one.
-    if (beat.urgent() || (heartbeatMayRide && !carriesData)) {
+    if (beat.urgent()) {
       sendHeartbeat(false);
     }
+    idle = !carriesData;
     carriesData = false;
     wakeWaiters();
   }
