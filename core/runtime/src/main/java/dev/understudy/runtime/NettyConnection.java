@@ -323,10 +323,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   /** A caller may give up a dial, as when it has raced two. That leaves nothing to mend here. */
   private void onHandshakeFailed(Throwable cause) {
-    if (dialed || cause instanceof SSLException) {
-      reject(network.explainTls(cause));
-    } else {
+    // Netty wraps the failure of a write.
+    Throwable inner = cause.getCause() == null ? cause : cause.getCause();
+    if (!dialed && inner instanceof IOException && !(inner instanceof SSLException)) {
       end(false, "closed by the other side");
+    } else {
+      reject(network.explainTls(cause));
     }
   }
 

@@ -45,7 +45,8 @@ public final class Tls {
    * of connections would answer nobody for seconds.
    */
   private static final Executor SIGNATURES =
-      OwnThreads.onDemand("tls-handshakes", Math.min(4, Runtime.getRuntime().availableProcessors()));
+      OwnThreads.onDemand(
+          "tls-handshakes", Math.min(4, Runtime.getRuntime().availableProcessors()));
 
   private final Path directory;
   private final Identity holder;

@@ -17,6 +17,7 @@ import dev.understudy.env.Rights;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigInteger;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -71,6 +72,20 @@ class TlsTest {
     RealEnvironment env = loops.start(loops.options(null, null, new Security(tls, false)));
     Loops.on(env, () -> env.network().connect(address, heard).send(new byte[7], 7));
     return heard;
+  }
+
+  @Test
+  void aDialThatIsGivenUpIsNoFailureOfTlsButForeignKeysAre() throws Exception {
+    Tls server = Tls.load(keys("own", Duration.ofDays(1)), Rights.SERVER);
+    Loops.Heard heard = new Loops.Heard();
+    Loops.accept(loops.start(loops.options(address, null, new Security(server, false))), heard);
+
+    new Socket(address.host(), address.port()).close();
+    assertEquals("BROKEN closed by the other side", next(heard.endings));
+
+    dial(Tls.load(keys("foreign", Duration.ofDays(1)), Rights.CLIENT));
+    String ending = next(heard.endings);
+    assertTrue(ending.contains("TLS failed"), ending);
   }
 
   @Test

@@ -306,7 +306,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
     if (dialler.onTick(awake)) {
       return true;
     }
-    if (nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() * 3 / 4 || isTurnToBeat(nowNanos)) {
+    if (nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() * 3 / 4
+        || isTurnToBeat(nowNanos)) {
       sendHeartbeat(false);
     } else {
       heartbeatMayRide = nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() / 4;
