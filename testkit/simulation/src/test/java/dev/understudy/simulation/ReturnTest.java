@@ -4,11 +4,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.Event;
-import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -16,24 +13,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ReturnTest {
   static IntStream seeds() {
     return IntStream.rangeClosed(1, 24);
-  }
-
-  @Test
-  void aNodeThatReachesTheManagersFirstGetsTimeToDialItsPeers() {
-    try (Story story = new Story(1)) {
-      Machine away = story.node(story.primary());
-      List<Machine> peers = story.backups().stream().map(story::node).toList();
-      story.world.cut(List.of(away), peers);
-      Runnable reachManagers = story.world.cut(List.of(away), story.managers());
-      story.run(ofSeconds(4));
-
-      reachManagers.run();
-      story.awaitEvent(Seen.decided(Event.Kind.NODE_BACK));
-      story.run(ofMillis(600));
-
-      assertEquals(0, story.count(Seen.decided(Event.Kind.CUT)));
-      story.awaitEvent(Seen.decided(Event.Kind.CUT));
-    }
   }
 
   @ParameterizedTest

@@ -168,6 +168,22 @@ class DecisionsTest {
     }
   }
 
+  @Test
+  void aNodeThatIsJustBackGetsTimeToDialItsPeersBeforeItsComplaintMakesACut() {
+    try (Table table = new Table("up up down")) {
+      table.runFor(Duration.ofSeconds(5));
+      NodeView back = table.fleet.view(2);
+      table.fleet.judge(back, Health.UP, Event.Kind.NODE_BACK, "is back");
+      List<Suspicion> old = List.of(new Suspicion(0, Suspicion.Reason.SILENT, firstLife(0)));
+
+      for (boolean isCut : List.of(false, true)) {
+        table.judges.suspicions().onComplaints(back, old, table.env.nanos());
+        table.runFor(Duration.ofMillis(500));
+        assertEquals(isCut, table.judges.cuts().isCut(0, 2));
+      }
+    }
+  }
+
   /** A member that comes back and yields again displaces each former before it has got anywhere. */
   @Test
   void aFormerThatWasDisplacedLetsTheOtherHaveATurn() {
