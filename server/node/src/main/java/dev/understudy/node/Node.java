@@ -135,7 +135,7 @@ public final class Node {
   public boolean isReady() {
     return running != null
         && running.replicas != null
-        && running.parts.managers().readiness().isReady(running.replicas.isServing());
+        && running.parts.managers().readiness().isReady(running.replicas.counters.isServing());
   }
 
   /** Whether it has left, and its directory holds data that no other working node has. */
@@ -185,7 +185,9 @@ public final class Node {
   }
 
   public NodeStats stats() {
-    return running == null || running.replicas == null ? NodeStats.NONE : running.replicas.stats();
+    return running == null || running.replicas == null
+        ? NodeStats.NONE
+        : running.replicas.counters.stats();
   }
 
   /** The node once its disk is open. */
@@ -398,7 +400,7 @@ public final class Node {
     public Managers.Vitals vitals() {
       return replicas == null
           ? new Managers.Vitals(false, Strain.NONE, List.of(), 0, List.of(), List.of(), List.of())
-          : replicas.vitals().naming(hotKeys());
+          : replicas.counters.vitals().naming(hotKeys());
     }
 
     @Override

@@ -150,7 +150,7 @@ final class Backup implements Role {
         SLOW_FETCH_NANOS,
         () -> {
           if (fetching && replica.backup() == this) {
-            replica.node.probeDisk(env.nanos());
+            replica.node.disk.probe(env.nanos());
             probeWhileFetching();
           }
         });

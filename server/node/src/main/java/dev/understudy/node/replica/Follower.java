@@ -24,12 +24,6 @@ final class Follower implements CatchUps.Sender {
 
   private static final long MAX_BACKLOG_BYTES = 8 << 20;
 
-  /** How long a congested link may hold up what could be committed without it. */
-  private static final long OUTRUN_NANOS = 3_000_000_000L;
-
-  /** The same if no clear link shows it up: the largest write takes 7 s at 20 Mbit/s. */
-  private static final long FULL_LINK_NANOS = 9_000_000_000L;
-
   /** How long a learner gets to fetch what it has missed, before it may have to do without. */
   private static final long CATCH_UP_NANOS = 3_000_000_000L;
 
@@ -65,6 +59,7 @@ final class Follower implements CatchUps.Sender {
   final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
+  private final CongestionLimit congestion = new CongestionLimit();
   private Stage stage = Stage.DETACHED;
   private long ticket;
   private boolean openedForEvidence;
@@ -92,11 +87,6 @@ final class Follower implements CatchUps.Sender {
 
   private long progressAt;
   private long progressNanos;
-
-  /** An index that another member has and it lacks, behind a congested link, and since when. */
-  private long lackedIndex = -1;
-
-  private long lackedSince;
 
   Follower(Primary primary, Member member, Role role) {
     this.primary = primary;
@@ -234,38 +224,11 @@ final class Follower implements CatchUps.Sender {
       noteProgress();
     } else if (link.stillCarries(progressNanos)) {
       progressAt = awake;
-      limitCongestion(awake);
-    }
-    return awake - progressAt;
-  }
-
-  /**
-   * Where every member is as far behind, it is this node's own link that is full, and nothing is
-   * gained by doing without one. Links that were full together drain one after the other.
-   */
-  private void limitCongestion(long awake) {
-    if (!isRequired()) {
-      return;
-    }
-    boolean sole = true;
-    boolean shared = false;
-    long savedIndex = -1;
-    for (Follower other : primary.followers) {
-      if (other != this && other.role == Role.MEMBER && other.isOnAnotherMachine()) {
-        sole = false;
-        shared |= other.link.wasCongestedWith(link);
-        savedIndex = Math.max(savedIndex, other.ackedIndex);
+      if (isRequired()) {
+        congestion.check(this, awake);
       }
     }
-    if (ackedIndex >= lackedIndex) {
-      lackedIndex = savedIndex;
-      lackedSince = awake;
-    }
-    boolean outrun = awake - lackedSince > OUTRUN_NANOS;
-    boolean choked = link.congestedNanos() > FULL_LINK_NANOS && link.lagNanos() > OUTRUN_NANOS;
-    if (sole ? choked : outrun && (choked || !shared)) {
-      link.onTooSlow();
-    }
+    return awake - progressAt;
   }
 
   boolean holds(long answeredTicket) {
@@ -297,7 +260,7 @@ final class Follower implements CatchUps.Sender {
     presumedEnd = null;
     opened = null;
     ackedIndex = -1;
-    lackedIndex = -1;
+    congestion.onDetached();
     fitness = Fitness.DAMAGED;
     commitNoticeDue = false;
     cacheAfterIndex = Long.MAX_VALUE;

@@ -447,7 +447,7 @@ final class Primary implements Role {
     reads.expire(nowNanos);
     commitWait.endIfOver();
     if (replica.state.appliedIndex() < replica.commitIndex()) {
-      replica.node.probeDisk(nowNanos);
+      replica.node.disk.probe(nowNanos);
     }
     return impasse.advance() || waitsForSomething();
   }

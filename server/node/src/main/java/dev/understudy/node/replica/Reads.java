@@ -47,7 +47,7 @@ final class Reads {
     int weight = Admission.weightOf(request.command());
     if (Admission.meetsBacklog(caller, replica.state, replica.node.parts.clock().turnNanos())
         || !primary.allowance.tryTake(weight)) {
-      replica.node.refused++;
+      replica.node.countRefusal();
       caller.refuseForNow(request.tag());
       return;
     }
@@ -178,7 +178,7 @@ final class Reads {
       if (status == Status.NOT_PRIMARY) {
         caller.redirect(request.tag(), replica.partition, status);
       } else {
-        replica.node.reads++;
+        replica.node.counters.reads++;
         caller.answer(request.tag(), status, result);
       }
     }

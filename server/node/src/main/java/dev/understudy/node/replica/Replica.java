@@ -461,7 +461,7 @@ final class Replica extends Warmable {
 
   void reportDamage() {
     damageUnheard = true;
-    node.onDamageUnheard(this);
+    node.disk.onDamageUnheard(this);
     node.parts.managers().reportDamage(partition, this::onDamageHeard);
   }
 

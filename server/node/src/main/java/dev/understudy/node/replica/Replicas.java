@@ -3,29 +3,24 @@ package dev.understudy.node.replica;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
-import dev.understudy.node.NodeStats;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.Links;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.node.link.StrainGauge;
-import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
-import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Versions;
 import dev.understudy.state.machine.SystemCommand;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,11 +30,6 @@ import org.jspecify.annotations.Nullable;
 /** All of a registered node's replicas: what they share, and the node's way to them. */
 public final class Replicas {
   private static final SystemWork[] NO_WORKS = {};
-  private static final int BUSIEST_REPORTED = 8;
-  private static final long PROBE_INTERVAL_NANOS = 500_000_000L;
-
-  /** An idle node would otherwise learn of a hung disk only by holding up its next write. */
-  private static final long IDLE_PROBE_INTERVAL_NANOS = 4_000_000_000L;
 
   final NodeParts parts;
   final Member self;
@@ -61,6 +51,9 @@ public final class Replicas {
   final ReadTurns replays;
   final HeldHistories heldHistories;
   final Stops stops = new Stops(this);
+  final Waiting waiting = new Waiting();
+  final DiskTroubles disk = new DiskTroubles(this);
+  public final Counters counters;
 
   /** The version of a heap service's code that the managers have enabled, if it has versions. */
   long enabledVersion = Versions.UNNAMED;
@@ -69,18 +62,10 @@ public final class Replicas {
 
   IntConsumer onSuspected = peer -> {};
   boolean saturated;
-  long writes;
-  long reads;
-  long refused;
 
-  private final List<Primary> recentlyCalled = new ArrayList<>();
-  private final Map<Replica, Long> damagedSinceNanos = new LinkedHashMap<>();
   private final IdWindows idWindows = new IdWindows(this);
-  private final Waiting waiting = new Waiting();
   private Encoder scratch = new Encoder(256);
   private long lastTicket;
-  private long probedNanos;
-  private long loadSinceNanos;
 
   /**
    * Starts with no replicas.
@@ -108,7 +93,7 @@ public final class Replicas {
     this.replays = new ReadTurns(parts.env(), ReadTurns.CROWD);
     this.appends = new Appends(this);
     this.links = new Links(parts, new PeerRouter(this));
-    this.loadSinceNanos = parts.env().nanos();
+    this.counters = new Counters(this);
   }
 
   /** See {@link Link#onNotGreeted}. */
@@ -215,9 +200,7 @@ public final class Replicas {
     if (primary == null) {
       return false;
     }
-    if (primary.recentRequests++ == 0) {
-      recentlyCalled.add(primary);
-    }
+    counters.onRequest(primary);
     primary.onRequest(caller, request);
     return true;
   }
@@ -249,7 +232,7 @@ public final class Replicas {
 
   /** Counts a request that was refused before it reached a replica. */
   public void countRefusal() {
-    refused++;
+    counters.onRefused();
   }
 
   public void onDurable(int partition) {
@@ -278,113 +261,18 @@ public final class Replicas {
   /** Looks after the links, and after only those partitions that wait for something. */
   public void onTick(PeerMessage.Health health) {
     saturated = health == PeerMessage.Health.SATURATED;
-    links.onTick(isSilenced() ? PeerMessage.Health.DISK_STOPPED : health);
+    links.onTick(disk.isSilenced() ? PeerMessage.Health.DISK_STOPPED : health);
     long now = parts.env().nanos();
     admission.held.onTick(now);
     idWindows.onTick(now, assignments.replicas());
-    if (now - probedNanos >= IDLE_PROBE_INTERVAL_NANOS) {
-      probeDisk(now);
-    }
+    disk.onTick(now);
     stops.onTick(now);
     assignments.reconsiderRelayed();
     waiting.onTick(now);
   }
 
-  void onDamageUnheard(Replica replica) {
-    damagedSinceNanos.putIfAbsent(replica, parts.env().nanos());
-  }
-
-  /** Whether a primary here has been stopped by damage that it cannot report. Its peers then do. */
-  private boolean isSilenced() {
-    damagedSinceNanos
-        .keySet()
-        .removeIf(each -> !each.isDamageUnheard() || !each.config().primary().equals(self));
-    return !damagedSinceNanos.isEmpty()
-        && parts.env().nanos() - damagedSinceNanos.values().iterator().next()
-            > links.patienceNanos();
-  }
-
-  /** What the managers want to know, which starts a new period of load counting. */
-  public Managers.Vitals vitals() {
-    long now = parts.env().nanos();
-    long periodNanos = Math.max(1, now - loadSinceNanos);
-    loadSinceNanos = now;
-    List<PartitionLoad> busiest =
-        busiestOfRecentlyCalled().stream()
-            .map(
-                primary ->
-                    new PartitionLoad(
-                        primary.replica.partition,
-                        primary.recentRequests * 1_000_000_000L / periodNanos))
-            .toList();
-    recentlyCalled.forEach(primary -> primary.recentRequests = 0);
-    recentlyCalled.clear();
-    return new Managers.Vitals(
-        links.isDiskHung(),
-        links.strain(),
-        waiting.notServing(),
-        writes + reads,
-        busiest,
-        divergences.partitions(),
-        stops.report());
-  }
-
-  /** Sorting thousands would stop the loop for milliseconds. */
-  private List<Primary> busiestOfRecentlyCalled() {
-    List<Primary> busiest = new ArrayList<>();
-    for (Primary primary : recentlyCalled) {
-      int place = busiest.size();
-      while (place > 0 && busiest.get(place - 1).recentRequests < primary.recentRequests) {
-        place--;
-      }
-      if (place < BUSIEST_REPORTED && primary.isServing()) {
-        busiest.add(place, primary);
-        busiest.subList(Math.min(busiest.size(), BUSIEST_REPORTED), busiest.size()).clear();
-      }
-    }
-    return busiest;
-  }
-
-  /** False while its disk has stopped, it hears no peer, or it serves none of what it leads. */
-  public boolean isServing() {
-    NodeStats now = stats();
-    return !links.isDiskHung()
-        && !links.hearsNoPeer()
-        && (now.primaries() == 0 || now.serving() > 0);
-  }
-
-  public NodeStats stats() {
-    int primaries = 0;
-    for (Replica replica : assignments.replicas()) {
-      primaries += replica.primary() == null ? 0 : 1;
-    }
-    return new NodeStats(
-        assignments.replicas().size(),
-        primaries,
-        primaries - waiting.notServing().size(),
-        links.size(),
-        writes,
-        reads,
-        refused,
-        admission.heldBytes(),
-        parts.log().sizeBytes(),
-        parts.log().syncNanos(),
-        parts.state().copies().size());
-  }
-
   void watch(Primary primary) {
     waiting.add(primary);
-  }
-
-  /**
-   * Makes the log sync, at most twice a second. Only a sync shows that a disk has hung (L5), and a
-   * primary that waits for a read may take no write that would cause one.
-   */
-  void probeDisk(long nowNanos) {
-    if (nowNanos - probedNanos >= PROBE_INTERVAL_NANOS) {
-      probedNanos = nowNanos;
-      parts.log().probe();
-    }
   }
 
   /** A buffer to use and leave within one call. */

@@ -119,7 +119,7 @@ final class Writes {
             && (stuck || mustWait || Admission.meetsBacklog(caller, replica.state, now)))
         || !results.hasRoomFor(expectedBytes, expectedBytes > 0 && isPrompt(), now)
         || !primary.allowance.tryTake(weight)) {
-      replica.node.refused++;
+      replica.node.countRefusal();
       caller.refuseForNow(request.tag());
       return;
     }
@@ -478,7 +478,7 @@ final class Writes {
       if (outcome == Status.OK) {
         replica.node.largeResults.sizes.onResult(method, body.length);
       }
-      replica.node.writes++;
+      replica.node.counters.writes++;
       caller.answer(tag, outcome, body);
       if (retries != null) {
         retries.forEach(retry -> retry.accept(outcome, body));
