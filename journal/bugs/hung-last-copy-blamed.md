@@ -6,6 +6,8 @@
 
 **Cause.** By the trace the managers are right: the one member has only a log, and the learner nothing. That member loaded its state, which the check saw, and found the damage only when it first read it. Its log was sound, so nothing was reset, and no event tells the check that the state is gone.
 
-**Not fixed.** `Replica.onDamaged` should tell the observer, and the check should then doubt that copy.
+**Gone with its cause.** The [store of runs](../store-of-runs.md) keeps a damaged state until a copy replaces it. Until the node restarts, the check does not count on it, since its alarm counts as a harm to the disk. After a restart the state is loaded again and serves, so the check is right to count on it.
 
-**Test.** `OpenScenariosTest.aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed` showed it in one seed of 60. With the [store of runs](../store-of-runs.md) none of 2,600 does, so the test passes, though the check is unchanged.
+We had meant to have `Replica.onDamaged` tell the check. A story written to need that passed without it, at 15 moments after a kill and after a power loss. So the check gained no excuse.
+
+**Tests.** `StoreFaultsTest.theCheckOfP4CountsOnADamagedStateOnlyIfItCanServe`, whose damage is one spoilt read. `OpenScenariosTest.aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed` flips a stored bit. It showed the bug in one seed of 60, and since the new store in none of 2,600.

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages between keys, on real processes. */
 class MessagesTest {
@@ -129,21 +130,29 @@ class MessagesTest {
 
   @Test
   void aHistoryWithoutItsDeliveriesIsNotCalledWrong() throws Exception {
-    Path history = scratch.resolve("history.jsonl");
-    Files.writeString(
-        history,
-        "{'client':0,'id':'r','op':'coins','key':'0','args':[],'start_ns':1,'end_ns':2,'outcome':'ok','result':'1'}\n"
-            .replace('\'', '"'));
     String verdict =
-        Run.start(
-                scratch,
-                "check",
-                history,
-                "--service=Impl",
-                "--classpath",
-                Run.compile(scratch, SOURCE))
+        check(
+                "{'client':0,'id':'r','op':'coins','key':'0','args':[],'start_ns':1,'end_ns':2,'outcome':'ok','result':'1'}\n")
             .exits(1);
     assertTrue(verdict.contains("undecided: this answer may depend on a message"), verdict);
+  }
+
+  @Test
+  @ExpectedToFail(value = "No history holds the deliveries", withExceptions = AssertionError.class)
+  void aRightOneIsCalledRight() throws Exception {
+    check(
+            """
+            {'client':0,'id':'a','op':'stop','key':'2','args':[],'start_ns':1,'end_ns':2,'outcome':'ok','result':null}
+            {'client':0,'id':'b','op':'order','key':'1','args':[2],'start_ns':3,'end_ns':4,'outcome':'ok','result':null}
+            {'client':0,'id':'c','op':'coins','key':'2','args':[],'start_ns':5,'end_ns':6,'outcome':'ok','result':'1'}
+            """)
+        .exits(0);
+  }
+
+  private Run check(String history) throws IOException {
+    Path file = Files.writeString(scratch.resolve("history.jsonl"), history.replace('\'', '"'));
+    return Run.start(
+        scratch, "check", file, "--service=Impl", "--classpath", Run.compile(scratch, SOURCE));
   }
 
   @Test

@@ -72,6 +72,10 @@ final class ManagerDisks {
     withMajoritySince[id] = NEVER;
   }
 
+  long harmedNanos() {
+    return harmedNanos;
+  }
+
   boolean haveLostHalf() {
     return !isMajority(everyone & ~harmed) && restored == 0;
   }

@@ -22,7 +22,7 @@ final class Rebuilds {
   private static final int REPEATS_PER_WRITE_OFF = 6;
 
   /** A leader may outlast its followers' disks by 4.8 s. */
-  private static final int CONVINCING_REFUSALS = 12;
+  private static final long CONVINCING_NANOS = 6_000_000_000L;
 
   private final World world;
   private final Cluster cluster;
@@ -32,7 +32,7 @@ final class Rebuilds {
   private final Machine machine;
   private final Environment env;
   private int repeats;
-  private int refusals;
+  private long refusedSince = Long.MAX_VALUE;
   private long unhinderedSince = Long.MAX_VALUE;
 
   Rebuilds(
@@ -56,7 +56,7 @@ final class Rebuilds {
     }
     if (!harms.managers.haveLostHalf()) {
       unhinderedSince = Long.MAX_VALUE;
-      refusals = 0;
+      refusedSince = Long.MAX_VALUE;
       lookLater();
       return;
     }
@@ -76,14 +76,15 @@ final class Rebuilds {
   private void onReply(Reply reply, long askedAt) {
     boolean rebuilt = reply instanceof Progress progress && progress.done();
     boolean led = reply instanceof Refused refused && refused.reason().contains("have a leader");
-    refusals += led ? 1 : 0;
-    if (rebuilt || refusals >= CONVINCING_REFUSALS) {
+    refusedSince = led ? Math.min(refusedSince, askedAt) : refusedSince;
+    long ledNanos = askedAt - Math.max(refusedSince, harms.managers.harmedNanos());
+    if (rebuilt || (led && ledNanos >= CONVINCING_NANOS)) {
       if (rebuilt) {
         env.reached("an operator rebuilds the managers");
       }
       watch.note(machine.name(), "is told " + reply);
       harms.managers.onRebuilt(askedAt);
-      refusals = 0;
+      refusedSince = Long.MAX_VALUE;
     } else if (++repeats % REPEATS_PER_WRITE_OFF == 0) {
       Optional<Host> absent =
           cluster.nodes.stream()

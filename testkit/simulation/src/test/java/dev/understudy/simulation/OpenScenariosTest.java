@@ -75,7 +75,7 @@ class OpenScenariosTest {
 
   @TestFactory
   Stream<DynamicTest> aPartitionWhoseOnlyWholeCopyHangsIsNotBlamed() {
-    // The check of P4 is not mended. No seed is known to show that with the store of runs.
+    // One seed in 60 showed it with a store that set a damaged state aside.
     return holdsInEach("only-whole-copy-hangs", 990303259, 600);
   }
 
@@ -91,9 +91,6 @@ class OpenScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the check of P4 expects a rebuild though the managers have a leader",
-      withExceptions = AssertionError.class)
   void managersThatRecoverWithoutARebuildAreNotBlamed() {
     assertHolds("repaired-manager-beside-a-wiped-one", 990438264, 4);
   }

@@ -44,9 +44,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no node stores the configuration that made it a voucher",
-      withExceptions = AssertionError.class)
   void aRebuildWithNoManagerLeftCountsNoEmptyLearnerAsLost() {
     assertHoldsWithOtherTimingsToo(3_100_030_907L);
   }

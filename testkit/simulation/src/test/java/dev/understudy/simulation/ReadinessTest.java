@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.workload.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a supervisor may do that knows only the readiness probe, SIGTERM and the exit code. */
 class ReadinessTest {
@@ -153,6 +156,46 @@ class ReadinessTest {
       }
       assertEquals(List.of("kept"), story.client.bodies());
     }
+  }
+
+  @Test
+  void soDoANewClustersIfItsNodesStartTogether() {
+    assertANewClusterComesUp(3);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like an old cluster that is losing its disks",
+      withExceptions = AssertionError.class)
+  void soDoANewClustersIfItsNodesStartOneByOneToo() {
+    assertANewClusterComesUp(1);
+  }
+
+  /** The managers start one by one, under a supervisor of their own. */
+  private static void assertANewClusterComesUp(int nodesAtOnce) {
+    Scenario scenario = Scenario.parse("[fleet]\nnodes = 3\npartitions = 1");
+    try (World world = new World(1, ScenarioHardware.of(scenario), 1)) {
+      Watch watch =
+          new Watch(world, scenario, Subject.inbox().service(scenario), false, null, null);
+      Cluster cluster = new Cluster(world, scenario, watch);
+      startInTurn(world, cluster.managers, 1);
+      startInTurn(world, cluster.nodes, nodesAtOnce);
+
+      assertTrue(world.runUntil(watch.checkers::allHaveStarted, ofMinutes(1)));
+    }
+  }
+
+  private static void startInTurn(World world, List<Host> hosts, int atOnce) {
+    if (!hosts.isEmpty()) {
+      List<Host> first = hosts.subList(0, atOnce);
+      first.forEach(Host::release);
+      onceReady(
+          world, first, () -> startInTurn(world, hosts.subList(atOnce, hosts.size()), atOnce));
+    }
+  }
+
+  private static void onceReady(World world, List<Host> hosts, Runnable then) {
+    world.after(ofMillis(500), areReady(hosts) ? then : () -> onceReady(world, hosts, then));
   }
 
   @ParameterizedTest

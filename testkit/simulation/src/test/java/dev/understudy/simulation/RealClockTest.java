@@ -18,6 +18,7 @@ import java.util.GregorianCalendar;
 import java.util.Locale;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -53,6 +54,15 @@ public class RealClockTest {
     @Override
     public long add(String name, int amount) {
       return super.add(name, amount) + PREFIX + 1000L * counts.size();
+    }
+  }
+
+  public static class CountsInAStaticField extends OwnServiceTest.HeapCounters {
+    private static final AtomicLong CALLS = new AtomicLong();
+
+    @Override
+    public long add(String name, int amount) {
+      return CALLS.incrementAndGet();
     }
   }
 
@@ -137,6 +147,16 @@ public class RealClockTest {
   @Test
   void soAreThoseOfARandomValueInAStaticField() {
     assertUndecided(run(Prefixed.class, Map.of()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "All runs and nodes share the field",
+      withExceptions = AssertionError.class)
+  void aServiceWithStateInAStaticFieldReplays() {
+    assertEquals(
+        run(CountsInAStaticField.class, Map.of()).report().violations(),
+        run(CountsInAStaticField.class, Map.of()).report().violations());
   }
 
   @Test

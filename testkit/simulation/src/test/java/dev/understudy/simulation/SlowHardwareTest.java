@@ -63,6 +63,34 @@ class SlowHardwareTest {
   }
 
   @Test
+  void aShortStallOfItsDiskCostsAPrimaryNothing() {
+    assertPrimaryOutlastsAStallOf(ofMillis(300));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "it looks like a disk that has stopped",
+      withExceptions = AssertionError.class)
+  void norDoesOneOfASecond() {
+    assertPrimaryOutlastsAStallOf(ofSeconds(1));
+  }
+
+  private static void assertPrimaryOutlastsAStallOf(Duration stall) {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      story.run(ofSeconds(10));
+      long term = story.config().term();
+      Machine primary = story.node(story.primary());
+      primary.drive().stall(true);
+      StoryClient.Pending write = story.client.sendAppend("during");
+      story.run(stall);
+      primary.drive().stall(false);
+      write.result();
+      assertEquals(term, story.config().term());
+    }
+  }
+
+  @Test
   @ExpectedToFail(value = "each store syncs on its own", withExceptions = AssertionError.class)
   void nodesWithFiveDiskStoresRestartInTime() {
     run(

@@ -5,10 +5,12 @@ import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.env.Environment.Level;
@@ -199,6 +201,46 @@ class StoreFaultsTest {
       story.run(ofSeconds(3));
       others.forEach(node -> story.stop(node, Machine::kill));
       assertEquals(messages(40), story.client.bodies());
+    }
+  }
+
+  /** The disk store keeps a damaged state until a copy replaces it, and a restart loads it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 10, 300})
+  void theCheckOfP4CountsOnADamagedStateOnlyIfItCanServe(int millisAfterRestart) {
+    try (Story story =
+        Story.withSmallLog(
+            1,
+            "disk",
+            "2KB",
+            "fleet.replicas",
+            2,
+            "fleet.racks",
+            2,
+            "fleet.nodes",
+            2,
+            "fleet.ballast",
+            "20GB")) {
+      messages(40).forEach(story.client::append);
+      story.run(ofSeconds(2));
+      int damaged = story.primary();
+      int whole = story.backups().get(0);
+      story.cluster.nodes.get(damaged).mayHalt = true;
+      story.harms.onHarm(story.node(damaged), Monitor.Harm.DAMAGED);
+      story.node(damaged).drive().spoilNextBlockingRead();
+      assertEquals(messages(40), story.client.bodies());
+      assertEquals(damaged, story.standIn());
+      story.client.append("later");
+      assertFalse(story.isOwedServiceWithout(whole));
+
+      story.stop(damaged, Machine::powerLoss);
+      story.start(damaged);
+      story.run(ofMillis(millisAfterRestart));
+      story.node(whole).drive().stall(true);
+      StoryClient.Pending write = story.client.sendAppend("last");
+      story.run(ofSeconds(15));
+      assertTrue(story.isOwedServiceWithout(whole));
+      assertEquals(Outcome.OK, write.outcome);
     }
   }
 

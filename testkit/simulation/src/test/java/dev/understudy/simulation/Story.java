@@ -93,6 +93,11 @@ final class Story implements AutoCloseable {
         watch.checkers.configurations().of(Partitioning.partitionOf(user, partitions)));
   }
 
+  /** Whether the checkers would owe the partition service if a node stayed away. */
+  boolean isOwedServiceWithout(int absent) {
+    return watch.checkers.prospects().needsNoOperator(config(), node -> node != absent);
+  }
+
   int primary() {
     return config().primary().node();
   }

@@ -131,10 +131,20 @@ final class Retention {
     }
   }
 
+  /** It has never logged an entry, and a rebuild has left the partition to an operator anyway. */
+  private boolean losesNothing(Member voter, Config config) {
+    return config.members().isEmpty()
+        && RebuiltState.isUnledSinceRebuild(config)
+        && !copies.of(config.partition(), voter.node()).hasEverSynced(1, 0);
+  }
+
   private void requireCause(Config before, Config config) {
     for (Member voter : Prospects.voters(before)) {
       Member former = config.former(voter.node());
-      if (former != null && former.isLost() && disks.isIntact(voter)) {
+      if (former != null
+          && former.isLost()
+          && disks.isIntact(voter)
+          && !losesNothing(voter, config)) {
         verdicts.broken(
             "retention",
             config.partition(),
