@@ -35,6 +35,7 @@ final class Overload {
   private long periodEndNanos;
   private int mostOpenCalls;
   private long grownNanos;
+  private long grewNanos;
   private long untilNanos;
   private long refusedNanos;
   private long lastHeldNanos = Long.MIN_VALUE;
@@ -92,7 +93,9 @@ final class Overload {
     long passedNanos = PERIOD_NANOS + Math.min(3 * PERIOD_NANOS, now - periodEndNanos);
     periodEndNanos = now + PERIOD_NANOS;
     if (waitNanos > 0 && (full || openCalls > mostOpenCalls)) {
-      grownNanos += passedNanos;
+      // Few calls come unevenly and are answered in batches, so not every period sets a record.
+      grownNanos += grownNanos > 0 && now - grewNanos < HICCUP_NANOS ? now - grewNanos : passedNanos;
+      grewNanos = now;
       // A failover can hide the backlog for a moment, and the overload has then not been over.
       boolean relapses =
           refusedNanos != 0 && now - refusedNanos < growthNanos && grownNanos >= HICCUP_NANOS;

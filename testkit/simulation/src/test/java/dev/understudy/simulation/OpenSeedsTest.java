@@ -30,7 +30,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it takes up to 1.8 s", withExceptions = AssertionError.class)
   void anOverloadOfSlowCallsOnFewPartitionsEndsWithinASecond() {
     assertHoldsWithOtherTimingsToo(3_100_028_695L);
   }

@@ -82,6 +82,7 @@ public final class Calls {
     locator.onTick();
     warnings.onTick();
     relay.onTick();
+    shares.onHeld(replicas.heldWrites());
     shares.onTick(parts.state().queueNanos(), parts.env().nanos());
     replicas.gauge().onCallWait(shares.waitNanos());
     hotKeys.onTick(parts.env().nanos());

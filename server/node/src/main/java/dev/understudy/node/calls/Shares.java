@@ -21,6 +21,12 @@ final class Shares {
   private long mostOpen;
 
   private long squaresAtMost;
+  /** The most writes that were held for a saturated member since the last review. */
+  private int mostHeld;
+
+  /** Answers come in bursts while writes are held, so their rate is taken over several reviews. */
+  private double usualAnswersEachNano;
+
   private long answered;
   private long reviewedNanos;
   private long socketWaitNanos;
@@ -56,6 +62,10 @@ final class Shares {
     socketWaitNanos = Math.max(socketWaitNanos, nanos);
   }
 
+  void onHeld(int writes) {
+    mostHeld = Math.max(mostHeld, writes);
+  }
+
   /** How long a call that comes now is likely to wait, or 0 unless a queue has lasted. */
   long waitNanos() {
     return waitNanos;
@@ -76,21 +86,29 @@ final class Shares {
       return;
     }
     waitNanos = Math.max(workerWaitNanos, socketWaitNanos);
-    boolean standsStill = answered == 0 && waitNanos > 0;
-    if (!standsStill && (waitNanos > QUEUE_NANOS || calls < Share.MOST_CALLS)) {
+    double answersEachNano = (double) answered / (double) passedNanos;
+    usualAnswersEachNano += (answersEachNano - usualAnswersEachNano) / 8;
+    long queueNanos = waitNanos;
+    if (mostHeld > 0) {
+      answersEachNano = Math.max(usualAnswersEachNano, 1.0 / QUEUE_NANOS);
+      queueNanos += (long) (mostHeld / answersEachNano);
+    }
+    boolean standsStill = answered == 0 && queueNanos > 0;
+    if (!standsStill && (queueNanos > QUEUE_NANOS || calls < Share.MOST_CALLS)) {
       // With no queue the node has room, even if calls spend all their time on the way.
-      int least = waitNanos == 0 ? calls + calls / 4 : Share.LEAST_CALLS;
-      long fair = Math.round(fairCalls((double) answered / (double) passedNanos));
+      int least = queueNanos == 0 ? calls + calls / 4 : Share.LEAST_CALLS;
+      long fair = Math.round(fairCalls(answersEachNano, queueNanos));
       calls = (int) Math.min(Share.MOST_CALLS, Math.max(least, fair));
     }
+    mostHeld = 0;
     reviewedNanos = now;
     noteMostOpen();
     answered = 0;
     socketWaitNanos = 0;
   }
 
-  private double fairCalls(double answersEachNano) {
-    double beingServed = Math.max(0, (double) open - answersEachNano * (double) waitNanos);
+  private double fairCalls(double answersEachNano, long queueNanos) {
+    double beingServed = Math.max(0, (double) open - answersEachNano * (double) queueNanos);
     // Connections with equal numbers count as one each, and those with far fewer as hardly any.
     double rivals = mostOpen == 0 ? 1 : (double) (mostOpen * mostOpen) / (double) squaresAtMost;
     return (beingServed + answersEachNano * QUEUE_NANOS) / rivals;

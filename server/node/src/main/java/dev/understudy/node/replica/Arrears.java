@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import java.util.ArrayDeque;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.protocol.CallMessage.ReadRequest;
@@ -39,6 +40,14 @@ final class Arrears {
   /** So many go after each pause in any case, and small arrears hold up nothing. */
   private static final int UNRIPE_CALLS = 24;
 
+  /**
+   * Under overload a client with a backlog always brings older calls. So work that has been here for
+   * this long gets a part of each turn, in the order in which it came.
+   */
+  private static final long PASSED_OVER_NANOS = 200_000_000;
+
+  private static final int PASSED_OVER_SHARE = 4;
+
   private static final long PAUSE_NANOS = 1_000_000;
   private static final int CALLS_PER_CONFIG = 4;
   private static final int STRETCH_ENTRIES = 16;
@@ -52,6 +61,10 @@ final class Arrears {
   private final Environment env;
   private final Replicas node;
   private final PriorityQueue<Item> items = new PriorityQueue<>();
+
+  /** The same items. One that has been taken from either queue stays in the other, but not first. */
+  private final ArrayDeque<Item> arrivals = new ArrayDeque<>();
+
   private final Runnable workOff = this::workOff;
   private long serial;
   private long bytes;
@@ -75,7 +88,20 @@ final class Arrears {
     void run(Replicas node);
   }
 
-  private record Item(long sinceNanos, long serial, Job job) implements Comparable<Item> {
+  private static final class Item implements Comparable<Item> {
+    final long sinceNanos;
+    final long cameNanos;
+    final long serial;
+    final Job job;
+    boolean isTaken;
+
+    Item(long sinceNanos, long cameNanos, long serial, Job job) {
+      this.sinceNanos = sinceNanos;
+      this.cameNanos = cameNanos;
+      this.serial = serial;
+      this.job = job;
+    }
+
     @Override
     public int compareTo(Item other) {
       return sinceNanos == other.sinceNanos
@@ -131,7 +157,9 @@ final class Arrears {
 
   private void add(long sinceNanos, Job job) {
     lagNanos = Math.max(lagNanos, Math.min(LONGEST_LAG_NANOS, beganNanos - sinceNanos));
-    items.add(new Item(sinceNanos, serial++, job));
+    Item item = new Item(sinceNanos, node.parts.clock().turnNanos(), serial++, job);
+    items.add(item);
+    arrivals.add(item);
     if (!isDue) {
       isDue = true;
       env.atEndOfTurn(workOff);
@@ -158,7 +186,7 @@ final class Arrears {
     add(madeNanos, new Call(caller, request));
     bytes += weightOf(request);
     while (bytes > MOST_BYTES) {
-      removeOldest().run(node);
+      take(items.element()).run(node);
     }
     return true;
   }
@@ -169,9 +197,16 @@ final class Arrears {
     long ripeNanos = now - lagNanos + passedNanos * passedNanos / GAINING_NANOS;
     int done = 0;
     List<Job> jobs = new ArrayList<>();
+    while (!arrivals.isEmpty()
+        && now - arrivals.element().cameNanos > PASSED_OVER_NANOS
+        && done < turnCalls / PASSED_OVER_SHARE) {
+      Job job = take(arrivals.element());
+      jobs.add(job);
+      done += job.cost();
+    }
     while (!items.isEmpty()
         && done < (items.element().sinceNanos <= ripeNanos ? turnCalls : UNRIPE_CALLS)) {
-      Job job = removeOldest();
+      Job job = take(items.element());
       jobs.add(job);
       done += job.cost();
     }
@@ -187,8 +222,15 @@ final class Arrears {
     node.pushedConfigs.announceIfEmpty();
   }
 
-  private Job removeOldest() {
-    Job job = items.remove().job;
+  private Job take(Item item) {
+    item.isTaken = true;
+    while (!items.isEmpty() && items.element().isTaken) {
+      items.remove();
+    }
+    while (!arrivals.isEmpty() && arrivals.element().isTaken) {
+      arrivals.remove();
+    }
+    Job job = item.job;
     bytes -= job instanceof Call call ? weightOf(call.request) : 0;
     return job;
   }

@@ -21,9 +21,14 @@ final class HeldWrites {
   private static final int BYTES_PER_TICK = 2 << 20;
 
   private final Map<Primary, ArrayDeque<Held>> byPrimary = new LinkedHashMap<>(0);
+  private int count;
   private boolean releasing;
 
   private record Held(Caller caller, WriteRequest request, int weight, long sinceNanos) {}
+
+  int count() {
+    return count;
+  }
 
   /** Whether a write that comes now must wait or be refused. */
   boolean standsBefore(Primary primary) {
@@ -41,6 +46,7 @@ final class HeldWrites {
     byPrimary
         .computeIfAbsent(primary, absent -> new ArrayDeque<>(2))
         .add(new Held(caller, request, weight, now));
+    count++;
     return true;
   }
 
@@ -61,6 +67,7 @@ final class HeldWrites {
           break;
         }
         queue.remove();
+        count--;
         if (queue.isEmpty()) {
           byPrimary.remove(primary);
         }
@@ -81,6 +88,7 @@ final class HeldWrites {
     ArrayDeque<Held> queue = byPrimary.remove(primary);
     while (queue != null && !queue.isEmpty()) {
       Held next = queue.remove();
+      count--;
       primary.allowance.giveBack(next.weight);
       next.caller.redirect(next.request.tag(), primary.replica.partition, Status.NOT_PRIMARY);
     }

@@ -231,6 +231,11 @@ public final class Replicas {
   }
 
   /** Counts a request that was refused before it reached a replica. */
+  /** How many writes wait for a saturated member. */
+  public int heldWrites() {
+    return admission.held.count();
+  }
+
   public void countRefusal() {
     counters.onRefused();
   }

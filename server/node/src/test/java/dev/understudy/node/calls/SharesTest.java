@@ -48,6 +48,22 @@ class SharesTest {
     assertEquals(Share.MOST_CALLS, shares.calls());
   }
 
+  @Test
+  void writesThatAreHeldForASaturatedMemberAreAQueue() {
+    for (int i = 0; i < 50; i++) {
+      period(1000, 0);
+    }
+    open(10, 500);
+    shares.onHeld(5000);
+    period(200, 0);
+    assertEquals(90, shares.calls());
+    assertFalse(shares.isExceededBy(500));
+
+    shares.onHeld(5000);
+    period(0, 0);
+    assertEquals(90, shares.calls());
+  }
+
   private void open(int connections, int callsEach) {
     for (int call = 0; call < connections * callsEach; call++) {
       shares.onOpened(call % callsEach + 1);
