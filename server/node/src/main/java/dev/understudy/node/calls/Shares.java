@@ -21,6 +21,7 @@ final class Shares {
   private long mostOpen;
 
   private long squaresAtMost;
+
   /** The most writes that were held for a saturated member since the last review. */
   private int mostHeld;
 

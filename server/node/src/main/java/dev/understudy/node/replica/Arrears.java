@@ -1,6 +1,5 @@
 package dev.understudy.node.replica;
 
-import java.util.ArrayDeque;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.protocol.CallMessage.ReadRequest;
@@ -8,6 +7,7 @@ import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Config;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -41,8 +41,8 @@ final class Arrears {
   private static final int UNRIPE_CALLS = 24;
 
   /**
-   * Under overload a client with a backlog always brings older calls. So work that has been here for
-   * this long gets a part of each turn, in the order in which it came.
+   * Under overload a client with a backlog always brings older calls. So work that has been here
+   * for this long gets a part of each turn, in the order in which it came.
    */
   private static final long PASSED_OVER_NANOS = 200_000_000;
 
@@ -62,7 +62,9 @@ final class Arrears {
   private final Replicas node;
   private final PriorityQueue<Item> items = new PriorityQueue<>();
 
-  /** The same items. One that has been taken from either queue stays in the other, but not first. */
+  /**
+   * The same items. One that has been taken from either queue stays in the other, but not first.
+   */
   private final ArrayDeque<Item> arrivals = new ArrayDeque<>();
 
   private final Runnable workOff = this::workOff;
