@@ -230,12 +230,12 @@ public final class Replicas {
         : -1;
   }
 
-  /** Counts a request that was refused before it reached a replica. */
   /** How many writes wait for a saturated member. */
   public int heldWrites() {
     return admission.held.count();
   }
 
+  /** Counts a request that was refused before it reached a replica. */
   public void countRefusal() {
     counters.onRefused();
   }
