@@ -13,4 +13,4 @@
 
 **Cost.** After a recovery that lost entries, backups into the old directory fail until the operator moves it. A backup first reads the old archive, and asks each primary three or four more questions.
 
-**Tests.** `BackupHistoryTest.aRecoveredClusterNeitherReplacesNorFinishesABackupOfWhatItLost`, and the last two of `CutTest`.
+**Tests.** `BackupHistoryTest.aRecoveredClusterNeitherReplacesNorFinishesABackupOfWhatItLost`, and the last two of `ArchiveCutTest`.

@@ -10,4 +10,4 @@ Going by the archive's clock alone was rejected: nothing tells which clock was w
 
 **Cost.** Backups have format 2. A restore reads the archive once more. A clock that is wrong by less than a minute on a partition's last writes goes unnoticed. A `restore --at` that the previous release began must be given up and repeated, since it may have cut elsewhere.
 
-**Test.** `CutTest`.
+**Test.** `ArchiveCutTest`.

@@ -197,7 +197,7 @@ final class BackupCommands {
 
     private int restore(Path from) throws IOException {
       try (Partitions partitions = connect();
-          var source = new dev.understudy.cli.backup.Backup(from)) {
+          var source = new dev.understudy.cli.backup.SavedBackup(from)) {
         Restorer restorer = new Restorer(partitions, source, time, atOnce(16));
         Restorer.Report restored = restorer.restore();
         if (restorer.pausesTimers()) {

@@ -4,8 +4,8 @@ import dev.understudy.cli.cluster.ClusterLayout;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
 import dev.understudy.cli.support.Failure;
-import dev.understudy.cli.support.Names;
 import dev.understudy.cli.support.Operations;
+import dev.understudy.cli.support.ProcessNames;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.ManagerStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
@@ -76,7 +76,7 @@ final class ClusterCommand {
               ? cluster.processes().stream()
                   .sorted(Comparator.comparing(process -> !process.isNode()))
                   .toList()
-              : names.stream().map(name -> cluster.process(Names.machine(name))).toList();
+              : names.stream().map(name -> cluster.process(ProcessNames.machine(name))).toList();
       if (cluster.shouldAnswer()) {
         // It also fails if they cannot work with this release, which would convert a node's files.
         cluster.checkService(operations);
@@ -118,7 +118,7 @@ final class ClusterCommand {
       throws IOException {
     try (LocalCluster cluster = LocalCluster.in(directory.path);
         Operations operations = cluster.operations()) {
-      int machine = Names.index(ProcessId.Role.NODE, name);
+      int machine = ProcessNames.index(ProcessId.Role.NODE, name);
       LocalProcess node = cluster.process(new ProcessId(ProcessId.Role.NODE, machine));
       System.out.println(operations.complete(new OperatorMessage.RemoveNode(machine)).text());
       LocalProcess.stop("KILL", List.of(node));
@@ -137,7 +137,7 @@ final class ClusterCommand {
       throws IOException {
     try (LocalCluster cluster = LocalCluster.in(directory.path);
         Operations operations = cluster.operations()) {
-      int id = Names.index(ProcessId.Role.MANAGER, name);
+      int id = ProcessNames.index(ProcessId.Role.MANAGER, name);
       LocalProcess manager = cluster.process(new ProcessId(ProcessId.Role.MANAGER, id));
       List<ManagerStatus> seats = operations.status().managers();
       if (2

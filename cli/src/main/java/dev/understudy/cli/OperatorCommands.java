@@ -2,8 +2,8 @@ package dev.understudy.cli;
 
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.options.OutputOptions;
-import dev.understudy.cli.support.Names;
 import dev.understudy.cli.support.Operations;
+import dev.understudy.cli.support.ProcessNames;
 import dev.understudy.env.Address;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Json;
@@ -47,7 +47,7 @@ final class OperatorCommands {
     private String name = "";
 
     int machine() {
-      return Names.index(ProcessId.Role.NODE, name);
+      return ProcessNames.index(ProcessId.Role.NODE, name);
     }
   }
 
@@ -56,7 +56,7 @@ final class OperatorCommands {
     private String name = "";
 
     int id() {
-      return Names.index(ProcessId.Role.MANAGER, name);
+      return ProcessNames.index(ProcessId.Role.MANAGER, name);
     }
   }
 
@@ -147,7 +147,7 @@ final class OperatorCommands {
 
     private List<Integer> named(ProcessId.Role role) {
       return names.stream()
-          .map(Names::machine)
+          .map(ProcessNames::machine)
           .filter(machine -> machine.role() == role)
           .map(ProcessId::index)
           .distinct()

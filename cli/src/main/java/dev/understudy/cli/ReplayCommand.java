@@ -3,9 +3,9 @@ package dev.understudy.cli;
 import dev.understudy.api.ServiceException;
 import dev.understudy.cli.replay.ArchivedStretch;
 import dev.understudy.cli.replay.NodeStretch;
-import dev.understudy.cli.replay.Outcome;
 import dev.understudy.cli.replay.Replay;
-import dev.understudy.cli.replay.Stretch;
+import dev.understudy.cli.replay.ReplayInput;
+import dev.understudy.cli.replay.ReplayedCall;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.client.RequestId;
 import dev.understudy.process.options.ServiceOptions;
@@ -111,7 +111,7 @@ final class ReplayCommand implements Callable<Integer> {
           read.name() + " is a write; only a read can follow a replay");
     }
     byte[] command = read == null ? new byte[0] : read.encodeText(words.subList(1, words.size()));
-    try (Stretch stretch =
+    try (ReplayInput stretch =
         source.backup != null
             ? new ArchivedStretch(source.backup, partition)
             : new NodeStretch(Objects.requireNonNull(source.directory), loop, partition)) {
@@ -131,7 +131,7 @@ final class ReplayCommand implements Callable<Integer> {
           "%,d writes agree with the log, and %,d could not be checked.%n",
           writes - unchecked, unchecked);
       if (read != null) {
-        Outcome outcome = replay.read(command);
+        ReplayedCall outcome = replay.read(command);
         System.out.println(Json.line(describe(read, outcome.status(), outcome.result())));
       }
     }
@@ -156,11 +156,11 @@ final class ReplayCommand implements Callable<Integer> {
     return index;
   }
 
-  private void print(BoundService service, Entry entry, Outcome outcome, long committedIndex) {
+  private void print(BoundService service, Entry entry, ReplayedCall outcome, long committedIndex) {
     Write write = Objects.requireNonNull(entry.write());
     byte[] call = Objects.requireNonNull(SystemCommand.callOf(entry));
     writes++;
-    unchecked += outcome.verdict() instanceof Outcome.Unchecked ? 1 : 0;
+    unchecked += outcome.verdict() instanceof ReplayedCall.Unchecked ? 1 : 0;
     Signature method;
     try {
       method = service.contract().methodOf(call).signature();
@@ -171,7 +171,7 @@ final class ReplayCommand implements Callable<Integer> {
     }
     if (key != null
         && !key.equals(method.key(call))
-        && !(outcome.verdict() instanceof Outcome.Differs)) {
+        && !(outcome.verdict() instanceof ReplayedCall.Differs)) {
       return;
     }
     Map<String, @Nullable Object> line = new LinkedHashMap<>();
@@ -182,9 +182,9 @@ final class ReplayCommand implements Callable<Integer> {
     line.put("op", method.name());
     line.put("args", method.plainArguments(call));
     line.putAll(describe(method, outcome.status(), outcome.result()));
-    if (outcome.verdict() instanceof Outcome.Unchecked verdict) {
+    if (outcome.verdict() instanceof ReplayedCall.Unchecked verdict) {
       line.put("unchecked", verdict.reason());
-    } else if (outcome.verdict() instanceof Outcome.Differs verdict) {
+    } else if (outcome.verdict() instanceof ReplayedCall.Differs verdict) {
       Effect logged = verdict.logged();
       line.put("differs", true);
       line.put("logged", describe(method, logged.status(), logged.result()));

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.understudy.cli.backup.Backup;
 import dev.understudy.cli.backup.Interruptions;
+import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
@@ -259,10 +259,10 @@ class BackupHistoryTest {
     Path generation = scratch.resolve("generation");
     Linux.run("cp", "-al", backup.toString(), generation.toString());
 
-    try (Backup unused = new Backup(backup)) {
+    try (SavedBackup unused = new SavedBackup(backup)) {
       source.run("backup", "--to", backup).refuses(1, "is reading the backup");
     }
-    try (Backup unused = new Backup(generation)) {
+    try (SavedBackup unused = new SavedBackup(generation)) {
       source.run("backup", "--to", backup).exits(0);
     }
   }

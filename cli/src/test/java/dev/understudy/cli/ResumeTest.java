@@ -7,8 +7,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
-import dev.understudy.cli.support.Names;
 import dev.understudy.cli.support.Operations;
+import dev.understudy.cli.support.ProcessNames;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.runtime.BootFiles;
 import java.io.IOException;
@@ -119,7 +119,7 @@ class ResumeTest {
   }
 
   private List<LocalProcess> named(String... names) {
-    return Stream.of(names).map(Names::machine).map(cluster::process).toList();
+    return Stream.of(names).map(ProcessNames::machine).map(cluster::process).toList();
   }
 
   private void await(Predicate<Status> condition) {

@@ -85,7 +85,7 @@ final class Archive {
   }
 
   private static InputStream open(Path file) throws IOException {
-    return Files.newInputStream(Backup.requirePresent(file));
+    return Files.newInputStream(SavedBackup.requirePresent(file));
   }
 
   private static byte[] next(InputStream in, Path file) throws IOException {

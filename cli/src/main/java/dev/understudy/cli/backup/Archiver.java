@@ -68,7 +68,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   // These belong to the loop.
   private final long[] throughMillis;
   private final boolean[] located;
-  private final List<Lineage> lineages;
+  private final List<ArchivedTerms> lineages;
   private final Map<Integer, Position> saved = new HashMap<>();
   private final Whereabouts whereabouts;
   private final ObjIntConsumer<Position> tail;
@@ -112,7 +112,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
             : IntStream.range(0, partitions.count)
                 .mapToObj(at -> earlier.lastLeg(at).lineage.last())
                 .toList();
-    lineages = new ArrayList<>(starts.stream().map(Lineage::new).toList());
+    lineages = new ArrayList<>(starts.stream().map(ArchivedTerms::new).toList());
     located = new boolean[partitions.count];
     Arrays.fill(throughMillis, synced.throughMillis());
     env =
@@ -137,9 +137,9 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   void onSavedAgain(int partition, Manifest.Part part, LogMessage.Traced traced) {
     env.execute(
         () -> {
-          long byMillis = Math.max(env.wallMillis(), traced.wallMillis() + Cut.SKEW_MILLIS);
+          long byMillis = Math.max(env.wallMillis(), traced.wallMillis() + ArchiveCut.SKEW_MILLIS);
           append(Archive.block(partition, part, arrival(partition, byMillis, traced.schema())));
-          lineages.set(partition, new Lineage(part.position()));
+          lineages.set(partition, new ArchivedTerms(part.position()));
           saved.remove(partition);
           lastGapEndMillis.accumulateAndGet(byMillis, Math::max);
           tail.accept(part.position(), partition);

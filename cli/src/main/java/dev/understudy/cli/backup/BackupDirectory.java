@@ -54,7 +54,7 @@ record BackupDirectory(Path path) {
    * Replaces a file that has other links by a copy, since another generation may need all of it.
    */
   void unshare(Path file) throws IOException {
-    if ((Integer) Files.getAttribute(Backup.requirePresent(file), "unix:nlink") > 1) {
+    if ((Integer) Files.getAttribute(SavedBackup.requirePresent(file), "unix:nlink") > 1) {
       Path copy =
           Files.copy(file, incoming().resolve("archive"), StandardCopyOption.REPLACE_EXISTING);
       DurableFiles.sync(copy);

@@ -25,7 +25,7 @@ final class CommonCut {
   /** It looks so many entries back at first, since a long archive's links would fill the memory. */
   private static final long FIRST_DEPTH = 4096;
 
-  private final List<Cut> cuts;
+  private final List<ArchiveCut> cuts;
 
   /** For each partition, the links to it. */
   private final List<List<Link>> needing;
@@ -33,12 +33,12 @@ final class CommonCut {
   /** An entry of a partition that needs another partition's entries through an index. */
   private record Link(int partition, long index, long wallMillis, long neededIndex) {}
 
-  private CommonCut(List<Cut> cuts) {
+  private CommonCut(List<ArchiveCut> cuts) {
     this.cuts = cuts;
     needing = Stream.<List<Link>>generate(ArrayList::new).limit(cuts.size()).toList();
   }
 
-  static void lower(Backup backup, List<Cut> cuts) throws IOException {
+  static void lower(SavedBackup backup, List<ArchiveCut> cuts) throws IOException {
     boolean isDeepEnough = false;
     for (long depth = FIRST_DEPTH; !isDeepEnough; depth *= 8) {
       long back = depth;
@@ -54,7 +54,7 @@ final class CommonCut {
   }
 
   /** Leaves out the links that hold while no cut goes below its floor. */
-  private void collect(Backup backup, int partition, long[] floors) throws IOException {
+  private void collect(SavedBackup backup, int partition, long[] floors) throws IOException {
     Map<Integer, Long> highest = new HashMap<>();
     backup.forEachArchived(
         partition,
@@ -95,7 +95,7 @@ final class CommonCut {
     while (!moved.isEmpty()) {
       int needed = moved.pollFirst();
       for (Link link : needing.get(needed)) {
-        Cut cut = cuts.get(link.partition);
+        ArchiveCut cut = cuts.get(link.partition);
         if (link.neededIndex > cuts.get(needed).index() && link.index <= cut.index()) {
           cut.stopBefore(link.index, link.wallMillis);
           moved.add(link.partition);

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leg {
   final Manifest.Part saved;
-  final Lineage lineage;
+  final ArchivedTerms lineage;
   final List<Place> places = new ArrayList<>(0);
 
   /**
@@ -26,7 +26,7 @@ final class Leg {
   Leg(Manifest.Part saved, Position start, Archive.@Nullable Arrival gap) {
     this.saved = saved;
     this.gap = gap;
-    lineage = new Lineage(start);
+    lineage = new ArchivedTerms(start);
   }
 
   /** 0 if it has no entry. */

@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * nothing of its own, and can be run again from anywhere.
  */
 public final class Restorer {
-  private final Backup source;
+  private final SavedBackup source;
   private final Manifest backup;
   private final @Nullable Instant time;
   private final long id;
@@ -37,7 +37,7 @@ public final class Restorer {
   public record Report(String cluster, String began, String through, int partitions, long bytes) {}
 
   /** Without a time, it restores all that is archived. */
-  public Restorer(Partitions partitions, Backup source, @Nullable Instant time, int atOnce) {
+  public Restorer(Partitions partitions, SavedBackup source, @Nullable Instant time, int atOnce) {
     this.partitions = partitions;
     this.time = time;
     this.atOnce = atOnce;
@@ -57,7 +57,7 @@ public final class Restorer {
   }
 
   /** Changes nothing, and returns where each partition of the backup stops. */
-  List<Cut> check() {
+  List<ArchiveCut> check() {
     Owners owners =
         portionOf(0).isWhole() ? null : new Owners(partitions.schema, backup.parts().size());
     requireService(backup.schema());
@@ -70,7 +70,8 @@ public final class Restorer {
     requireEmpty(found);
     source.aimAt(time, partitions.schema.hasOutbox());
     Sweep reading = new Sweep(backup.parts().size());
-    List<Cut> cuts = reading.run("checking the backup", atOnce, at -> check(at, owners, reading));
+    List<ArchiveCut> cuts =
+        reading.run("checking the backup", atOnce, at -> check(at, owners, reading));
     if (partitions.schema.hasOutbox()) {
       try {
         CommonCut.lower(source, cuts);
@@ -81,9 +82,9 @@ public final class Restorer {
     return cuts;
   }
 
-  Report restore(List<Cut> cuts) {
+  Report restore(List<ArchiveCut> cuts) {
     partitions.inherit(
-        cuts.stream().map(Cut::schema).reduce(backup.schema(), Admissions::inheriting));
+        cuts.stream().map(ArchiveCut::schema).reduce(backup.schema(), Admissions::inheriting));
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed = closeAll();
     List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, cuts, closed.get(at)));
@@ -92,7 +93,7 @@ public final class Restorer {
         atOnce,
         at -> take(at, RestoreStep.bare(id, lastSteps.get(at), true)));
     requireUnspliced();
-    long throughMillis = cuts.stream().mapToLong(Cut::throughMillis).min().orElseThrow();
+    long throughMillis = cuts.stream().mapToLong(ArchiveCut::throughMillis).min().orElseThrow();
     return new Report(
         backup.cluster(),
         backup.began(),
@@ -165,7 +166,8 @@ public final class Restorer {
   }
 
   /** With owners, each group must have one. */
-  private Cut check(int partition, @Nullable Owners owners, Sweep reading) throws IOException {
+  private ArchiveCut check(int partition, @Nullable Owners owners, Sweep reading)
+      throws IOException {
     SnapshotFile.Contents saved =
         source.readGroups(
             partition,
@@ -175,9 +177,9 @@ public final class Restorer {
               }
             });
     reading.moved(saved.part().bytes());
-    Cut cut = source.cut(partition, time);
+    ArchiveCut cut = source.cut(partition, time);
     if (saved.isHalfRestored() && !cut.keepsWrites()) {
-      throw Cut.withinRestore(partition);
+      throw ArchiveCut.withinRestore(partition);
     }
     requireService(cut.schema());
     if (owners != null) {
@@ -195,7 +197,7 @@ public final class Restorer {
   /**
    * Sends the steps that the partition lacks, and returns the number of the last, which opens it.
    */
-  private long load(int partition, List<Cut> cuts, Standing standing) throws IOException {
+  private long load(int partition, List<ArchiveCut> cuts, Standing standing) throws IOException {
     if (standing.stage() != Stage.LOADING) {
       return standing.steps() - 1;
     }

@@ -6,7 +6,7 @@ import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.Frames;
-import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -60,7 +60,7 @@ record SnapshotFile(Path path, int partition, Position position) {
   }
 
   private Contents readRuns(SnapshotReader.RowSink sink) throws IOException {
-    SnapshotReader reader = new SnapshotReader(new Identity(partition, position, true));
+    SnapshotReader reader = new SnapshotReader(new SnapshotId(partition, position, true));
     try {
       Manifest.Part part = readBlocks((bytes, at, length) -> reader.add(bytes, at, length, sink));
       return new Contents(part, reader.ids());

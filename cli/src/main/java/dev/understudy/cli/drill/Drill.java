@@ -47,7 +47,7 @@ public final class Drill {
 
   /** A link rate of 0 is no limit. */
   public Drill(Scenario scenario, LaunchOptions options, long seed, long linkMbit) {
-    Limits.requireDrillable(scenario);
+    Abilities.requireDrillable(scenario);
     this.scenario = scenario;
     this.options = options;
     this.seed = seed;
@@ -116,7 +116,7 @@ public final class Drill {
                   seed,
                   shape.managerAddresses(),
                   cluster.security(Rights.CLIENT),
-                  Limits.needsFaultyClients(scenario) ? injector::addClient : null,
+                  Abilities.needsFaultyClients(scenario) ? injector::addClient : null,
                   ClientSettings.DEFAULTS)) {
         load.followLogs(
             shape.managerAddresses(), cluster.security(Rights.OPERATOR), shape.partitions());
@@ -172,7 +172,7 @@ public final class Drill {
             0);
     Path file = Files.writeString(root.resolve("scenario.toml"), scenario.toToml());
 
-    boolean faulty = linkMbit > 0 || Limits.needsFaultyProcesses(scenario);
+    boolean faulty = linkMbit > 0 || Abilities.needsFaultyProcesses(scenario);
     Launch launch =
         options
             .over(Launch.of(scenario.settings()).withFaults(faulty))

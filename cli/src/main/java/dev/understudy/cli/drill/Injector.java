@@ -73,7 +73,7 @@ final class Injector implements AutoCloseable {
       victims.put(process.place().machine(), victim);
       sufferers.put(process.place().machine(), victim.sufferer);
       // A process that first read the file under load would take most of a second to obey it.
-      if (linkMbit > 0 || Limits.needsFaultyProcesses(scenario)) {
+      if (linkMbit > 0 || Abilities.needsFaultyProcesses(scenario)) {
         victim.sufferer.publish();
       }
     }

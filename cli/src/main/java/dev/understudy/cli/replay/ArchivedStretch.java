@@ -1,6 +1,6 @@
 package dev.understudy.cli.replay;
 
-import dev.understudy.cli.backup.Backup;
+import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.Entry;
@@ -21,8 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** A partition as a backup saved it, in memory, and its archived log. */
-public final class ArchivedStretch implements Stretch {
-  private final Backup backup;
+public final class ArchivedStretch implements ReplayInput {
+  private final SavedBackup backup;
   private final int partition;
   private final Position position;
   private final Path scratch;
@@ -30,7 +30,7 @@ public final class ArchivedStretch implements Stretch {
 
   public ArchivedStretch(Path directory, int partition) throws IOException {
     this.partition = partition;
-    backup = new Backup(directory);
+    backup = new SavedBackup(directory);
     position = backup.position(partition);
     scratch = Files.createTempDirectory("understudy-replay");
     loop = new BlockingLoop(scratch);

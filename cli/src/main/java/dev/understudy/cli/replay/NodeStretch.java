@@ -24,7 +24,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a stopped node has of a partition: the whole log, or the part after its stored state. */
-public final class NodeStretch implements Stretch {
+public final class NodeStretch implements ReplayInput {
   private static final int READ_BYTES = 1 << 20;
 
   private final ScratchCopy copy;

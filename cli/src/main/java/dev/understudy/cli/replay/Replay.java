@@ -30,11 +30,11 @@ import java.util.function.Predicate;
  * compares each outcome with the logged one.
  */
 public final class Replay {
-  private static final Outcome.Verdict SAME = new Outcome.Same();
-  private static final Outcome.Verdict NOT_RUN =
-      new Outcome.Unchecked("production dropped it, so only --to runs it");
+  private static final ReplayedCall.Verdict SAME = new ReplayedCall.Same();
+  private static final ReplayedCall.Verdict NOT_RUN =
+      new ReplayedCall.Unchecked("production dropped it, so only --to runs it");
 
-  private final Stretch stretch;
+  private final ReplayInput stretch;
   private final BlockingLoop loop;
   private final Service service;
   private final LiveState state;
@@ -47,7 +47,7 @@ public final class Replay {
   /** A read is given the time of the last entry. */
   private volatile long loggedMillis;
 
-  public Replay(Stretch stretch, Service service) throws IOException {
+  public Replay(ReplayInput stretch, Service service) throws IOException {
     this.stretch = stretch;
     this.service = service;
     loop = stretch.loop();
@@ -72,7 +72,8 @@ public final class Replay {
    * @param watcher hears of each write from there on
    * @throws Failure at the first write that differs from the log
    */
-  public boolean run(long fromIndex, Predicate<Entry> chosen, BiConsumer<Entry, Outcome> watcher)
+  public boolean run(
+      long fromIndex, Predicate<Entry> chosen, BiConsumer<Entry, ReplayedCall> watcher)
       throws IOException {
     for (long next = firstIndex; next <= lastIndex; ) {
       for (Entry entry : stretch.readFrom(next)) {
@@ -94,20 +95,20 @@ public final class Replay {
   }
 
   private void runSingle(
-      Entry entry, boolean comparing, boolean chosen, BiConsumer<Entry, Outcome> watcher) {
+      Entry entry, boolean comparing, boolean chosen, BiConsumer<Entry, ReplayedCall> watcher) {
     if (chosen && entry.write() != null) {
       beforeChosenWrite(entry);
     }
-    Outcome outcome = replay(entry, comparing, chosen);
+    ReplayedCall outcome = replay(entry, comparing, chosen);
     if (comparing) {
       tell(watcher, entry, outcome);
     }
   }
 
-  private void tell(BiConsumer<Entry, Outcome> watcher, Entry entry, Outcome outcome) {
+  private void tell(BiConsumer<Entry, ReplayedCall> watcher, Entry entry, ReplayedCall outcome) {
     if (isCall(entry)) {
       watcher.accept(entry, outcome);
-      if (outcome.verdict() instanceof Outcome.Differs differs) {
+      if (outcome.verdict() instanceof ReplayedCall.Differs differs) {
         throw new Failure(nameOf(entry) + " " + differs.how());
       }
     }
@@ -128,7 +129,10 @@ public final class Replay {
 
   /** Replays writes that shared a save, through the one that is chosen. Returns whether one is. */
   private boolean runGroup(
-      Entry carrier, long fromIndex, Predicate<Entry> chosen, BiConsumer<Entry, Outcome> watcher) {
+      Entry carrier,
+      long fromIndex,
+      Predicate<Entry> chosen,
+      BiConsumer<Entry, ReplayedCall> watcher) {
     List<Entry> all = carrier.carried();
     List<Entry> writes = new ArrayList<>(all.stream().takeWhile(chosen.negate()).toList());
     boolean hasChosen = writes.size() < all.size();
@@ -154,13 +158,13 @@ public final class Replay {
         tell(
             watcher,
             each,
-            new Outcome(
+            new ReplayedCall(
                 logged.status(),
                 logged.result(),
                 logged.kind() == Effect.Kind.RAN ? NOT_RUN : SAME));
       } else if (logged.matches(ran)
           && !(isWhole && run.leavesAnotherStateAt(each.index(), carrier))) {
-        tell(watcher, each, new Outcome(ran.status(), ran.result(), SAME));
+        tell(watcher, each, new ReplayedCall(ran.status(), ran.result(), SAME));
       } else {
         tell(watcher, each, difference(ran, logged));
       }
@@ -176,7 +180,7 @@ public final class Replay {
   }
 
   /** A write that production dropped may never return, so it runs only if it is chosen. */
-  private Outcome replay(Entry entry, boolean comparing, boolean chosen) {
+  private ReplayedCall replay(Entry entry, boolean comparing, boolean chosen) {
     Effect logged = entry.effect();
     Write write = entry.write();
     if (logged == null || write == null) {
@@ -184,7 +188,7 @@ public final class Replay {
         // Each primary has an instance of its own.
         loop.env.execute(state::endTerm);
       }
-      return apply(entry, new Outcome.Unchecked("the first release logged no results"));
+      return apply(entry, new ReplayedCall.Unchecked("the first release logged no results"));
     } else if (logged.kind() != Effect.Kind.RAN) {
       return apply(entry, SAME);
     }
@@ -197,14 +201,14 @@ public final class Replay {
     return logged.matches(ran) ? apply(entry, SAME) : difference(ran, logged);
   }
 
-  private static Outcome difference(Effect ran, Effect logged) {
+  private static ReplayedCall difference(Effect ran, Effect logged) {
     String how =
         Dropped.is(ran.result())
             ? "crashes"
             : Arrays.equals(ran.result(), logged.result())
                 ? "changes other rows than it did in production"
                 : "gives another result than it did in production";
-    return new Outcome(ran.status(), ran.result(), new Outcome.Differs(how, logged));
+    return new ReplayedCall(ran.status(), ran.result(), new ReplayedCall.Differs(how, logged));
   }
 
   /** Gives the entries that a primary would log if those writes came at once. */
@@ -233,11 +237,11 @@ public final class Replay {
         () -> reportSlow(writes.get(0)));
   }
 
-  private Outcome apply(Entry entry, Outcome.Verdict verdict) {
+  private ReplayedCall apply(Entry entry, ReplayedCall.Verdict verdict) {
     return loop.await(
         then ->
             state.apply(
-                entry, (status, result) -> then.accept(new Outcome(status, result, verdict))),
+                entry, (status, result) -> then.accept(new ReplayedCall(status, result, verdict))),
         () -> reportSlow(entry));
   }
 
@@ -273,11 +277,11 @@ public final class Replay {
   static void beforeChosenWrite(@SuppressWarnings("unused") Entry entry) {}
 
   /** Runs a read on the state that has been reached. */
-  public Outcome read(byte[] command) {
+  public ReplayedCall read(byte[] command) {
     return loop.await(
         then ->
             state.read(
-                command, (status, result) -> then.accept(new Outcome(status, result, SAME))));
+                command, (status, result) -> then.accept(new ReplayedCall(status, result, SAME))));
   }
 
   private final class Watch implements Host.Events {

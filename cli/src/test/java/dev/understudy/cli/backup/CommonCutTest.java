@@ -85,13 +85,13 @@ class CommonCutTest {
   }
 
   private void assertCuts(Long... expected) throws IOException {
-    try (Backup backup = archive.after(List.of(START, START, START), directory)) {
-      List<Cut> cuts = new ArrayList<>();
+    try (SavedBackup backup = archive.after(List.of(START, START, START), directory)) {
+      List<ArchiveCut> cuts = new ArrayList<>();
       for (int partition = 0; partition < last.length; partition++) {
         cuts.add(backup.cut(partition, null));
       }
       CommonCut.lower(backup, cuts);
-      assertEquals(List.of(expected), cuts.stream().map(Cut::index).toList());
+      assertEquals(List.of(expected), cuts.stream().map(ArchiveCut::index).toList());
     }
   }
 }

@@ -32,7 +32,7 @@ final class HandmadeArchive {
   }
 
   /** Writes it as the sequel to partitions that were saved at those positions. */
-  Backup after(List<Position> saved, Path directory) throws IOException {
+  SavedBackup after(List<Position> saved, Path directory) throws IOException {
     BackupDirectory names = new BackupDirectory(directory);
     Manifest manifest =
         new Manifest(
@@ -46,7 +46,7 @@ final class HandmadeArchive {
     try (OutputStream end = Files.newOutputStream(names.archiveEnd(manifest))) {
       append(end, Archive.END.toBytes(new Archive.End(blocks.size(), BEGAN + 10_000)));
     }
-    return new Backup(directory);
+    return new SavedBackup(directory);
   }
 
   private static void append(OutputStream out, byte[] block) throws IOException {

@@ -24,7 +24,7 @@ public final class Interruptions {
 
   /** The time that an archive would reach if its command were killed now. */
   public static Instant reach(Path backup) throws IOException {
-    try (Backup open = new Backup(backup)) {
+    try (SavedBackup open = new SavedBackup(backup)) {
       return open.through();
     }
   }
@@ -45,9 +45,9 @@ public final class Interruptions {
   public static String restoreOvertaken(Path from, Callable<?> caller, String... clusterOptions)
       throws Exception {
     try (Partitions partitions = connect(clusterOptions);
-        Backup backup = new Backup(from)) {
+        SavedBackup backup = new SavedBackup(from)) {
       Restorer restorer = new Restorer(partitions, backup, null, 1);
-      List<Cut> cuts = restorer.check();
+      List<ArchiveCut> cuts = restorer.check();
       caller.call();
       return assertThrows(Failure.class, () -> restorer.restore(cuts)).getMessage();
     }
@@ -73,7 +73,7 @@ public final class Interruptions {
   /** Each partition has taken all steps but the last. */
   public static void loadWithoutOpening(Path from, String... clusterOptions) throws IOException {
     try (Partitions partitions = connect(clusterOptions);
-        Backup backup = new Backup(from)) {
+        SavedBackup backup = new SavedBackup(from)) {
       for (SnapshotFile file : backup.directory.files()) {
         partitions.write(file.partition(), RestoreStep.bare(backup.id(null), 0, false));
         Steps steps =

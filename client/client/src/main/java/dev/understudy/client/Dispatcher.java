@@ -45,7 +45,7 @@ final class Dispatcher implements NodeConnection.Listener {
   private final ClusterClock clock;
   private final NodeConnections links;
   private final Navigator navigator;
-  private final Sweeper sweeper;
+  private final OverdueLanes sweeper;
   private final OpenCalls calls = new OpenCalls();
   private final Int2ObjectHashMap<Lane> lanes = new Int2ObjectHashMap<>();
   private long openBytes;
@@ -68,7 +68,7 @@ final class Dispatcher implements NodeConnection.Listener {
     links = new NodeConnections(env, switchboard, routes, settings.maxConnections(), this);
     shedder = new Shedder(settings, routes, links, lanes::get, call -> drop(call, Shedder.REASON));
     navigator = new Navigator(routes, links, directory);
-    sweeper = new Sweeper(lanes, links, shedder);
+    sweeper = new OverdueLanes(lanes, links, shedder);
     survey = new TimeSurvey(env, routes, links, directory);
   }
 

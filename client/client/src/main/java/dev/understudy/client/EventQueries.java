@@ -20,14 +20,14 @@ final class EventQueries {
 
   private final Watches all;
   private final int partition;
-  private final ArrayDeque<Wait> queued = new ArrayDeque<>();
-  private final Set<Wait> known = new LinkedHashSet<>();
+  private final ArrayDeque<PageRequest> queued = new ArrayDeque<>();
+  private final Set<PageRequest> known = new LinkedHashSet<>();
 
   /** What waits for an answer from the primary, whichever node that is. */
   private List<Runnable> probes = new ArrayList<>(0);
 
   private boolean isAtWork;
-  private List<Wait> sent = List.of();
+  private List<PageRequest> sent = List.of();
   private boolean hasLeft;
 
   EventQueries(Watches all, int partition) {
@@ -39,7 +39,7 @@ final class EventQueries {
     return !isAtWork;
   }
 
-  void add(Wait wait) {
+  void add(PageRequest wait) {
     if (!wait.isQueued && wait.mayQueue()) {
       wait.isQueued = true;
       queued.add(wait);
@@ -48,7 +48,7 @@ final class EventQueries {
   }
 
   /** For one that is known to have events, which passes those that only look after a failover. */
-  void addKnown(Wait wait) {
+  void addKnown(PageRequest wait) {
     if (wait.mayQueue() && known.add(wait)) {
       wait.isQueued = true;
       sendSoon();
@@ -58,11 +58,11 @@ final class EventQueries {
   /**
    * The two kinds take turns. A wait may be among both, and is then passed over the second time.
    */
-  private @Nullable Wait next(int taken) {
+  private @Nullable PageRequest next(int taken) {
     if (known.isEmpty() || (taken % 2 == 1 && !queued.isEmpty())) {
       return queued.poll();
     }
-    Wait first = known.iterator().next();
+    PageRequest first = known.iterator().next();
     known.remove(first);
     return first;
   }
@@ -81,10 +81,10 @@ final class EventQueries {
   }
 
   private void send() {
-    List<Wait> batch = new ArrayList<>();
+    List<PageRequest> batch = new ArrayList<>();
     int keyChars = 0;
     while (batch.size() < EventQuery.MOST_PARTS && keyChars < ENOUGH_KEY_CHARS) {
-      Wait next = next(batch.size());
+      PageRequest next = next(batch.size());
       if (next == null) {
         break;
       } else if (next.isQueued && !next.isOver()) {
@@ -100,7 +100,7 @@ final class EventQueries {
       sent = batch;
       all.reads.start(
           partition,
-          new EventQuery(batch.stream().map(Wait::beginRead).toList()).encode(),
+          new EventQuery(batch.stream().map(PageRequest::beginRead).toList()).encode(),
           (outcome, body) -> {
             sent = List.of();
             if (hasLeft) {
@@ -116,7 +116,7 @@ final class EventQueries {
   }
 
   /** Those that found no room in the answer go first in the next. */
-  private void onAnswer(List<Wait> batch, List<EventPage> pages) {
+  private void onAnswer(List<PageRequest> batch, List<EventPage> pages) {
     for (int i = batch.size() - 1; i >= pages.size(); i--) {
       putBack(batch.get(i));
     }
@@ -126,24 +126,24 @@ final class EventQueries {
     all.env.atEndOfTurn(this::send);
   }
 
-  private void putBack(Wait wait) {
+  private void putBack(PageRequest wait) {
     wait.onUnread();
     wait.isQueued = true;
     queued.addFirst(wait);
   }
 
   /** Those behind the batch would have had no better luck. */
-  private void onFailure(List<Wait> batch, String reason) {
+  private void onFailure(List<PageRequest> batch, String reason) {
     batch.forEach(this::putBack);
-    List<Wait> failed = queued.stream().filter(wait -> wait.topic == null).toList();
+    List<PageRequest> failed = queued.stream().filter(wait -> wait.topic == null).toList();
     queued.removeIf(wait -> wait.topic == null || wait.isOver());
     failed.forEach(wait -> wait.fail(reason));
     all.env.schedule(PAUSE_NANOS, this::send);
   }
 
   /** Reads nothing more, and gives the waits that it has. */
-  Set<Wait> leave() {
-    Set<Wait> open = new LinkedHashSet<>(sent);
+  Set<PageRequest> leave() {
+    Set<PageRequest> open = new LinkedHashSet<>(sent);
     open.addAll(queued);
     hasLeft = true;
     queued.clear();

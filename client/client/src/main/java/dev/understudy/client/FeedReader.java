@@ -121,7 +121,7 @@ public final class FeedReader {
           }
         };
     if (waits) {
-      Wait wait = watches.awaitFeed(partition, cursors[partition], limit, reader);
+      PageRequest wait = watches.awaitFeed(partition, cursors[partition], limit, reader);
       requests[partition] = wait;
       // A cursor that is saved with "the oldest" in it would pass over what expires meanwhile.
       wait.onceLooked(() -> cursors[partition] = wait.cursor());

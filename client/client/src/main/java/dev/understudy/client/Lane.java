@@ -29,7 +29,7 @@ final class Lane {
 
   final int partition;
 
-  /** Its place in the {@link Agenda}. */
+  /** Its place in the {@link DueLanes}. */
   long agendaSlot;
 
   /** Where the calls that have been sent are waiting: at the primary, or at a relay. */
@@ -41,7 +41,7 @@ final class Lane {
   /** The routes' generation when the target was chosen. */
   int aimedAtGeneration;
 
-  Outbox.@Nullable Turn turn;
+  SendQueue.@Nullable Turn turn;
   boolean relayed;
   int relayChoice;
 
@@ -58,7 +58,7 @@ final class Lane {
   /** Why the last attempt failed, for the caller if time runs out. */
   String trouble = "no answer came";
 
-  private final Agenda agenda;
+  private final DueLanes agenda;
   private @Nullable Call oldest;
   private @Nullable Call newest;
   private @Nullable Call firstUnsent;
@@ -85,7 +85,7 @@ final class Lane {
   /** The start of the first call that has timed out since the last success or new route. */
   private long unansweredSinceNanos = NEVER;
 
-  Lane(int partition, Agenda agenda) {
+  Lane(int partition, DueLanes agenda) {
     this.partition = partition;
     this.agenda = agenda;
   }
@@ -207,7 +207,7 @@ final class Lane {
     return newest;
   }
 
-  void setTurn(Outbox.@Nullable Turn next) {
+  void setTurn(SendQueue.@Nullable Turn next) {
     agenda.wake(this);
     countAsQueued(-unsent);
     turn = next;
@@ -374,7 +374,7 @@ final class Lane {
    * Waits longer after a refusal, and shrinks the window to what the primary took. One pause covers
    * all the calls that were sent together.
    */
-  void backOff(boolean forOverload, long now, Pace pace, RandomGenerator random) {
+  void backOff(boolean forOverload, long now, RetryPace pace, RandomGenerator random) {
     overloaded = forOverload;
     if (now >= resumeNanos) {
       // With thousands of partitions leaderless, quick repeats would be most of the traffic.

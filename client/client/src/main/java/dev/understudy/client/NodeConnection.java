@@ -45,7 +45,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
   }
 
   final int node;
-  final Outbox outbox = new Outbox();
+  final SendQueue outbox = new SendQueue();
   final long madeNanos;
   int openCalls;
 

@@ -35,7 +35,7 @@ final class NodeConnections {
 
   final Environment env;
   final NodeConnection.Listener listener;
-  final Pace pace = new Pace();
+  final RetryPace pace = new RetryPace();
   final Redials redials = new Redials();
 
   /** The time of the latest call or tick, which saves reading the clock for each answer. */

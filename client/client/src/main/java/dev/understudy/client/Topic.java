@@ -16,7 +16,7 @@ final class Topic {
 
   final WatchedPartition partition;
   final long hash;
-  final List<Wait> waits = new ArrayList<>(1);
+  final List<PageRequest> waits = new ArrayList<>(1);
 
   /** Whether the primary has taken it, in the term that the client follows. */
   boolean isWatched;
@@ -39,14 +39,14 @@ final class Topic {
     this.hash = hash;
   }
 
-  void add(Wait wait) {
+  void add(PageRequest wait) {
     wait.topic = this;
     wait.place = waits.size();
     waits.add(wait);
   }
 
-  void remove(Wait wait) {
-    Wait last = waits.remove(waits.size() - 1);
+  void remove(PageRequest wait) {
+    PageRequest last = waits.remove(waits.size() - 1);
     if (last != wait) {
       last.place = wait.place;
       waits.set(last.place, last);
@@ -57,7 +57,7 @@ final class Topic {
   }
 
   /** Readers may add and remove waits meanwhile. */
-  List<Wait> currentWaits() {
+  List<PageRequest> currentWaits() {
     return List.copyOf(waits);
   }
 
@@ -92,6 +92,6 @@ final class Topic {
   void onPushesBroken() {
     isWatched = false;
     end = null;
-    waits.forEach(Wait::onPushesBroken);
+    waits.forEach(PageRequest::onPushesBroken);
   }
 }

@@ -45,7 +45,7 @@ final class WatchedPartition {
     queries = new EventQueries(all, number);
   }
 
-  void await(Wait wait) {
+  void await(PageRequest wait) {
     long hash = WatchMessage.topicOf(wait.key);
     Topic topic = topics.get(hash);
     if (topic == null) {
@@ -220,13 +220,13 @@ final class WatchedPartition {
   }
 
   /** Does nothing more, and gives the waits that are open. */
-  Set<Wait> leave() {
+  Set<PageRequest> leave() {
     leaveLink();
     unasked.clear();
-    Set<Wait> open = queries.leave();
+    Set<PageRequest> open = queries.leave();
     topics.values().forEach(topic -> open.addAll(topic.waits));
     topics.clear();
-    open.removeIf(Wait::isOver);
+    open.removeIf(PageRequest::isOver);
     return open;
   }
 

@@ -83,7 +83,7 @@ public final class Watches {
    *
    * @param after null for the key's latest event
    */
-  public Wait await(String key, @Nullable Cursor after, int limit, Reader reader) {
+  public PageRequest await(String key, @Nullable Cursor after, int limit, Reader reader) {
     return start(partitionOf(key), new EventQuery.Part(key, after, limit), true, reader);
   }
 
@@ -92,7 +92,7 @@ public final class Watches {
     return start(partition, new EventQuery.Part(null, after, limit), false, reader);
   }
 
-  Wait awaitFeed(int partition, Cursor after, int limit, Reader reader) {
+  PageRequest awaitFeed(int partition, Cursor after, int limit, Reader reader) {
     return start(partition, new EventQuery.Part(null, after, limit), true, reader);
   }
 
@@ -100,11 +100,11 @@ public final class Watches {
     return Partitioning.partitionOf(key, routes.partitions());
   }
 
-  private Wait start(int partition, EventQuery.Part part, boolean waits, Reader reader) {
-    return place(partition, new Wait(part, reader), waits);
+  private PageRequest start(int partition, EventQuery.Part part, boolean waits, Reader reader) {
+    return place(partition, new PageRequest(part, reader), waits);
   }
 
-  private Wait place(int partition, Wait wait, boolean waits) {
+  private PageRequest place(int partition, PageRequest wait, boolean waits) {
     if (closed) {
       env.atEndOfTurn(() -> wait.fail("the client is closed"));
       return wait;
@@ -163,7 +163,7 @@ public final class Watches {
   void moveTo(Switchboard newSwitchboard, Routes newRoutes) {
     boolean isDivided = newRoutes.partitions() != routes.partitions();
     feeds.forEach(FeedReader::leave);
-    Map<Integer, Set<Wait>> open = new LinkedHashMap<>();
+    Map<Integer, Set<PageRequest>> open = new LinkedHashMap<>();
     partitions.forEach((number, partition) -> open.put(number, partition.leave()));
     partitions.clear();
     idle.clear();
@@ -176,7 +176,7 @@ public final class Watches {
     feeds.forEach(FeedReader::followAll);
   }
 
-  private void placeAgain(int oldPartition, Wait wait, boolean isDivided) {
+  private void placeAgain(int oldPartition, PageRequest wait, boolean isDivided) {
     boolean waits = wait.leave();
     if (wait.key == null && isDivided) {
       env.atEndOfTurn(() -> wait.fail("the cluster has just got more partitions"));

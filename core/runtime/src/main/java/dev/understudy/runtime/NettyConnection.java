@@ -50,10 +50,10 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final boolean dialed;
 
   /** Null if it was dialed. */
-  private final @Nullable Admission admission;
+  private final @Nullable ConnectionLimits admission;
 
   private final ReadSizes sizes;
-  private final Backlog backlog;
+  private final UnsentBytes backlog;
   private final Receiver receiver;
   private @Nullable Channel channel;
   private @Nullable Timer firstFrameDue;
@@ -82,14 +82,14 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
 
   NettyConnection(
       NettyNetwork network,
-      @Nullable Admission admission,
+      @Nullable ConnectionLimits admission,
       Function<Connection, Receiver> receivers) {
     this.network = network;
     this.admission = admission;
     dialed = admission == null;
     loop = network.loop;
     sizes = new ReadSizes(network.budget, loop.ticks, this);
-    backlog = new Backlog(loop);
+    backlog = new UnsentBytes(loop);
     receiver = receivers.apply(this);
   }
 
@@ -99,7 +99,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         .config()
         .setAllocator(network.allocator)
         .setRecvByteBufAllocator(sizes)
-        .setWriteBufferWaterMark(Backlog.WATER_MARK)
+        .setWriteBufferWaterMark(UnsentBytes.WATER_MARK)
         .setAutoRead(reading)
         .setOption(ChannelOption.SO_KEEPALIVE, true);
     socket.config().setOption(LINEAR_TIMEOUTS, 1);
@@ -127,7 +127,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       return;
     }
     long waiting = backlog.bytes();
-    if (waiting > Backlog.MAX_BYTES) {
+    if (waiting > UnsentBytes.MAX_BYTES) {
       reject("it has stopped reading");
       return;
     }

@@ -41,7 +41,7 @@ final class NettyNetwork implements Network {
   final ByteBufAllocator allocator = new PooledByteBufAllocator(true, 1, 1, 8192, 7, 64, 8, false);
 
   private final RuntimeOptions options;
-  private final Names names = new Names(InetAddress::getByName, System::nanoTime);
+  private final HostNames names = new HostNames(InetAddress::getByName, System::nanoTime);
   private long quietUntilNanos;
 
   NettyNetwork(Loop loop, RuntimeOptions options) {
@@ -57,7 +57,7 @@ final class NettyNetwork implements Network {
         options
             .security()
             .bindable(Objects.requireNonNull(options.listen(), "this loop has no address"));
-    Admission admission = new Admission(options.maxConnections());
+    ConnectionLimits admission = new ConnectionLimits(options.maxConnections());
     new ServerBootstrap()
         .group(loop.netty())
         .channel(EpollServerSocketChannel.class)
@@ -79,7 +79,7 @@ final class NettyNetwork implements Network {
   }
 
   private void accept(
-      Channel channel, Admission admission, Function<Connection, Receiver> acceptor) {
+      Channel channel, ConnectionLimits admission, Function<Connection, Receiver> acceptor) {
     NettyConnection connection = new NettyConnection(this, admission, acceptor);
     connection.attach(channel, options.security().tls());
     channel.closeFuture().addListener(closed -> admission.onClosed(connection));

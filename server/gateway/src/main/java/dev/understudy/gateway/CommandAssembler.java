@@ -38,7 +38,7 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
     }
   }
 
-  private final Loop loop;
+  private final SocketGroup loop;
   private final Channel channel;
   private boolean halfSent;
   private long halfSentNanos;
@@ -53,7 +53,7 @@ final class CommandAssembler extends SimpleChannelInboundHandler<RedisMessage> {
   private int bytes;
   private boolean broken;
 
-  CommandAssembler(Loop loop, Channel channel) {
+  CommandAssembler(SocketGroup loop, Channel channel) {
     this.channel = channel;
     this.loop = loop;
   }

@@ -39,7 +39,7 @@ public final class Gateway implements AutoCloseable {
   /** Linux would grow it to megabytes, which are all decoded when a client gives up and closes. */
   private static final int RECEIVE_BUFFER_BYTES = 64 << 10;
 
-  private final List<Loop> loops = new ArrayList<>();
+  private final List<SocketGroup> loops = new ArrayList<>();
   private final Security security;
   private final Limits limits;
   private final ChannelGroup connections;
@@ -82,7 +82,7 @@ public final class Gateway implements AutoCloseable {
       RealEnvironment env = each.environment();
       Backend backend =
           env.call(() -> new Backend(env, each.client(), bytes, limits.writesWithoutId())).join();
-      loops.add(new Loop(env.eventLoop(), backend));
+      loops.add(new SocketGroup(env.eventLoop(), backend));
     }
     connections = new DefaultChannelGroup(clients.get(0).environment().eventLoop());
     ChannelFuture bound =
@@ -160,7 +160,7 @@ public final class Gateway implements AutoCloseable {
         channel.unsafe().closeForcibly();
         return;
       }
-      Loop loop = loops.get(next);
+      SocketGroup loop = loops.get(next);
       next = (next + 1) % loops.size();
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
       channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);

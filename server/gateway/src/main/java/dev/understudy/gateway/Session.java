@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Joins one socket to its {@link Pipeline}. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel.
 final class Session extends ChannelInboundHandlerAdapter
-    implements Wire, SendBudget.Client, ReadAhead.Reader {
+    implements Wire, SendBudget.Client, PipelineReader.Reader {
   /** A reset drops undelivered replies, and Node.js takes one that comes with them for an end. */
   private static final long BEFORE_RESET_NANOS = 2_000_000_000L;
 
@@ -33,18 +33,18 @@ final class Session extends ChannelInboundHandlerAdapter
   private final Environment env;
   private final SendBudget unsent;
   private final Pipeline pipeline;
-  private final ReadAhead readAhead;
+  private final PipelineReader readAhead;
   private @Nullable ByteBuf batch;
 
   /** Null while the connection takes commands. */
   private @Nullable Farewell farewell;
 
-  Session(EpollSocketChannel channel, Loop loop, Duration deafness) {
+  Session(EpollSocketChannel channel, SocketGroup loop, Duration deafness) {
     this.channel = channel;
     env = loop.backend.env;
     unsent = loop.unsent;
     pipeline = new Pipeline(loop.backend, this);
-    readAhead = new ReadAhead(env, channel, loop, deafness, this);
+    readAhead = new PipelineReader(env, channel, loop, deafness, this);
   }
 
   void stop() {

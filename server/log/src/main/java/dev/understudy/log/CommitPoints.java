@@ -15,7 +15,7 @@ final class CommitPoints {
   private final Environment env;
   private final Runnable wantBatch;
   private List<Partition> moved = List.of();
-  private final Walk walk = new Walk();
+  private final PartitionWalk walk = new PartitionWalk();
   private boolean due;
   private long stores;
 

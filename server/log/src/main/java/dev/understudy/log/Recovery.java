@@ -19,7 +19,7 @@ final class Recovery {
   private final Consumer<Outcome> then;
   private final TreeMap<String, Long> files;
   private final ArrayDeque<String> unread = new ArrayDeque<>();
-  private @Nullable Identity identity;
+  private @Nullable IdentityFile identity;
   private @Nullable IOException identityFailure;
   private byte[] buffer = new byte[0];
 
@@ -53,9 +53,9 @@ final class Recovery {
   }
 
   void start() {
-    if (files.containsKey(Identity.FILE)) {
-      DiskFile file = env.disk().open(Identity.FILE, Disk.Lane.BULK);
-      file.read(0, Identity.MAX_BYTES, this::onIdentity, this::onIdentityUnread);
+    if (files.containsKey(IdentityFile.FILE)) {
+      DiskFile file = env.disk().open(IdentityFile.FILE, Disk.Lane.BULK);
+      file.read(0, IdentityFile.MAX_BYTES, this::onIdentity, this::onIdentityUnread);
       file.close();
     } else if (files.keySet().stream().anyMatch(name -> name.matches("(raft|manager).*"))) {
       refuse("it belongs to a manager");
@@ -71,13 +71,13 @@ final class Recovery {
 
   private void onIdentity(byte[] bytes) {
     try {
-      identity = Identity.fromBytes(bytes);
-    } catch (Identity.Foreign foreign) {
+      identity = IdentityFile.fromBytes(bytes);
+    } catch (IdentityFile.Foreign foreign) {
       refuse(String.valueOf(foreign.getMessage()));
       return;
     }
     if (identity == null && unread.isEmpty()) {
-      refuse("its file '" + Identity.FILE + "' is not a node's, and it holds no log");
+      refuse("its file '" + IdentityFile.FILE + "' is not a node's, and it holds no log");
     } else if (identity == null) {
       env.reached("log: damaged identity");
       env.log(Environment.Level.WARN, "the identity file is damaged; restoring it from the log");
@@ -136,14 +136,15 @@ final class Recovery {
       refuse(
           ("its file '%s' belongs to another log than the one that is here. Delete that file, and"
                   + " it is restored from this log")
-              .formatted(Identity.FILE));
+              .formatted(IdentityFile.FILE));
       return;
     }
     int promised = identity == null ? 0 : identity.newestSegment();
     // The identity file follows the first batch, so without either nothing was ever stored.
-    boolean formatted = files.containsKey(Identity.FILE) || scan.lastSegment > 0;
+    boolean formatted = files.containsKey(IdentityFile.FILE) || scan.lastSegment > 0;
     // On a disk that has just damaged something else, a bad tail may well have been synced.
-    boolean damaged = scan.sawNewDamage() || (identity == null && files.containsKey(Identity.FILE));
+    boolean damaged =
+        scan.sawNewDamage() || (identity == null && files.containsKey(IdentityFile.FILE));
     boolean reachesSeal =
         seal.isReachedBy(manifest == null ? 0 : manifest.self().disk(), scan.position);
     boolean lostEnd = scan.lastSegment < promised || !reachesSeal || (damaged && scan.badTail);
@@ -155,7 +156,7 @@ final class Recovery {
       return;
     }
     if (identityFailure != null && (lostUnknown || scan.sawNewDamage())) {
-      halt(Identity.FILE, identityFailure);
+      halt(IdentityFile.FILE, identityFailure);
       return;
     }
     for (SegmentLoad.Unread place : scan.failedReads) {

@@ -39,7 +39,7 @@ public final class SharedLog implements NodeLog {
   final Trimmer trimmer;
   final Proofs proofs;
   final Sealer sealer;
-  final Walk walk = new Walk();
+  final PartitionWalk walk = new PartitionWalk();
   final RunTable cachedRuns = new RunTable();
   final SparePages sparePages;
   Listener listener = new Deaf();
@@ -459,7 +459,7 @@ public final class SharedLog implements NodeLog {
       savingIdentity = true;
       // A starting node has no write to hold up yet, and opens its state on the other lane.
       Disk.Lane lane = whenOpen == null ? Disk.Lane.BULK : Disk.Lane.LOG;
-      new Identity(self.node(), cluster, salt, newestSynced, epoch)
+      new IdentityFile(self.node(), cluster, salt, newestSynced, epoch)
           .save(env.disk(), lane, this::onIdentitySaved);
     }
   }

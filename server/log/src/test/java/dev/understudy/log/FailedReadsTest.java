@@ -56,7 +56,7 @@ class FailedReadsTest {
   void anIdentityThatCannotBeReadIsRestoredFromAWholeLog() {
     Member before = host.log().self();
     host.machine.kill();
-    host.drive.failSector(Identity.FILE, 0);
+    host.drive.failSector(IdentityFile.FILE, 0);
     assertEquals(null, host.tryOpening(Host.NODE));
     assertTrue(host.log().self().sameDisk(before));
     assertEquals(200, host.verify(1));
@@ -65,7 +65,7 @@ class FailedReadsTest {
   @Test
   void besideDamageItStopsTheNode() {
     host.machine.kill();
-    host.drive.failSector(Identity.FILE, 0);
+    host.drive.failSector(IdentityFile.FILE, 0);
     host.drive.flipBit(host.segments().get(0), 1000);
     assertTrue(String.valueOf(host.tryOpening(Host.NODE)).contains("cannot read 'identity'"));
   }

@@ -56,7 +56,7 @@ class NotesTest {
       host.partition(0).checkpointed(host.partition(0).lastIndex());
       host.settle();
     }
-    host.drive.flipBit(Identity.FILE, 25);
+    host.drive.flipBit(IdentityFile.FILE, 25);
     assertNoteAfterPowerLoss(NOTE);
     assertEquals(3, host.log().epoch());
   }

@@ -51,7 +51,7 @@ class OldDamageTest {
       writeThrough(host.partition(1).lastIndex() + 1);
     }
     host.drive.flipBit(oldest, 13);
-    host.drive.flipBit(Identity.FILE, 14);
+    host.drive.flipBit(IdentityFile.FILE, 14);
     restart();
     host.settle();
     spoilALastBatch();
@@ -127,7 +127,7 @@ class OldDamageTest {
     writeThrough(6);
     host.damage(1, 3);
     // The identity file learns of a new segment only later.
-    byte[] identity = host.drive.read(Identity.FILE);
+    byte[] identity = host.drive.read(IdentityFile.FILE);
     while (host.segments().size() == 1) {
       writeThrough(host.partition(1).lastIndex() + 1);
     }
@@ -138,7 +138,7 @@ class OldDamageTest {
     Arrays.fill(bytes, batches(name).get(0).end(), bytes.length, (byte) 0);
     Arrays.fill(bytes, 0, 32, (byte) 0);
     host.drive.write(name, bytes);
-    host.drive.write(Identity.FILE, identity);
+    host.drive.write(IdentityFile.FILE, identity);
     assertTrue(host.open().log().lostUnknownPartitions());
   }
 

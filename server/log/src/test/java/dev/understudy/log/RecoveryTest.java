@@ -173,7 +173,7 @@ class RecoveryTest {
   void aDamagedIdentityIsRestoredFromTheLog() {
     writeRounds(2);
     host.machine.kill();
-    host.drive.flipBit(Identity.FILE, 25);
+    host.drive.flipBit(IdentityFile.FILE, 25);
     assertRefused(8, "belongs to node:7");
     assertTrue(host.open().log().self().sameDisk(first));
     assertEquals(2, host.verify(1));
@@ -183,20 +183,21 @@ class RecoveryTest {
   void aLogIsNotGivenUpOnTheWordOfAnotherLogsIdentity() {
     writeRounds(2);
     host.machine.kill();
-    host.drive.write(Identity.FILE, new Identity(Host.NODE, 0, 1, 1, 0).toBytes(Identity.FORMAT));
+    host.drive.write(
+        IdentityFile.FILE, new IdentityFile(Host.NODE, 0, 1, 1, 0).toBytes(IdentityFile.FORMAT));
     assertRefused(Host.NODE, "belongs to another log");
-    host.drive.delete(Identity.FILE);
+    host.drive.delete(IdentityFile.FILE);
     assertTrue(host.open().log().self().sameDisk(first));
     assertEquals(2, host.verify(1));
   }
 
   /** Otherwise the next boot would count the same damage against a torn tail. */
   @Test
-  void aDamagedIdentityIsMendedBeforeTheLogOpens() throws Identity.Foreign {
+  void aDamagedIdentityIsMendedBeforeTheLogOpens() throws IdentityFile.Foreign {
     host.machine.kill();
-    host.drive.flipBit(Identity.FILE, 25);
+    host.drive.flipBit(IdentityFile.FILE, 25);
     host.open();
-    assertNotNull(Identity.fromBytes(host.drive.read(Identity.FILE)));
+    assertNotNull(IdentityFile.fromBytes(host.drive.read(IdentityFile.FILE)));
   }
 
   @Test
@@ -237,8 +238,9 @@ class RecoveryTest {
   void anotherFormatIsRefused() {
     host.machine.kill();
     host.drive.write(
-        Identity.FILE, new Identity(Host.NODE, 0, 1, 1, 0).toBytes(Identity.FORMAT + 1));
-    assertRefused(Host.NODE, "log format " + (Identity.FORMAT + 1));
+        IdentityFile.FILE,
+        new IdentityFile(Host.NODE, 0, 1, 1, 0).toBytes(IdentityFile.FORMAT + 1));
+    assertRefused(Host.NODE, "log format " + (IdentityFile.FORMAT + 1));
   }
 
   @Test
@@ -251,7 +253,7 @@ class RecoveryTest {
   @Test
   void aStrangersFileIsNotOverwritten() {
     host.machine.wipe();
-    host.drive.write(Identity.FILE, "somebody's notes".getBytes(UTF_8));
+    host.drive.write(IdentityFile.FILE, "somebody's notes".getBytes(UTF_8));
     assertRefused(Host.NODE, "is not a node's");
   }
 

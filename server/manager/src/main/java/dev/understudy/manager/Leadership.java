@@ -12,7 +12,7 @@ import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.Builds;
 import dev.understudy.manager.serve.Debts;
 import dev.understudy.manager.serve.Departures;
-import dev.understudy.manager.serve.Operations;
+import dev.understudy.manager.serve.OperatorDesk;
 import dev.understudy.manager.serve.Pusher;
 import dev.understudy.manager.serve.StatusQueue;
 import dev.understudy.manager.state.ClusterState;
@@ -49,7 +49,7 @@ final class Leadership implements NodeLinks.Listener {
   private final Pusher pusher;
   private final Planner planner;
   private final Departures departures;
-  private final Operations operations;
+  private final OperatorDesk operations;
   private final Debts debts;
   private final StatusQueue statuses;
   private final Stragglers stragglers;
@@ -83,7 +83,7 @@ final class Leadership implements NodeLinks.Listener {
     departures = new Departures(state, agenda, fleet);
     Builds builds = new Builds(state, fleet, raft, options.id(), env.buildLevel());
     builds.watch(agenda, planner.orders());
-    operations = new Operations(state, agenda, fleet, planner, pusher, raft, builds);
+    operations = new OperatorDesk(state, agenda, fleet, planner, pusher, raft, builds);
     debts = new Debts(state, fleet, operations.view());
     statuses = new StatusQueue(agenda, status);
     stragglers = new Stragglers(env, options.address(), raft, state, planner::onSeated);
@@ -152,7 +152,7 @@ final class Leadership implements NodeLinks.Listener {
     }
   }
 
-  Operations operations() {
+  OperatorDesk operations() {
     return operations;
   }
 

@@ -21,7 +21,7 @@ final class Endpoints implements WebServer.Site {
   /** The process's loops. */
   interface Roles {
     /** Runs a test on every loop, and gives whether all passed. A stuck loop never answers. */
-    CompletableFuture<Boolean> all(Predicate<Role> test);
+    CompletableFuture<Boolean> all(Predicate<ProcessRole> test);
 
     boolean isLeaving();
   }
@@ -48,7 +48,7 @@ final class Endpoints implements WebServer.Site {
     };
   }
 
-  private CompletableFuture<Response> probe(String word, Predicate<Role> test) {
+  private CompletableFuture<Response> probe(String word, Predicate<ProcessRole> test) {
     return roles
         .all(test)
         .completeOnTimeout(false, ANSWER_SECONDS, TimeUnit.SECONDS)

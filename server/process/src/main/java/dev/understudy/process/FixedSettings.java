@@ -21,7 +21,7 @@ public record FixedSettings(Map<String, Integer> inForce) {
   }
 
   /** Has a manager raise an alarm, once it knows its cluster, if it was started with others. */
-  static void watch(Environment loop, Role manager, Settings given) {
+  static void watch(Environment loop, ProcessRole manager, Settings given) {
     FixedSettings fixed = manager.fixedSettings();
     if (fixed.inForce.isEmpty()) {
       loop.schedule(CHECK_NANOS, () -> watch(loop, manager, given));

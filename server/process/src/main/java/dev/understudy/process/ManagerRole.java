@@ -9,7 +9,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Status;
 import org.jspecify.annotations.Nullable;
 
 /** A manager on its loop. */
-public final class ManagerRole implements Role, Observer {
+public final class ManagerRole implements ProcessRole, Observer {
   private final Manager manager;
   private long messages;
 

@@ -20,7 +20,7 @@ import dev.understudy.state.work.Ailment;
 import org.jspecify.annotations.Nullable;
 
 /** A node on one loop. */
-public final class NodeRole implements Role, Observer {
+public final class NodeRole implements ProcessRole, Observer {
   private final Node node;
   private final String loop;
   private final MethodMeters meters;

@@ -56,14 +56,14 @@ public final class Server implements Endpoints.Roles {
   private final @Nullable FaultFile faults;
   private @Nullable Companion companion;
   private volatile boolean leaving;
-  private BiConsumer<Environment, Role> onReady = (loop, role) -> {};
+  private BiConsumer<Environment, ProcessRole> onReady = (loop, role) -> {};
 
   /** Says what a loop is to run. It is asked on that loop. */
   public interface Starter {
     Program prepare(int loop);
   }
 
-  private record Hosted(RealEnvironment loop, Role role) {}
+  private record Hosted(RealEnvironment loop, ProcessRole role) {}
 
   /** See {@link RealEnvironment#setTurnGap} for the gap. */
   public Server(Identity identity, ServerOptions options, long turnGapNanos) throws IOException {
@@ -81,7 +81,7 @@ public final class Server implements Endpoints.Roles {
   }
 
   /** Sets what runs on each loop once all have joined the cluster. It is not recorded. */
-  Server whenReady(BiConsumer<Environment, Role> task) {
+  Server whenReady(BiConsumer<Environment, ProcessRole> task) {
     onReady = task;
     return this;
   }
@@ -137,7 +137,7 @@ public final class Server implements Endpoints.Roles {
       WebServer.start(
           options.listening(options.httpPort), security, new Endpoints(this, security.tls()));
     }
-    while (leaving || !all(Role::hasJoined).join()) {
+    while (leaving || !all(ProcessRole::hasJoined).join()) {
       Waiting.millis(20);
     }
     hosted.forEach(each -> each.loop().execute(() -> onReady.accept(each.loop(), each.role())));
@@ -180,7 +180,7 @@ public final class Server implements Endpoints.Roles {
     }
     real.holdDirectory();
     Environment env = faulty == null ? real : faulty;
-    Supplier<Role> start =
+    Supplier<ProcessRole> start =
         () -> {
           Program program = starter.prepare(loop);
           return options.record == null
@@ -192,7 +192,7 @@ public final class Server implements Endpoints.Roles {
   }
 
   @Override
-  public CompletableFuture<Boolean> all(Predicate<Role> test) {
+  public CompletableFuture<Boolean> all(Predicate<ProcessRole> test) {
     CompletableFuture<Boolean> all = CompletableFuture.completedFuture(true);
     for (Hosted each : hosted) {
       all = all.thenCombine(each.loop().call(() -> test.test(each.role())), Boolean::logicalAnd);
@@ -223,7 +223,7 @@ public final class Server implements Endpoints.Roles {
     }
   }
 
-  private static void leave(Role role, CountDownLatch left) {
+  private static void leave(ProcessRole role, CountDownLatch left) {
     role.leave(
         () -> {
           if (role.hasLeftWithLastCopy()) {

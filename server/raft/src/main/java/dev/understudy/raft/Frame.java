@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 final class Frame {
   static final int FORMAT_VERSION = 3;
 
-  /** Format 1 ends before the {@link Lineage}, and this many zeros encode an empty one. */
+  /** Format 1 ends before the {@link LogOrigin}, and this many zeros encode an empty one. */
   private static final int LINEAGE_BYTES = 3;
 
   private static final int MAGIC = 0x54465255;

@@ -26,11 +26,11 @@ final class Leader {
 
   private final Replica replica;
   private final RaftLog log;
-  private final Map<Integer, Feed> feeds = new TreeMap<>();
+  private final Map<Integer, EntryStream> feeds = new TreeMap<>();
   private final long firstIndex;
   private final long quorumTicks;
   private final boolean electedByEveryone;
-  private @Nullable Feed successor;
+  private @Nullable EntryStream successor;
   private int handoverTicks;
   private int stoppedTicks;
   private boolean successorInvited;
@@ -64,7 +64,7 @@ final class Leader {
       reincarnate(ownSeat());
     }
     for (Envelope.Sender elector : electors) {
-      Feed feed = feeds.get(elector.id());
+      EntryStream feed = feeds.get(elector.id());
       if (feed != null && elector.holds(feed.seat())) {
         feed.setElector(elector);
         nameIfDoubted(feed);
@@ -77,7 +77,7 @@ final class Leader {
     return firstIndex;
   }
 
-  Collection<Feed> feeds() {
+  Collection<EntryStream> feeds() {
     return feeds.values();
   }
 
@@ -90,18 +90,18 @@ final class Leader {
     return log.membership()
         .isMajority(
             seat -> {
-              Feed feed = feeds.get(seat.id());
+              EntryStream feed = feeds.get(seat.id());
               return feed == null || feed.wasHeardWithin(ticks);
             });
   }
 
   boolean isReachable(int id) {
-    Feed feed = feeds.get(id);
+    EntryStream feed = feeds.get(id);
     return feed == null ? id == replica.id() : feed.isResponsive();
   }
 
   boolean isWorking(Seat seat) {
-    Feed feed = feeds.get(seat.id());
+    EntryStream feed = feeds.get(seat.id());
     return feed == null ? replica.storage.isHealthy() : feed.isWorking();
   }
 
@@ -126,8 +126,8 @@ final class Leader {
   }
 
   boolean handOver(int id) {
-    Feed best = null;
-    for (Feed feed : feeds.values()) {
+    EntryStream best = null;
+    for (EntryStream feed : feeds.values()) {
       if ((id == Raft.ANY || id == feed.seat().id())
           && feed.seat().voter()
           && feed.isWorking()
@@ -145,7 +145,7 @@ final class Leader {
   }
 
   void onAppended(Envelope.Sender from, RaftMessage.Appended appended) {
-    Feed feed = feeds.get(from.id());
+    EntryStream feed = feeds.get(from.id());
     if (feed != null && feed.accepts(from)) {
       feed.onAppended(appended);
       if (!isHandingOver()) {
@@ -157,14 +157,14 @@ final class Leader {
   }
 
   void onInstalled(Envelope.Sender from, RaftMessage.Installed installed) {
-    Feed feed = feeds.get(from.id());
+    EntryStream feed = feeds.get(from.id());
     if (feed != null && feed.accepts(from)) {
       feed.onInstalled(installed);
     }
   }
 
   void tick() {
-    feeds.values().forEach(Feed::tick);
+    feeds.values().forEach(EntryStream::tick);
     Membership membership = log.membership();
     boolean replaceable = membership.isMajority(this::couldElectAnother);
     if (!membership.isMajority(seat -> isInTouch(seat, replaceable))) {
@@ -212,7 +212,7 @@ final class Leader {
       }
     }
     replica.commitThrough(best);
-    feeds.values().forEach(Feed::confirmIfDue);
+    feeds.values().forEach(EntryStream::confirmIfDue);
     if (Math.min(best, replica.storage.durableIndex()) >= firstIndex) {
       replica.trust.onConfirmed(ownSeat().incarnation());
     }
@@ -220,11 +220,11 @@ final class Leader {
 
   void close() {
     closed = true;
-    feeds.values().forEach(Feed::close);
+    feeds.values().forEach(EntryStream::close);
   }
 
   private boolean couldElectAnother(Seat seat) {
-    Feed feed = feeds.get(seat.id());
+    EntryStream feed = feeds.get(seat.id());
     return feed != null && feed.wasHeardWithin(2 * replica.noise.stretch(quorumTicks));
   }
 
@@ -232,7 +232,7 @@ final class Leader {
    * Where the others could elect nobody, stepping down for a silence only adds an election to it.
    */
   private boolean isInTouch(Seat seat, boolean replaceable) {
-    Feed feed = feeds.get(seat.id());
+    EntryStream feed = feeds.get(seat.id());
     if (feed == null) {
       return replica.counts() || electedByEveryone;
     }
@@ -242,17 +242,17 @@ final class Leader {
   }
 
   private long durableAt(Seat seat) {
-    Feed feed = feeds.get(seat.id());
+    EntryStream feed = feeds.get(seat.id());
     if (feed != null) {
       return feed.countedIndex();
     }
     return replica.counts() ? replica.storage.durableIndex() : 0;
   }
 
-  private boolean isEveryElector(Predicate<Feed> test) {
+  private boolean isEveryElector(Predicate<EntryStream> test) {
     return electedByEveryone
         && feeds.values().stream()
-            .filter(Feed::hasVoted)
+            .filter(EntryStream::hasVoted)
             .allMatch(feed -> feed.isElector() && test.test(feed));
   }
 
@@ -260,7 +260,7 @@ final class Leader {
     return Objects.requireNonNull(log.membership().seat(replica.id()));
   }
 
-  private void nameIfDoubted(Feed feed) {
+  private void nameIfDoubted(EntryStream feed) {
     if (feed.needsConfirmingEntry()) {
       reincarnate(feed.seat());
       feed.setConfirmingIndex(log.lastIndex());
@@ -295,7 +295,7 @@ final class Leader {
   private void pump() {
     pumpDue = false;
     if (!closed) {
-      feeds.values().forEach(Feed::pump);
+      feeds.values().forEach(EntryStream::pump);
     }
   }
 
@@ -304,7 +304,7 @@ final class Leader {
    * could refuse its vote to a voter that still needs it.
    */
   private void matchFeedsToSeats() {
-    for (Feed feed : List.copyOf(feeds.values())) {
+    for (EntryStream feed : List.copyOf(feeds.values())) {
       Seat seat = log.membership().seat(feed.seat().id());
       if (seat != null && seat.disk() == feed.seat().disk()) {
         feed.setSeat(seat);
@@ -315,7 +315,7 @@ final class Leader {
     }
     for (Seat seat : log.membership().seats()) {
       if (seat.id() != replica.id()) {
-        feeds.computeIfAbsent(seat.id(), id -> new Feed(replica, seat, log.lastIndex()));
+        feeds.computeIfAbsent(seat.id(), id -> new EntryStream(replica, seat, log.lastIndex()));
       }
     }
   }

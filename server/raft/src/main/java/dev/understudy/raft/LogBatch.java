@@ -20,6 +20,6 @@ record LogBatch(
     long previousTerm,
     List<LogEntry> entries,
     boolean continued,
-    Lineage lineage) {
+    LogOrigin lineage) {
   static final Codec<LogBatch> CODEC = Records.codec(LogBatch.class);
 }

@@ -31,7 +31,7 @@ final class Recovery {
    */
   record Result(
       Promises promises,
-      Lineage lineage,
+      LogOrigin lineage,
       long sequence,
       List<DiskMark> witnessed,
       Snapshot snapshot,
@@ -62,18 +62,18 @@ final class Recovery {
   }
 
   private void readLog(@Nullable IOException directoryFailure) {
-    Long length = files.get(Storage.FILE);
+    Long length = files.get(LogWriter.FILE);
     if (length == null) {
       onLog(LogFileContents.ABSENT);
     } else if (directoryFailure != null) {
       env.schedule(250_000_000, this::start);
     } else {
-      DiskFile file = env.disk().open(Storage.FILE, Disk.Lane.LOG);
+      DiskFile file = env.disk().open(LogWriter.FILE, Disk.Lane.LOG);
       file.read(
           0,
           Math.toIntExact(length),
           bytes -> onLog(LogFileContents.parse(bytes)),
-          failure -> env.halt("cannot read " + Storage.FILE + ": " + failure.getMessage()));
+          failure -> env.halt("cannot read " + LogWriter.FILE + ": " + failure.getMessage()));
       file.close();
     }
   }
@@ -120,8 +120,8 @@ final class Recovery {
     if (loaded == null) {
       setAside(Snapshots.FILE, failure -> {});
     }
-    if (files.containsKey(Storage.FILE)) {
-      setAside(Storage.FILE, failure -> finish(contents, snapshot, true));
+    if (files.containsKey(LogWriter.FILE)) {
+      setAside(LogWriter.FILE, failure -> finish(contents, snapshot, true));
     } else {
       finish(contents, snapshot, true);
     }
@@ -157,7 +157,7 @@ final class Recovery {
     then.accept(
         new Result(
             promises,
-            last == null ? Lineage.NONE : last.lineage(),
+            last == null ? LogOrigin.NONE : last.lineage(),
             last == null ? 0 : last.sequence(),
             last == null ? List.of() : last.witnessed(),
             snapshot,

@@ -21,7 +21,7 @@ final class Replica implements Links.Listener {
   final long boot;
   final RaftLog log;
   final Applier applier;
-  final Storage storage;
+  final LogWriter storage;
   final Links links;
   final Snapshots snapshots;
   final Election election;
@@ -58,7 +58,7 @@ final class Replica implements Links.Listener {
     this.notifySoon = notifySoon;
     this.boot = Recovery.newId(env);
     this.log = recovered.log();
-    this.storage = new Storage(env, recovered, boot, this::onSynced);
+    this.storage = new LogWriter(env, recovered, boot, this::onSynced);
     this.links = new Links(env, host.switchboard, options, this);
     this.snapshots = new Snapshots(this, host.state, recovered.snapshot(), applier.loadedBytes());
     this.election = new Election(this);
@@ -425,7 +425,7 @@ final class Replica implements Links.Listener {
       leader.tick();
     }
     snapshots.takeIfDue(
-        leader != null && leader.feeds().stream().anyMatch(Feed::isSendingSnapshot));
+        leader != null && leader.feeds().stream().anyMatch(EntryStream::isSendingSnapshot));
   }
 
   private void broadcast(RaftMessage message) {

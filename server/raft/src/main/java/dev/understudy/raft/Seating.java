@@ -69,7 +69,7 @@ final class Seating {
       return;
     }
     Membership membership = replica.log.membership();
-    for (Feed feed : leader.feeds()) {
+    for (EntryStream feed : leader.feeds()) {
       Seat seat = feed.seat();
       if (replica.writtenOff().contains(seat.disk())) {
         leader.changeMembership(
@@ -91,7 +91,7 @@ final class Seating {
   }
 
   /** It must hold the entry that seated it, and with it the disk id of that seat. */
-  private boolean hasCaughtUp(Feed feed) {
+  private boolean hasCaughtUp(EntryStream feed) {
     RaftLog log = replica.log;
     return feed.isWorking()
         && feed.matchIndex() >= Math.max(log.membershipIndex(), log.baseIndex())

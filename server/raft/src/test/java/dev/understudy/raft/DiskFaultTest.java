@@ -111,7 +111,7 @@ class DiskFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {Storage.FILE, Snapshots.FILE})
+  @ValueSource(strings = {LogWriter.FILE, Snapshots.FILE})
   void aFlippedBitOrAMissingFileMakesALearnerThatIsPromotedAgain(String file) {
     Group group = Group.running(1, 3, EARLY_SNAPSHOTS, 5000);
     Group.Manager victim = group.followers().get(0);
@@ -176,11 +176,11 @@ class DiskFaultTest {
     Group group = Group.running(1, 3);
     Machine machine = group.get(1).machine;
     machine.kill();
-    byte[] before = machine.drive().read(Storage.FILE);
+    byte[] before = machine.drive().read(LogWriter.FILE);
     group.get(1).start(new RaftOptions(2, machine.address(), List.of(), false));
     group.world.runFor(ofSeconds(1));
     assertTrue(machine.haltReason().contains("belongs to manager 1"), machine.haltReason());
-    assertArrayEquals(before, machine.drive().read(Storage.FILE));
+    assertArrayEquals(before, machine.drive().read(LogWriter.FILE));
 
     machine.drive().write("identity", new byte[1]);
     group.get(1).start();

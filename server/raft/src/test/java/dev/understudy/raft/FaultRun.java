@@ -211,7 +211,7 @@ final class FaultRun {
       } else if (drive.list().containsKey(Snapshots.FILE)) {
         drive.flipBit(Snapshots.FILE, random.nextLong(drive.list().get(Snapshots.FILE)));
       } else {
-        drive.flipBit(Storage.FILE, random.nextInt(30));
+        drive.flipBit(LogWriter.FILE, random.nextInt(30));
       }
     }
   }

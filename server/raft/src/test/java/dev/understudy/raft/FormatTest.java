@@ -99,7 +99,7 @@ class FormatTest {
   void everyCutLogIsAPrefixAndEveryFlipBeforeTheLastFrameIsDamage() {
     Group group = Group.running(1, 3);
     group.commitMany(5, 40);
-    byte[] whole = group.get(0).machine.drive().read(Storage.FILE);
+    byte[] whole = group.get(0).machine.drive().read(LogWriter.FILE);
     int frames = LogFileContents.parse(whole).batches().size();
     for (int at = 0; at < whole.length; at++) {
       LogFileContents cut = LogFileContents.parse(Arrays.copyOf(whole, at));

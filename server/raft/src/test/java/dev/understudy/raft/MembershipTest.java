@@ -46,7 +46,7 @@ class MembershipTest {
   void initOnUnreadableDirectoriesCreatesNoSecondCluster() {
     Group group = Group.running(1, 3);
     group.world.machines().forEach(Machine::powerLoss);
-    group.world.machines().forEach(machine -> machine.drive().flipBit(Storage.FILE, 20));
+    group.world.machines().forEach(machine -> machine.drive().flipBit(LogWriter.FILE, 20));
     for (int restart = 0; restart < 2; restart++) {
       group.managers.forEach(Group.Manager::start);
       assertFalse(group.commitsWithin(ofSeconds(10)));

@@ -26,7 +26,7 @@ final class RocksReader implements AutoCloseable {
   private final RocksDB db;
 
   /** A partition's state. */
-  record Found(int area, Keys.Label label) {}
+  record Found(int area, RocksKeys.Label label) {}
 
   private interface Visitor {
     void visit(byte[] key, byte[] value) throws IOException;
@@ -60,14 +60,14 @@ final class RocksReader implements AutoCloseable {
   TreeMap<Integer, Found> states() throws IOException {
     TreeMap<Integer, Found> states = new TreeMap<>();
     scan(
-        Keys.position(0),
-        Keys.position(Integer.MAX_VALUE),
+        RocksKeys.position(0),
+        RocksKeys.position(Integer.MAX_VALUE),
         (key, value) -> {
-          Found found = new Found(Keys.areaOf(key), Keys.decodeLabel(value));
-          Found other = states.get(Keys.partitionOf(found.area));
+          Found found = new Found(RocksKeys.areaOf(key), RocksKeys.decodeLabel(value));
+          Found other = states.get(RocksKeys.partitionOf(found.area));
           Position known = other == null ? Position.EMPTY : other.label.position();
           if (found.label.position().index() >= Math.max(1, known.index())) {
-            states.put(Keys.partitionOf(found.area), found);
+            states.put(RocksKeys.partitionOf(found.area), found);
           }
         });
     return states;
@@ -76,22 +76,22 @@ final class RocksReader implements AutoCloseable {
   void copy(Found state, StoreFiles target) throws IOException {
     byte[][] group = {{}};
     scan(
-        Keys.beforeRows(state.area),
-        Keys.beforeRows(state.area + 1),
+        RocksKeys.beforeRows(state.area),
+        RocksKeys.beforeRows(state.area + 1),
         (row, value) -> {
-          int start = Keys.groupLength(row);
+          int start = RocksKeys.groupLength(row);
           if (!Arrays.equals(row, 0, start, group[0], 0, group[0].length)) {
             group[0] = Arrays.copyOf(row, start);
-            target.group(Keys.nameOf(row));
+            target.group(RocksKeys.nameOf(row));
           }
           target.row(Arrays.copyOfRange(row, start, row.length), value);
         });
-    target.endState(Keys.partitionOf(state.area), state.label.position(), idsOf(state));
+    target.endState(RocksKeys.partitionOf(state.area), state.label.position(), idsOf(state));
   }
 
   private byte[] idsOf(Found state) {
     try {
-      byte[] ids = db.get(Keys.ids(state.area));
+      byte[] ids = db.get(RocksKeys.ids(state.area));
       if (ids == null) {
         throw damage("its request ids are missing");
       }

@@ -76,11 +76,11 @@ class MigrationTest implements Host.Events {
       for (Map.Entry<Integer, Long> area : new TreeMap<>(areas).entrySet()) {
         long index = area.getValue();
         db.put(
-            Keys.position(area.getKey()),
+            RocksKeys.position(area.getKey()),
             new Encoder(16).putVar(2).putVar(index).putLong(1).toBytes());
-        db.put(Keys.ids(area.getKey()), new byte[0]);
+        db.put(RocksKeys.ids(area.getKey()), new byte[0]);
         for (int row = 0; row < ROWS; row++) {
-          ByteBuffer key = ByteBuffer.allocate(16).put(Keys.beforeRows(area.getKey()));
+          ByteBuffer key = ByteBuffer.allocate(16).put(RocksKeys.beforeRows(area.getKey()));
           key.putChar((char) 1).put((byte) (row / 100)).putLong(row);
           db.put(key.array(), valueOf(index, row));
         }

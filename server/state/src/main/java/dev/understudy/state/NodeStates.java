@@ -115,7 +115,7 @@ public final class NodeStates implements NodeState {
     Host host = new Host(env, service, settings, observer, new EngineEvents());
     engine = store == null ? new MemoryEngine(host) : new RunEngine(host, store);
 
-    Census census = new Census(new Stroll(env), partitions, settings.ballastBytes());
+    ReplicaSizes census = new ReplicaSizes(new Stroll(env), partitions, settings.ballastBytes());
     space = new SpaceGauge(env, log, engine, () -> census.sizes(copies()));
     converter = new Converter(host, engine);
     copies =

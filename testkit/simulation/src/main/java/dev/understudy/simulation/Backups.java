@@ -17,7 +17,7 @@ import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.CopySettings;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
 import dev.understudy.workload.scenario.Fleet;
 import java.util.ArrayList;
@@ -154,7 +154,7 @@ final class Backups implements LogTail.Listener, Snapshots {
   @Override
   public Import startImport(int partition, long index, long term) {
     Position position = new Position(index, term);
-    SnapshotReader reader = new SnapshotReader(new Identity(partition, position, true));
+    SnapshotReader reader = new SnapshotReader(new SnapshotId(partition, position, true));
     ArchiveCheck.Table rows = new ArchiveCheck.Table();
     return new Import() {
       @Override

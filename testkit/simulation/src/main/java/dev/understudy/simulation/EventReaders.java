@@ -4,7 +4,7 @@ import dev.understudy.api.Cursor;
 import dev.understudy.client.Client;
 import dev.understudy.client.FeedCursor;
 import dev.understudy.client.FeedReader;
-import dev.understudy.client.Wait;
+import dev.understudy.client.PageRequest;
 import dev.understudy.client.Watches;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.SeededRandom;
@@ -173,7 +173,7 @@ final class EventReaders {
         if (random.nextInt(8) == 0) {
           watches.read(key, cursor, limit, reader(this::onPage, retrying(this::ask)));
         } else {
-          Wait wait =
+          PageRequest wait =
               watches.await(
                   key, cursor, limit, reader(this::onPage, why -> fail(place.partition, why)));
           wait.onceLooked(() -> moveTo(wait.cursor()));

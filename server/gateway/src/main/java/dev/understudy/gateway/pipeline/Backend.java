@@ -9,7 +9,7 @@ public final class Backend {
   public final Budget budget;
 
   final Client client;
-  final Catalog catalog;
+  final ServiceCommands catalog;
 
   /**
    * Starts to follow the service's schema.
@@ -24,7 +24,7 @@ public final class Backend {
     // A refusal would close its connection. The budget pushes back instead.
     client.neverShed();
     budget = new Budget(bytes);
-    catalog = new Catalog(env, client, writesWithoutId);
+    catalog = new ServiceCommands(env, client, writesWithoutId);
   }
 
   /** From any thread. The client stays open. */

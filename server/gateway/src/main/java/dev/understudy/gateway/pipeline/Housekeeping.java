@@ -20,13 +20,13 @@ final class Housekeeping {
   private static final Map<String, String> SETTINGS = Map.of("save", "", "appendonly", "yes");
 
   private final Client client;
-  private final Catalog catalog;
+  private final ServiceCommands catalog;
   private boolean resp3;
 
   /** A client sends a whole transaction before it reads that MULTI was refused. */
   private boolean inTransaction;
 
-  Housekeeping(Client client, Catalog catalog) {
+  Housekeeping(Client client, ServiceCommands catalog) {
     this.client = client;
     this.catalog = catalog;
   }

@@ -28,12 +28,12 @@ public final class Pipeline {
 
   private final Environment env;
   private final Wire wire;
-  private final Catalog catalog;
+  private final ServiceCommands catalog;
   private final Budget budget;
   private final Housekeeping housekeeping;
   private final Exchanges exchanges;
-  private final Calls calls;
-  private final StreamReader streams;
+  private final ConnectionCalls calls;
+  private final Xreads streams;
   private final long openedNanos;
 
   /** What was read beyond the limit before reading stopped. */
@@ -80,8 +80,8 @@ public final class Pipeline {
     budget = backend.budget;
     housekeeping = new Housekeeping(backend.client, catalog);
     exchanges = new Exchanges(budget);
-    calls = new Calls(backend, exchanges, this);
-    streams = new StreamReader(backend);
+    calls = new ConnectionCalls(backend, exchanges, this);
+    streams = new Xreads(backend);
     openedNanos = env.nanos();
   }
 
@@ -228,7 +228,7 @@ public final class Pipeline {
       return;
     }
     streams.onOtherCommand();
-    Catalog.Invocation call;
+    ServiceCommands.Invocation call;
     try {
       Object reply = name.equals("QUIT") ? quit() : housekeeping.answer(name, command);
       if (reply != null) {
@@ -271,7 +271,7 @@ public final class Pipeline {
     boolean mayBeNew = catalog.mayBeNew(command);
     if (mayBeNew && !newsWasAskedFor) {
       retryAfterNews(command);
-    } else if (mayBeNew && !newsCame && Catalog.mayHaveId(command)) {
+    } else if (mayBeNew && !newsCame && ServiceCommands.mayHaveId(command)) {
       wroteWithId = true;
       calls.leaveUnsettled(
           begin(command), new Reply.Failure("UNKNOWN", reason + ", and " + SchemaNews.NONE));

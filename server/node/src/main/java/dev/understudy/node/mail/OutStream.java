@@ -31,7 +31,7 @@ final class OutStream {
   /** Where the last batch went. */
   int node = NodeIds.NONE;
 
-  private final Sender sender;
+  private final MailSender sender;
   private final PostOffice office;
 
   /** The oldest parcels. While it is behind, the store has more. */
@@ -56,7 +56,7 @@ final class OutStream {
     CLOSED
   }
 
-  OutStream(Sender sender, int target, boolean isBehind) {
+  OutStream(MailSender sender, int target, boolean isBehind) {
     this.sender = sender;
     this.target = target;
     this.isBehind = isBehind;

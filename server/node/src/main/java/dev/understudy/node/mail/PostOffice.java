@@ -179,13 +179,13 @@ public final class PostOffice {
 
   /** One term of a partition that is led here. */
   private final class Desk implements SystemWork {
-    final Sender sender;
+    final MailSender sender;
     final Recipient recipient;
     private final int partition;
 
     Desk(Lead lead) {
       partition = lead.partition();
-      sender = new Sender(PostOffice.this, lead);
+      sender = new MailSender(PostOffice.this, lead);
       recipient = new Recipient(PostOffice.this, lead);
       desks.put(partition, this);
     }

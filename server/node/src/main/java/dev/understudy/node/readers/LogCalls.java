@@ -26,7 +26,7 @@ import java.util.function.Supplier;
 public final class LogCalls {
   final NodeParts parts;
   final Replicas replicas;
-  final Holds holds;
+  final ReaderHolds holds;
   final String description;
   private final NodeLog logs;
   private final byte[] ownSchema;
@@ -46,7 +46,7 @@ public final class LogCalls {
     this.replicas = replicas;
     this.description = description;
     logs = parts.log();
-    holds = new Holds(parts.env(), logs);
+    holds = new ReaderHolds(parts.env(), logs);
     ownSchema = service.schema();
   }
 
@@ -142,7 +142,7 @@ public final class LogCalls {
                       ? new LogMessage.NotNow(tag)
                       : found(ask, committed, runs));
       // A log that was reset for a copy begins after its commit point.
-      new Gathering(log, ask.after(), Math.max(after, committed), roomBytes, answer).goOn();
+      new AnswerFiller(log, ask.after(), Math.max(after, committed), roomBytes, answer).goOn();
     }
   }
 

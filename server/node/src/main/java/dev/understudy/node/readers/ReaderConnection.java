@@ -38,7 +38,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
     /** Null between an answer and the next question. */
     LogMessage.@Nullable Follow question;
 
-    Holds.@Nullable Hold hold;
+    ReaderHolds.@Nullable Hold hold;
     boolean isDue;
 
     /** A first question is always answered, since the answer has the schema. */

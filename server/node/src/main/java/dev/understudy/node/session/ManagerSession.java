@@ -33,7 +33,7 @@ public final class ManagerSession implements Managers {
   private final Environment env;
   private final NodeLog log;
   private final NodeState state;
-  private final Identity identity;
+  private final NodeProfile identity;
   private final Listener node;
   private final ManagerGroup group;
   private final Petitions petitions;
@@ -55,7 +55,7 @@ public final class ManagerSession implements Managers {
       Switchboard switchboard,
       NodeLog log,
       NodeState state,
-      Identity identity,
+      NodeProfile identity,
       List<Address> managers,
       Listener node) {
     this.env = env;
@@ -107,7 +107,7 @@ public final class ManagerSession implements Managers {
             switchboard,
             log,
             state,
-            new Identity(schema, loops, rack, self),
+            new NodeProfile(schema, loops, rack, self),
             distinct,
             listener);
     switchboard.identify(log.cluster(), log.self());

@@ -18,7 +18,7 @@ final class Recollection {
 
   private final Environment env;
   private final NodeLog log;
-  private final Identity identity;
+  private final NodeProfile identity;
   private final Managers.Listener node;
   private final ManagerGroup group;
   private final Supplier<ReportMessage.Ping> ping;
@@ -29,7 +29,7 @@ final class Recollection {
   Recollection(
       Environment env,
       NodeLog log,
-      Identity identity,
+      NodeProfile identity,
       Managers.Listener node,
       ManagerGroup group,
       Supplier<ReportMessage.Ping> ping,

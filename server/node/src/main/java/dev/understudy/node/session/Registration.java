@@ -14,7 +14,7 @@ final class Registration {
   private final Environment env;
   private final Switchboard switchboard;
   private final NodeLog log;
-  private final Identity identity;
+  private final NodeProfile identity;
   private final Managers.Listener node;
   private final ManagerGroup group;
   private final ConfigFeed feed;
@@ -25,7 +25,7 @@ final class Registration {
       Environment env,
       Switchboard switchboard,
       NodeLog log,
-      Identity identity,
+      NodeProfile identity,
       Managers.Listener node,
       ManagerGroup group,
       ConfigFeed feed,

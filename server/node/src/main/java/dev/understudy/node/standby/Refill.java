@@ -5,7 +5,7 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
 import dev.understudy.state.standby.Transcript;
 import java.util.ArrayList;
@@ -168,7 +168,7 @@ final class Refill {
   }
 
   private static SnapshotReader readerOf(int partition, Position position) {
-    return new SnapshotReader(new Identity(partition, position, true));
+    return new SnapshotReader(new SnapshotId(partition, position, true));
   }
 
   /** Makes a step of each block. */

@@ -56,11 +56,13 @@ public final class Player implements Tape, AutoCloseable {
 
   private record Strip(Decoder in, long[] last) {
     Strip(Decoder in) {
-      this(in, new long[Item.ALL.length]);
+      this(in, new long[RecordKind.ALL.length]);
     }
 
-    Item peek() {
-      return in.remaining() == 0 ? Item.EVENT : Records.choose(Item.ALL, in.array()[in.position()]);
+    RecordKind peek() {
+      return in.remaining() == 0
+          ? RecordKind.EVENT
+          : Records.choose(RecordKind.ALL, in.array()[in.position()]);
     }
   }
 
@@ -94,7 +96,7 @@ public final class Player implements Tape, AutoCloseable {
       strip = new Strip(new Decoder(block));
     }
     Decoder in = strip.in;
-    if (in.getByte() == Item.END.ordinal()) {
+    if (in.getByte() == RecordKind.END.ordinal()) {
       return new Finished(in.getString());
     }
     events++;
@@ -105,27 +107,27 @@ public final class Player implements Tape, AutoCloseable {
         throw differ("the recording has a callback that this code does not expect");
       }
       handler.accept(new Decoder(in.array(), in.skip(length), length));
-      requireNext(Item.EVENT);
+      requireNext(RecordKind.EVENT);
       return null;
     } catch (RuntimeException | Error thrown) {
-      if (difference == null && (thrown instanceof Unwinding || strip.peek() == Item.CRASH)) {
+      if (difference == null && (thrown instanceof Unwinding || strip.peek() == RecordKind.CRASH)) {
         return new Crashed(thrown);
       }
-      return new Differed(difference != null ? difference : mismatch(Item.CRASH), thrown);
+      return new Differed(difference != null ? difference : mismatch(RecordKind.CRASH), thrown);
     }
   }
 
   /** A service may have caught an earlier difference, which is why that is remembered. */
-  private void requireNext(Item item) {
-    Item next = strip.peek() == Item.END ? Item.EVENT : strip.peek();
+  private void requireNext(RecordKind item) {
+    RecordKind next = strip.peek() == RecordKind.END ? RecordKind.EVENT : strip.peek();
     if (next != item || difference != null) {
       throw differ(mismatch(item));
     }
   }
 
-  private String mismatch(Item item) {
+  private String mismatch(RecordKind item) {
     String recorded = strip.peek().action;
-    if (strip.peek() == Item.CRASH) {
+    if (strip.peek() == RecordKind.CRASH) {
       Decoder rest = strip.in.fork();
       rest.getByte();
       recorded += " with " + rest.getString();
@@ -139,17 +141,17 @@ public final class Player implements Tape, AutoCloseable {
     return new Unwinding(difference);
   }
 
-  private Decoder take(Item item) {
+  private Decoder take(RecordKind item) {
     requireNext(item);
     strip.in.getByte();
     return strip.in;
   }
 
   @Override
-  public long number(Item item, LongSupplier world) {
+  public long number(RecordKind item, LongSupplier world) {
     long value = strip.last[item.ordinal()] + take(item).getSigned();
     strip.last[item.ordinal()] = value;
-    if (item == Item.NANOS) {
+    if (item == RecordKind.NANOS) {
       firstNanos = firstNanos == 0 ? value : firstNanos;
       nanos = Math.max(nanos, value);
     }
@@ -157,12 +159,12 @@ public final class Player implements Tape, AutoCloseable {
   }
 
   @Override
-  public byte[] bytes(Item item, Supplier<byte[]> world) {
+  public byte[] bytes(RecordKind item, Supplier<byte[]> world) {
     return take(item).getBytes();
   }
 
   @Override
-  public void output(Item item, long digest) {
+  public void output(RecordKind item, long digest) {
     if (take(item).getSigned() != digest) {
       throw differ(
           "this code goes on to " + item.action + " as recorded, but not with the same contents");
@@ -203,7 +205,7 @@ public final class Player implements Tape, AutoCloseable {
           strip = new Strip(in);
           try {
             result.add(work.get());
-            requireNext(Item.EVENT);
+            requireNext(RecordKind.EVENT);
           } finally {
             strip = ofLoop;
           }

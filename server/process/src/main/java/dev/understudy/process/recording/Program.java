@@ -5,7 +5,7 @@ import dev.understudy.manager.ManagerOptions;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.process.ManagerRole;
 import dev.understudy.process.NodeRole;
-import dev.understudy.process.Role;
+import dev.understudy.process.ProcessRole;
 import dev.understudy.protocol.Observer;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
@@ -25,7 +25,7 @@ public record Program(Setup setup, @Nullable Service service) {
   }
 
   /** Without an observer, the role counts for its metrics. */
-  public Role start(Environment env, @Nullable Observer observer) {
+  public ProcessRole start(Environment env, @Nullable Observer observer) {
     NodeOptions node = setup.node();
     return node == null
         ? new ManagerRole(env, Objects.requireNonNull(setup.manager()), observer)

@@ -2,7 +2,7 @@ package dev.understudy.process.recording;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.LeftThread;
-import dev.understudy.process.Role;
+import dev.understudy.process.ProcessRole;
 import dev.understudy.process.support.Blocks;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -58,7 +58,7 @@ public final class Recorder implements Tape {
   /** A run of items. A number is written as its difference from the last of its kind. */
   private static final class Strip {
     final Encoder out = new Encoder(256);
-    final long[] last = new long[Item.ALL.length];
+    final long[] last = new long[RecordKind.ALL.length];
   }
 
   private Recorder(Environment world, Executor loop, Path file, long mostBytes) throws IOException {
@@ -70,7 +70,7 @@ public final class Recorder implements Tape {
   }
 
   /** Starts a program on its loop, with a new recording in the directory. */
-  public static Role start(
+  public static ProcessRole start(
       Program program,
       String name,
       Environment world,
@@ -97,7 +97,7 @@ public final class Recorder implements Tape {
   }
 
   @Override
-  public long number(Item item, LongSupplier source) {
+  public long number(RecordKind item, LongSupplier source) {
     long value = source.getAsLong();
     Strip strip = current.get();
     if (strip != null) {
@@ -108,7 +108,7 @@ public final class Recorder implements Tape {
   }
 
   @Override
-  public byte[] bytes(Item item, Supplier<byte[]> source) {
+  public byte[] bytes(RecordKind item, Supplier<byte[]> source) {
     byte[] value = source.get();
     Strip strip = current.get();
     if (strip != null) {
@@ -118,7 +118,7 @@ public final class Recorder implements Tape {
   }
 
   @Override
-  public void output(Item item, long digest) {
+  public void output(RecordKind item, long digest) {
     Strip strip = current.get();
     if (strip != null) {
       strip.out.putByte(item.ordinal()).putSigned(digest);
@@ -170,14 +170,14 @@ public final class Recorder implements Tape {
 
   private void runEvent(int id, Consumer<Encoder> argument, Consumer<Decoder> handler) {
     Encoder bytes = block.out;
-    int start = bytes.putByte(Item.EVENT.ordinal()).putVar(id).putInt(0).length();
+    int start = bytes.putByte(RecordKind.EVENT.ordinal()).putVar(id).putInt(0).length();
     argument.accept(bytes);
     bytes.setInt(start - Integer.BYTES, bytes.length() - start);
     current.set(block);
     try {
       handler.accept(new Decoder(bytes.array(), start, bytes.length() - start));
     } catch (RuntimeException | Error crash) {
-      bytes(Item.CRASH, () -> crash.toString().getBytes(StandardCharsets.UTF_8));
+      bytes(RecordKind.CRASH, () -> crash.toString().getBytes(StandardCharsets.UTF_8));
       write();
       throw crash;
     } finally {
@@ -215,7 +215,7 @@ public final class Recorder implements Tape {
       Strip last = new Strip();
       last.out
           .putRaw(block.out.array(), 0, eventStart)
-          .putByte(Item.END.ordinal())
+          .putByte(RecordKind.END.ordinal())
           .putString(reason);
       block = last;
       write();

@@ -15,13 +15,13 @@ import java.util.function.Supplier;
  */
 public interface Tape {
   /** An input. */
-  long number(Item item, LongSupplier world);
+  long number(RecordKind item, LongSupplier world);
 
   /** A longer one. */
-  byte[] bytes(Item item, Supplier<byte[]> world);
+  byte[] bytes(RecordKind item, Supplier<byte[]> world);
 
   /** Something that the process does, by its digest. */
-  void output(Item item, long digest);
+  void output(RecordKind item, long digest);
 
   /** Registers what the world will call. Its argument is the bytes that it is fired with. */
   Callback expect(boolean repeatedly, Consumer<Decoder> handler);

@@ -30,7 +30,7 @@ final class TapedDisk implements Disk {
 
   @Override
   public TreeMap<String, Long> filesAtStart() {
-    Decoder in = new Decoder(tape.bytes(Item.DIRECTORY, this::listFiles));
+    Decoder in = new Decoder(tape.bytes(RecordKind.DIRECTORY, this::listFiles));
     TreeMap<String, Long> files = new TreeMap<>();
     while (in.remaining() > 0) {
       files.put(in.getString(), in.getVar());
@@ -62,7 +62,7 @@ final class TapedDisk implements Disk {
   @Override
   public void rename(String from, String to, Lane lane, Completion done) {
     begin(
-        Item.DIRECTORY,
+        RecordKind.DIRECTORY,
         (from + "/" + to).hashCode(),
         done,
         taped -> world.get().rename(from, to, lane, taped));
@@ -70,19 +70,23 @@ final class TapedDisk implements Disk {
 
   @Override
   public void delete(String name, Lane lane, Completion done) {
-    begin(Item.DIRECTORY, name.hashCode(), done, taped -> world.get().delete(name, lane, taped));
+    begin(
+        RecordKind.DIRECTORY,
+        name.hashCode(),
+        done,
+        taped -> world.get().delete(name, lane, taped));
   }
 
   @Override
   public void syncDirectory(Lane lane, Completion done) {
-    begin(Item.DIRECTORY, 0, done, taped -> world.get().syncDirectory(lane, taped));
+    begin(RecordKind.DIRECTORY, 0, done, taped -> world.get().syncDirectory(lane, taped));
   }
 
   @Override
   public @Nullable Space space() {
     byte[] reading =
         tape.bytes(
-            Item.DIRECTORY,
+            RecordKind.DIRECTORY,
             () -> {
               Space space = world.get().space();
               return space == null ? new byte[0] : SPACE.toBytes(space);
@@ -90,7 +94,8 @@ final class TapedDisk implements Disk {
     return reading.length == 0 ? null : SPACE.fromBytes(reading);
   }
 
-  private void begin(Item item, long digest, Completion done, Consumer<Completion> operation) {
+  private void begin(
+      RecordKind item, long digest, Completion done, Consumer<Completion> operation) {
     tape.output(item, digest);
     Completion taped = tape.completion(done);
     tape.act(() -> operation.accept(taped));
@@ -101,8 +106,9 @@ final class TapedDisk implements Disk {
     @Override
     public int read(String name, long position, byte[] into, int offset, int length)
         throws IOException {
-      tape.output(Item.READ_STORE, name.hashCode() + 31 * position + length);
-      Decoder in = new Decoder(tape.bytes(Item.READ_STORE, () -> ask(name, position, length)));
+      tape.output(RecordKind.READ_STORE, name.hashCode() + 31 * position + length);
+      Decoder in =
+          new Decoder(tape.bytes(RecordKind.READ_STORE, () -> ask(name, position, length)));
       if (!in.getBoolean()) {
         throw new IOException(in.getString());
       }
@@ -129,21 +135,25 @@ final class TapedDisk implements Disk {
 
     OpenFile(String name, Supplier<DiskFile> opening) {
       nameDigest = name.hashCode();
-      tape.output(Item.DIRECTORY, ~nameDigest);
+      tape.output(RecordKind.DIRECTORY, ~nameDigest);
       tape.act(() -> real = opening.get());
     }
 
     @Override
     public void write(long position, byte[] bytes, int length, Completion done) {
       long digest = Tape.digest(nameDigest + position, bytes, length);
-      begin(Item.WRITE_FILE, digest, done, taped -> real().write(position, bytes, length, taped));
+      begin(
+          RecordKind.WRITE_FILE,
+          digest,
+          done,
+          taped -> real().write(position, bytes, length, taped));
     }
 
     @Override
     public void writeAndSync(long position, byte[] bytes, int length, Completion done) {
       long digest = ~Tape.digest(nameDigest + position, bytes, length);
       begin(
-          Item.WRITE_FILE,
+          RecordKind.WRITE_FILE,
           digest,
           done,
           taped -> real().writeAndSync(position, bytes, length, taped));
@@ -151,13 +161,13 @@ final class TapedDisk implements Disk {
 
     @Override
     public void sync(Completion done) {
-      begin(Item.WRITE_FILE, nameDigest, done, taped -> real().sync(taped));
+      begin(RecordKind.WRITE_FILE, nameDigest, done, taped -> real().sync(taped));
     }
 
     @Override
     public void read(
         long position, int length, Consumer<byte[]> then, Consumer<IOException> failed) {
-      tape.output(Item.READ_FILE, nameDigest + 31 * position + length);
+      tape.output(RecordKind.READ_FILE, nameDigest + 31 * position + length);
       Tape.Callback ended =
           tape.expect(
               false,

@@ -19,7 +19,7 @@ public abstract class TapedEnvironment implements Environment {
 
   protected TapedEnvironment(Tape tape) {
     this.tape = tape;
-    random = () -> tape.number(Item.RANDOM, () -> world().random().nextLong());
+    random = () -> tape.number(RecordKind.RANDOM, () -> world().random().nextLong());
     network = new TapedNetwork(tape, () -> world().network());
     disk = new TapedDisk(tape, () -> world().disk());
   }
@@ -32,12 +32,12 @@ public abstract class TapedEnvironment implements Environment {
 
   @Override
   public long nanos() {
-    return tape.number(Item.NANOS, () -> world().nanos());
+    return tape.number(RecordKind.NANOS, () -> world().nanos());
   }
 
   @Override
   public long wallMillis() {
-    return tape.number(Item.WALL_TIME, () -> world().wallMillis());
+    return tape.number(RecordKind.WALL_TIME, () -> world().wallMillis());
   }
 
   @Override
@@ -47,43 +47,44 @@ public abstract class TapedEnvironment implements Environment {
 
   @Override
   public long[] busyNanos() {
-    long[] totals = new long[(int) tape.number(Item.BUSY_NANOS, () -> world().busyNanos().length)];
-    Arrays.setAll(totals, i -> tape.number(Item.BUSY_NANOS, () -> world().busyNanos()[i]));
+    long[] totals =
+        new long[(int) tape.number(RecordKind.BUSY_NANOS, () -> world().busyNanos().length)];
+    Arrays.setAll(totals, i -> tape.number(RecordKind.BUSY_NANOS, () -> world().busyNanos()[i]));
     return totals;
   }
 
   @Override
   public long diskWaitNanos() {
-    return tape.number(Item.BUSY_NANOS, () -> world().diskWaitNanos());
+    return tape.number(RecordKind.BUSY_NANOS, () -> world().diskWaitNanos());
   }
 
   @Override
   public double heapShare() {
     return Double.longBitsToDouble(
-        tape.number(Item.HEAP_SHARE, () -> Double.doubleToLongBits(world().heapShare())));
+        tape.number(RecordKind.HEAP_SHARE, () -> Double.doubleToLongBits(world().heapShare())));
   }
 
   @Override
   public Timer schedule(long delayNanos, Runnable task) {
-    tape.output(Item.TIMER, delayNanos);
+    tape.output(RecordKind.TIMER, delayNanos);
     Tape.Callback due = tape.expect(task);
     Timer timer = tape.isReplaying() ? due::forget : world().schedule(delayNanos, due::fire);
     return () -> {
-      tape.output(Item.CANCEL, due.id());
+      tape.output(RecordKind.CANCEL, due.id());
       timer.cancel();
     };
   }
 
   @Override
   public void atEndOfTurn(Runnable task) {
-    tape.output(Item.TASK, 0);
+    tape.output(RecordKind.TASK, 0);
     Tape.Callback due = tape.expect(task);
     tape.act(() -> world().atEndOfTurn(due::fire));
   }
 
   @Override
   public <T> void offload(int worker, Supplier<T> work, Consumer<T> then) {
-    tape.output(Item.WORK, worker);
+    tape.output(RecordKind.WORK, worker);
     tape.offload(worker, work, then);
   }
 
@@ -107,12 +108,12 @@ public abstract class TapedEnvironment implements Environment {
     return new BootMemory() {
       @Override
       public byte[] atStart() {
-        return tape.bytes(Item.BOOT_MEMORY, () -> world().bootMemory().atStart());
+        return tape.bytes(RecordKind.BOOT_MEMORY, () -> world().bootMemory().atStart());
       }
 
       @Override
       public void store(byte[] bytes, int length) {
-        tape.output(Item.BOOT_MEMORY, Tape.digest(0, bytes, length));
+        tape.output(RecordKind.BOOT_MEMORY, Tape.digest(0, bytes, length));
         tape.act(() -> world().bootMemory().store(bytes, length));
       }
     };
@@ -120,7 +121,7 @@ public abstract class TapedEnvironment implements Environment {
 
   @Override
   public void halt(String reason) {
-    tape.output(Item.HALT, 0);
+    tape.output(RecordKind.HALT, 0);
     onHalt(reason);
   }
 }

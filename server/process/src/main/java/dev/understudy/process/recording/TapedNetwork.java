@@ -35,7 +35,7 @@ final class TapedNetwork implements Network {
 
   @Override
   public void listen(Function<Connection, Receiver> acceptor) {
-    tape.output(Item.LISTEN, 0);
+    tape.output(RecordKind.LISTEN, 0);
     Tape.Callback onOffered =
         tape.expect(
             true,
@@ -56,7 +56,7 @@ final class TapedNetwork implements Network {
 
   @Override
   public Connection connect(Address address, Receiver receiver) {
-    tape.output(Item.CONNECT, address.toString().hashCode());
+    tape.output(RecordKind.CONNECT, address.toString().hashCode());
     End end = new End();
     end.receiver = receiver;
     tape.act(() -> end.real = world.get().connect(address, end));
@@ -71,7 +71,7 @@ final class TapedNetwork implements Network {
   private final class TapedObituaries implements Obituaries {
     @Override
     public long seal() {
-      return tape.number(Item.ASK_CONNECTION, () -> world.get().obituaries().seal());
+      return tape.number(RecordKind.ASK_CONNECTION, () -> world.get().obituaries().seal());
     }
 
     @Override
@@ -81,7 +81,7 @@ final class TapedNetwork implements Network {
 
     @Override
     public void listen(LongConsumer onEnded) {
-      tape.output(Item.LISTEN, 1);
+      tape.output(RecordKind.LISTEN, 1);
       Tape.Callback heard = tape.expect(true, in -> onEnded.accept(in.getLong()));
       tape.act(() -> world.get().obituaries().listen(seal -> heard.fire(out -> out.putLong(seal))));
     }
@@ -125,18 +125,18 @@ final class TapedNetwork implements Network {
 
     @Override
     public void send(byte[] frame, int length) {
-      tape.output(Item.SEND, Tape.digest(frames.id(), frame, length));
+      tape.output(RecordKind.SEND, Tape.digest(frames.id(), frame, length));
       tape.act(() -> real().send(frame, length));
     }
 
     @Override
     public long backlogBytes() {
-      return tape.number(Item.ASK_CONNECTION, () -> real().backlogBytes());
+      return tape.number(RecordKind.ASK_CONNECTION, () -> real().backlogBytes());
     }
 
     @Override
     public long unacknowledgedNanos() {
-      return tape.number(Item.ASK_CONNECTION, () -> real().unacknowledgedNanos());
+      return tape.number(RecordKind.ASK_CONNECTION, () -> real().unacknowledgedNanos());
     }
 
     @Override
@@ -144,10 +144,12 @@ final class TapedNetwork implements Network {
     public Identity identity() {
       Rights rights =
           RIGHTS[
-              (int) tape.number(Item.ASK_CONNECTION, () -> real().identity().rights().ordinal())];
+              (int)
+                  tape.number(
+                      RecordKind.ASK_CONNECTION, () -> real().identity().rights().ordinal())];
       return rights.namesItsHolder()
           ? new Identity(
-              rights, (int) tape.number(Item.ASK_CONNECTION, () -> real().identity().id()))
+              rights, (int) tape.number(RecordKind.ASK_CONNECTION, () -> real().identity().id()))
           : Identity.any(rights);
     }
 
@@ -175,7 +177,7 @@ final class TapedNetwork implements Network {
     }
 
     private void set(int change, Runnable action) {
-      tape.output(Item.SET_CONNECTION, 8L * frames.id() + change);
+      tape.output(RecordKind.SET_CONNECTION, 8L * frames.id() + change);
       tape.act(action);
     }
 

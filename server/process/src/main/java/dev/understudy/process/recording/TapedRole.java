@@ -1,7 +1,7 @@
 package dev.understudy.process.recording;
 
 import dev.understudy.process.FixedSettings;
-import dev.understudy.process.Role;
+import dev.understudy.process.ProcessRole;
 import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.Observer;
 import java.util.ArrayList;
@@ -13,18 +13,18 @@ import org.jspecify.annotations.Nullable;
  * A program on a tape. Being started and being told to leave are its only inputs from outside the
  * environment. The other calls only look at it, so they stay off the record.
  */
-public final class TapedRole implements Role {
+public final class TapedRole implements ProcessRole {
   final Tape.Callback start;
   private final Tape.Callback leave;
   private final List<Runnable> leavers = new ArrayList<>();
-  private @Nullable Role role;
+  private @Nullable ProcessRole role;
 
   public TapedRole(Tape tape, TapedEnvironment env, Program program, @Nullable Observer observer) {
     start = tape.expect(() -> role = program.start(env, observer));
     leave = tape.expect(true, in -> role().leave(() -> leavers.forEach(Runnable::run)));
   }
 
-  private Role role() {
+  private ProcessRole role() {
     return Objects.requireNonNull(role);
   }
 

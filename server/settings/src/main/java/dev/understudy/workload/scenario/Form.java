@@ -104,7 +104,7 @@ record Form<T>(Function<JsonNode, T> reader, Function<T, String> writer) {
   }
 
   static <E> Form<E> choice(String what, E[] constants) {
-    return new Form<>(node -> Names.choose(what, text(node), constants), Form::quote);
+    return new Form<>(node -> Spelling.choose(what, text(node), constants), Form::quote);
   }
 
   /** A pair of sizes, the smaller first. One size stands for both. */
@@ -188,7 +188,7 @@ record Form<T>(Function<JsonNode, T> reader, Function<T, String> writer) {
 
   private static JsonNode require(JsonNode node, boolean holds, String expected) {
     if (!holds) {
-      throw new ScenarioException("expected " + expected + ", but found " + Names.quote(node));
+      throw new ScenarioException("expected " + expected + ", but found " + Spelling.quote(node));
     }
     return node;
   }

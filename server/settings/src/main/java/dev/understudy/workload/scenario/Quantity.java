@@ -65,14 +65,14 @@ public final class Quantity {
         if (unit.name.toLowerCase(Locale.ROOT).equals(parts.group(2).toLowerCase(Locale.ROOT))) {
           BigInteger value = number.multiply(BigDecimal.valueOf(unit.worth)).toBigInteger();
           if (value.bitLength() >= Long.SIZE) {
-            throw new ScenarioException(Names.quote(text) + " is too large");
+            throw new ScenarioException(Spelling.quote(text) + " is too large");
           }
           return value.longValue();
         }
       }
     }
     throw new ScenarioException(
-        "expected " + example + ", with its unit, but found " + Names.quote(text));
+        "expected " + example + ", with its unit, but found " + Spelling.quote(text));
   }
 
   /** The value in the largest unit that holds it exactly. */

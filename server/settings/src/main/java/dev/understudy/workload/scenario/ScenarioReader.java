@@ -36,7 +36,7 @@ final class ScenarioReader {
     ObjectNode root = tree(scenario.toToml());
     int dot = key.indexOf('.');
     if (dot < 0) {
-      throw new ScenarioException(Names.quote(key) + " needs its table, as in fleet.nodes");
+      throw new ScenarioException(Spelling.quote(key) + " needs its table, as in fleet.nodes");
     }
     ObjectNode table = root.withObjectProperty(key.substring(0, dot));
     String name = key.substring(dot + 1);
@@ -44,7 +44,7 @@ final class ScenarioReader {
       table.remove(name);
     } else {
       if (key.equals("workload.rate") || key.equals("workload.in_flight")) {
-        table.remove(List.of(Keys.RATE.name(), Keys.IN_FLIGHT.name()));
+        table.remove(List.of(ScenarioKeys.RATE.name(), ScenarioKeys.IN_FLIGHT.name()));
       }
       JsonNode node =
           TOML.valueToTree(
@@ -77,7 +77,7 @@ final class ScenarioReader {
             : "";
     return new ScenarioException(
         "line %s: %s is not valid TOML (%s)%s"
-            .formatted(number, Names.quote(line), bad.getOriginalMessage(), hint));
+            .formatted(number, Spelling.quote(line), bad.getOriginalMessage(), hint));
   }
 
   private static int firstBadLine(List<String> lines, int noticedAt) {
@@ -101,66 +101,69 @@ final class ScenarioReader {
   private static Scenario read(Table root, Collection<String> operations) {
     root.allowNames(
         "table", List.of("fleet", "workload", "settings", "burst", "fault", "expect", "origin"));
-    Fleet fleet = fleet(root.table("fleet").allow(Keys.FLEET));
-    Traffic traffic = traffic(root.table("workload").allow(Keys.WORKLOAD));
+    Fleet fleet = fleet(root.table("fleet").allow(ScenarioKeys.FLEET));
+    Traffic traffic = traffic(root.table("workload").allow(ScenarioKeys.WORKLOAD));
     if (!operations.isEmpty()) {
-      root.table("workload").table(Keys.MIX.name()).allowNames("operation", operations);
+      root.table("workload").table(ScenarioKeys.MIX.name()).allowNames("operation", operations);
     }
-    Table settings = root.table("settings").allowNames("setting", Keys.SETTINGS.keySet());
+    Table settings = root.table("settings").allowNames("setting", ScenarioKeys.SETTINGS.keySet());
     Map<String, Object> values = new TreeMap<>();
     settings
         .names()
         .forEach(
             name ->
                 values.put(
-                    name, settings.get(name, Objects.requireNonNull(Keys.SETTINGS.get(name)))));
+                    name,
+                    settings.get(name, Objects.requireNonNull(ScenarioKeys.SETTINGS.get(name)))));
     Table expect = root.table("expect").allowNames("report number", ReportNumbers.NUMBERS);
     Map<String, Double> limits = new LinkedHashMap<>();
     expect.names().forEach(name -> limits.put(name, expect.get(name, Form.real(0, 1e18))));
-    Table origin = root.table("origin").allow(Keys.ORIGIN);
+    Table origin = root.table("origin").allow(ScenarioKeys.ORIGIN);
     return new Scenario(
         fleet,
         traffic,
         new Settings(Collections.unmodifiableMap(values)),
         root.tables("burst", MAX_BURSTS).stream()
-            .map(table -> burst(table.allow(Keys.BURST), traffic))
+            .map(table -> burst(table.allow(ScenarioKeys.BURST), traffic))
             .toList(),
         root.tables("fault", MAX_FAULTS).stream()
-            .map(table -> fault(table.allow(Keys.FAULT), fleet, traffic))
+            .map(table -> fault(table.allow(ScenarioKeys.FAULT), fleet, traffic))
             .toList(),
         Collections.unmodifiableMap(limits),
         new Origin(
-            origin.get(Keys.SERVICE), origin.get(Keys.SERVICE_SETTINGS), origin.get(Keys.CALLS)));
+            origin.get(ScenarioKeys.SERVICE),
+            origin.get(ScenarioKeys.SERVICE_SETTINGS),
+            origin.get(ScenarioKeys.CALLS)));
   }
 
   private static Fleet fleet(Table table) {
-    int nodes = table.count(Keys.NODES);
-    int zones = fewerThanNodes(table, Keys.ZONES, nodes);
-    int racks = fewerThanNodes(table, Keys.RACKS, nodes);
+    int nodes = table.count(ScenarioKeys.NODES);
+    int zones = fewerThanNodes(table, ScenarioKeys.ZONES, nodes);
+    int racks = fewerThanNodes(table, ScenarioKeys.RACKS, nodes);
     table.require(
-        Keys.ZONES.name(),
-        zones <= racks || !table.has(Keys.RACKS),
+        ScenarioKeys.ZONES.name(),
+        zones <= racks || !table.has(ScenarioKeys.RACKS),
         zones + " is more than the " + racks + " racks");
     return new Fleet(
         nodes,
         Math.max(racks, zones),
         zones,
-        table.count(Keys.MANAGERS),
-        table.count(Keys.PARTITIONS),
-        fewerThanNodes(table, Keys.REPLICAS, nodes),
-        table.count(Keys.LOOPS),
-        table.get(Keys.NETWORK),
-        table.get(Keys.UPLINK),
-        table.get(Keys.LATENCY),
-        table.get(Keys.ZONE_LATENCY),
-        table.get(Keys.DISK_SYNC),
-        table.get(Keys.DISK_RATE),
-        table.get(Keys.BALLAST),
-        table.get(Keys.DISK_SIZE));
+        table.count(ScenarioKeys.MANAGERS),
+        table.count(ScenarioKeys.PARTITIONS),
+        fewerThanNodes(table, ScenarioKeys.REPLICAS, nodes),
+        table.count(ScenarioKeys.LOOPS),
+        table.get(ScenarioKeys.NETWORK),
+        table.get(ScenarioKeys.UPLINK),
+        table.get(ScenarioKeys.LATENCY),
+        table.get(ScenarioKeys.ZONE_LATENCY),
+        table.get(ScenarioKeys.DISK_SYNC),
+        table.get(ScenarioKeys.DISK_RATE),
+        table.get(ScenarioKeys.BALLAST),
+        table.get(ScenarioKeys.DISK_SIZE));
   }
 
   /** A default gives way to a small fleet, but a value that was written down must fit. */
-  private static int fewerThanNodes(Table table, Key<Long> key, int nodes) {
+  private static int fewerThanNodes(Table table, ScenarioKey<Long> key, int nodes) {
     int value = table.count(key);
     table.require(
         key.name(),
@@ -170,44 +173,44 @@ final class ScenarioReader {
   }
 
   private static Traffic traffic(Table table) {
-    boolean closed = table.has(Keys.IN_FLIGHT);
+    boolean closed = table.has(ScenarioKeys.IN_FLIGHT);
     table.require(
-        Keys.IN_FLIGHT.name(),
-        !closed || !table.has(Keys.RATE),
+        ScenarioKeys.IN_FLIGHT.name(),
+        !closed || !table.has(ScenarioKeys.RATE),
         "give either rate, for an open loop, or in_flight, but not both");
-    List<Long> body = table.get(Keys.BODY_BYTES);
+    List<Long> body = table.get(ScenarioKeys.BODY_BYTES);
     return new Traffic(
-        table.count(Keys.USERS),
-        table.get(Keys.ZIPF),
-        table.count(Keys.CLIENTS),
-        closed ? 0 : table.get(Keys.RATE),
-        table.count(Keys.IN_FLIGHT),
-        table.get(Keys.TIMEOUT),
-        table.get(Keys.WARMUP),
-        table.get(Keys.DURATION),
+        table.count(ScenarioKeys.USERS),
+        table.get(ScenarioKeys.ZIPF),
+        table.count(ScenarioKeys.CLIENTS),
+        closed ? 0 : table.get(ScenarioKeys.RATE),
+        table.count(ScenarioKeys.IN_FLIGHT),
+        table.get(ScenarioKeys.TIMEOUT),
+        table.get(ScenarioKeys.WARMUP),
+        table.get(ScenarioKeys.DURATION),
         body.get(0).intValue(),
         body.get(1).intValue(),
-        table.get(Keys.MIX),
-        table.count(Keys.KEEP),
-        table.count(Keys.PRELOAD));
+        table.get(ScenarioKeys.MIX),
+        table.count(ScenarioKeys.KEEP),
+        table.count(ScenarioKeys.PRELOAD));
   }
 
   private static Burst burst(Table table, Traffic traffic) {
-    int users = table.count(Keys.BURST_USERS);
+    int users = table.count(ScenarioKeys.BURST_USERS);
     table.require(
         "users",
-        users <= traffic.users() || !table.has(Keys.BURST_USERS),
+        users <= traffic.users() || !table.has(ScenarioKeys.BURST_USERS),
         users + " is more than the workload's " + traffic.users());
     return new Burst(
-        table.get(Keys.AT),
-        table.get(Keys.BURST_FOR),
-        table.get(Keys.RATE),
+        table.get(ScenarioKeys.AT),
+        table.get(ScenarioKeys.BURST_FOR),
+        table.get(ScenarioKeys.RATE),
         Math.min(users, traffic.users()));
   }
 
   private static Fault fault(Table table, Fleet fleet, Traffic traffic) {
-    Fault.Kind kind = table.get(Keys.DO);
-    List<String> usable = Keys.of(kind).stream().map(Key::name).toList();
+    Fault.Kind kind = table.get(ScenarioKeys.DO);
+    List<String> usable = ScenarioKeys.of(kind).stream().map(ScenarioKey::name).toList();
     table
         .names()
         .forEach(
@@ -218,30 +221,35 @@ final class ScenarioReader {
                     kind + " takes only " + String.join(", ", usable)));
     Fault fault =
         Fault.of(
-            table.get(Keys.AT),
+            table.get(ScenarioKeys.AT),
             kind,
-            targets(table, Keys.TARGET, fleet, traffic),
-            table.get(Keys.FOR));
+            targets(table, ScenarioKeys.TARGET, fleet, traffic),
+            table.get(ScenarioKeys.FOR));
     table.require(
         "to",
-        table.get(Keys.TO) <= fault.atNanos(),
+        table.get(ScenarioKeys.TO) <= fault.atNanos(),
         "a disk can go back only to a time before the fault's 'at'");
     return switch (kind) {
-      case CUT -> fault.withCut(targets(table, Keys.FROM, fleet, traffic), table.get(Keys.ONE_WAY));
-      case RESTART -> fault.withReboot(table.get(Keys.RESTART_REBOOTS));
+      case CUT ->
+          fault.withCut(
+              targets(table, ScenarioKeys.FROM, fleet, traffic), table.get(ScenarioKeys.ONE_WAY));
+      case RESTART -> fault.withReboot(table.get(ScenarioKeys.RESTART_REBOOTS));
       case ROLLBACK ->
-          fault.withRollback(table.get(Keys.TO)).withReboot(table.get(Keys.ROLLBACK_REBOOTS));
-      case BAD_NETWORK -> fault.withNetwork(table.get(Keys.LOSS), table.get(Keys.DELAY));
-      case SLOW_DISK -> fault.withSync(table.get(Keys.SYNC));
-      case SLOW_STORE -> fault.withDelay(table.get(Keys.EACH));
-      case CLOCK_DRIFT -> fault.withDrift(table.get(Keys.PPM));
-      case CLOCK_JUMP -> fault.withJump(table.get(Keys.BY));
+          fault
+              .withRollback(table.get(ScenarioKeys.TO))
+              .withReboot(table.get(ScenarioKeys.ROLLBACK_REBOOTS));
+      case BAD_NETWORK ->
+          fault.withNetwork(table.get(ScenarioKeys.LOSS), table.get(ScenarioKeys.DELAY));
+      case SLOW_DISK -> fault.withSync(table.get(ScenarioKeys.SYNC));
+      case SLOW_STORE -> fault.withDelay(table.get(ScenarioKeys.EACH));
+      case CLOCK_DRIFT -> fault.withDrift(table.get(ScenarioKeys.PPM));
+      case CLOCK_JUMP -> fault.withJump(table.get(ScenarioKeys.BY));
       default -> fault;
     };
   }
 
   private static List<Target> targets(
-      Table table, Key<List<Target>> key, Fleet fleet, Traffic traffic) {
+      Table table, ScenarioKey<List<Target>> key, Fleet fleet, Traffic traffic) {
     List<Target> targets = table.get(key);
     for (Target target : targets) {
       int highest =

@@ -16,7 +16,7 @@ final class ScenarioWriter {
     ScenarioWriter writer = new ScenarioWriter();
     writer.fleet(scenario.fleet());
     writer.traffic(scenario.workload());
-    writer.named("[settings]", scenario.settings().values(), Keys.SETTINGS::get);
+    writer.named("[settings]", scenario.settings().values(), ScenarioKeys.SETTINGS::get);
     scenario.bursts().forEach(writer::burst);
     scenario.faults().forEach(writer::fault);
     writer.named("[expect]", scenario.expect(), name -> Form.real(0, Double.MAX_VALUE));
@@ -26,83 +26,85 @@ final class ScenarioWriter {
 
   private void fleet(Fleet fleet) {
     header("[fleet]");
-    always(Keys.NODES, (long) fleet.nodes());
-    always(Keys.RACKS, (long) fleet.racks());
-    put(Keys.ZONES, (long) fleet.zones());
-    always(Keys.MANAGERS, (long) fleet.managers());
-    always(Keys.PARTITIONS, (long) fleet.partitions());
-    put(Keys.REPLICAS, (long) fleet.replicas());
-    put(Keys.LOOPS, (long) fleet.loops());
-    put(Keys.NETWORK, fleet.networkMbit());
-    put(Keys.UPLINK, fleet.rackUplinkMbit());
-    put(Keys.LATENCY, fleet.latencyNanos());
-    put(Keys.ZONE_LATENCY, fleet.zoneLatencyNanos());
-    put(Keys.DISK_SYNC, fleet.diskSyncNanos());
-    put(Keys.DISK_RATE, fleet.diskMbPerSecond());
-    put(Keys.BALLAST, fleet.ballastBytes());
-    put(Keys.DISK_SIZE, fleet.diskSizes());
+    always(ScenarioKeys.NODES, (long) fleet.nodes());
+    always(ScenarioKeys.RACKS, (long) fleet.racks());
+    put(ScenarioKeys.ZONES, (long) fleet.zones());
+    always(ScenarioKeys.MANAGERS, (long) fleet.managers());
+    always(ScenarioKeys.PARTITIONS, (long) fleet.partitions());
+    put(ScenarioKeys.REPLICAS, (long) fleet.replicas());
+    put(ScenarioKeys.LOOPS, (long) fleet.loops());
+    put(ScenarioKeys.NETWORK, fleet.networkMbit());
+    put(ScenarioKeys.UPLINK, fleet.rackUplinkMbit());
+    put(ScenarioKeys.LATENCY, fleet.latencyNanos());
+    put(ScenarioKeys.ZONE_LATENCY, fleet.zoneLatencyNanos());
+    put(ScenarioKeys.DISK_SYNC, fleet.diskSyncNanos());
+    put(ScenarioKeys.DISK_RATE, fleet.diskMbPerSecond());
+    put(ScenarioKeys.BALLAST, fleet.ballastBytes());
+    put(ScenarioKeys.DISK_SIZE, fleet.diskSizes());
   }
 
   private void traffic(Traffic traffic) {
     header("[workload]");
-    always(Keys.USERS, (long) traffic.users());
-    put(Keys.ZIPF, traffic.zipf());
-    always(Keys.CLIENTS, (long) traffic.clients());
+    always(ScenarioKeys.USERS, (long) traffic.users());
+    put(ScenarioKeys.ZIPF, traffic.zipf());
+    always(ScenarioKeys.CLIENTS, (long) traffic.clients());
     if (traffic.inFlight() > 0) {
-      always(Keys.IN_FLIGHT, (long) traffic.inFlight());
+      always(ScenarioKeys.IN_FLIGHT, (long) traffic.inFlight());
     } else {
-      always(Keys.RATE, traffic.rate());
+      always(ScenarioKeys.RATE, traffic.rate());
     }
-    put(Keys.TIMEOUT, traffic.timeoutNanos());
-    always(Keys.WARMUP, traffic.warmupNanos());
-    always(Keys.DURATION, traffic.durationNanos());
-    put(Keys.BODY_BYTES, List.of((long) traffic.minBodyBytes(), (long) traffic.maxBodyBytes()));
-    put(Keys.MIX, traffic.mix());
-    put(Keys.KEEP, (long) traffic.keep());
-    put(Keys.PRELOAD, (long) traffic.preload());
+    put(ScenarioKeys.TIMEOUT, traffic.timeoutNanos());
+    always(ScenarioKeys.WARMUP, traffic.warmupNanos());
+    always(ScenarioKeys.DURATION, traffic.durationNanos());
+    put(
+        ScenarioKeys.BODY_BYTES,
+        List.of((long) traffic.minBodyBytes(), (long) traffic.maxBodyBytes()));
+    put(ScenarioKeys.MIX, traffic.mix());
+    put(ScenarioKeys.KEEP, (long) traffic.keep());
+    put(ScenarioKeys.PRELOAD, (long) traffic.preload());
   }
 
   private void origin(Origin origin) {
     if (!origin.equals(Origin.NONE)) {
       header("[origin]");
-      put(Keys.SERVICE, origin.service());
-      put(Keys.SERVICE_SETTINGS, origin.settings());
-      put(Keys.CALLS, origin.calls());
+      put(ScenarioKeys.SERVICE, origin.service());
+      put(ScenarioKeys.SERVICE_SETTINGS, origin.settings());
+      put(ScenarioKeys.CALLS, origin.calls());
     }
   }
 
   private void burst(Burst burst) {
     header("[[burst]]");
-    always(Keys.AT, burst.atNanos());
-    always(Keys.BURST_FOR, burst.forNanos());
-    always(Keys.RATE, burst.rate());
-    always(Keys.BURST_USERS, (long) burst.users());
+    always(ScenarioKeys.AT, burst.atNanos());
+    always(ScenarioKeys.BURST_FOR, burst.forNanos());
+    always(ScenarioKeys.RATE, burst.rate());
+    always(ScenarioKeys.BURST_USERS, (long) burst.users());
   }
 
   private void fault(Fault fault) {
     header("[[fault]]");
-    always(Keys.AT, fault.atNanos());
-    always(Keys.DO, fault.kind());
-    always(Keys.TARGET, fault.target());
-    put(Keys.FOR, fault.forNanos());
+    always(ScenarioKeys.AT, fault.atNanos());
+    always(ScenarioKeys.DO, fault.kind());
+    always(ScenarioKeys.TARGET, fault.target());
+    put(ScenarioKeys.FOR, fault.forNanos());
     switch (fault.kind()) {
       case CUT -> {
-        always(Keys.FROM, fault.from());
-        put(Keys.ONE_WAY, fault.oneWay());
+        always(ScenarioKeys.FROM, fault.from());
+        put(ScenarioKeys.ONE_WAY, fault.oneWay());
       }
-      case RESTART -> put(Keys.RESTART_REBOOTS, fault.reboot());
+      case RESTART -> put(ScenarioKeys.RESTART_REBOOTS, fault.reboot());
       case ROLLBACK -> {
-        always(Keys.TO, fault.toNanos());
-        put(Keys.ROLLBACK_REBOOTS, fault.reboot());
+        always(ScenarioKeys.TO, fault.toNanos());
+        put(ScenarioKeys.ROLLBACK_REBOOTS, fault.reboot());
       }
       case BAD_NETWORK -> {
-        put(Keys.LOSS, fault.loss());
-        put(Keys.DELAY, fault.delayNanos());
+        put(ScenarioKeys.LOSS, fault.loss());
+        put(ScenarioKeys.DELAY, fault.delayNanos());
       }
-      case SLOW_DISK -> always(Keys.SYNC, fault.syncNanos());
-      case SLOW_STORE -> always(Keys.EACH, fault.delayNanos());
-      case CLOCK_DRIFT -> always(Keys.PPM, fault.ppm());
-      case CLOCK_JUMP -> always(Keys.BY, fault.byNanos());
+      case SLOW_DISK -> always(ScenarioKeys.SYNC, fault.syncNanos());
+      case SLOW_STORE -> always(ScenarioKeys.EACH, fault.delayNanos());
+      case CLOCK_DRIFT -> always(ScenarioKeys.PPM, fault.ppm());
+      case CLOCK_JUMP -> always(ScenarioKeys.BY, fault.byNanos());
       default -> {}
     }
   }
@@ -116,7 +118,8 @@ final class ScenarioWriter {
     values.forEach(
         (name, value) ->
             always(
-                new Key<>(name, (Form<Object>) Objects.requireNonNull(forms.apply(name)), value),
+                new ScenarioKey<>(
+                    name, (Form<Object>) Objects.requireNonNull(forms.apply(name)), value),
                 value));
   }
 
@@ -124,13 +127,13 @@ final class ScenarioWriter {
     out.append('\n').append(text).append('\n');
   }
 
-  private <T> void put(Key<T> key, T value) {
+  private <T> void put(ScenarioKey<T> key, T value) {
     if (!value.equals(key.otherwise())) {
       always(key, value);
     }
   }
 
-  private <T> void always(Key<T> key, T value) {
+  private <T> void always(ScenarioKey<T> key, T value) {
     out.append(key.name()).append(" = ").append(key.form().writer().apply(value)).append('\n');
   }
 }

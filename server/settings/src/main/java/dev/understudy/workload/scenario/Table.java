@@ -46,30 +46,30 @@ final class Table {
     return node.propertyStream().map(Map.Entry::getKey).toList();
   }
 
-  Table allow(List<Key<?>> keys) {
-    return allowNames("key", keys.stream().map(Key::name).toList());
+  Table allow(List<ScenarioKey<?>> keys) {
+    return allowNames("key", keys.stream().map(ScenarioKey::name).toList());
   }
 
   Table allowNames(String what, Collection<String> valid) {
     for (String name : names()) {
       if (!valid.contains(name)) {
-        String home = Keys.tableOf(name);
+        String home = ScenarioKeys.tableOf(name);
         require(
             name,
             home == null || path.contains(home.replaceAll("\\W", "")),
             "this key belongs under " + home);
         throw new ScenarioException(
-            place.apply(path + name) + Names.unknown(what, name, valid).getMessage());
+            place.apply(path + name) + Spelling.unknown(what, name, valid).getMessage());
       }
     }
     return this;
   }
 
-  boolean has(Key<?> key) {
+  boolean has(ScenarioKey<?> key) {
     return node.has(key.name());
   }
 
-  <T> T get(Key<T> key) {
+  <T> T get(ScenarioKey<T> key) {
     return has(key) ? get(key.name(), key.form()) : key.otherwise();
   }
 
@@ -81,7 +81,7 @@ final class Table {
     }
   }
 
-  int count(Key<Long> key) {
+  int count(ScenarioKey<Long> key) {
     return Math.toIntExact(get(key));
   }
 

@@ -36,7 +36,7 @@ public record Target(Kind kind, String argument) {
   public static Target parse(String text) {
     int colon = text.indexOf(':');
     Kind kind =
-        Names.choose(
+        Spelling.choose(
             "target", (colon < 0 ? text : text.substring(0, colon)).strip(), Kind.values());
     String argument = colon < 0 ? "" : text.substring(colon + 1).strip();
     boolean number = argument.matches("[0-9]{1,9}");
@@ -49,7 +49,7 @@ public record Target(Kind kind, String argument) {
         };
     if (expected != null) {
       throw new ScenarioException(
-          "expected a target like " + expected + ", but found " + Names.quote(text));
+          "expected a target like " + expected + ", but found " + Spelling.quote(text));
     }
     return new Target(kind, argument);
   }

@@ -30,7 +30,7 @@ abstract class RowCall extends Invocation {
   final Instance instance;
   long changedBytes;
   private final @Nullable Changes changes;
-  private final @Nullable Growth growth;
+  private final @Nullable AddedBytes growth;
   private long shortRangeBytes;
   private @Nullable Object thread;
   private volatile boolean returned;
@@ -42,7 +42,7 @@ abstract class RowCall extends Invocation {
 
   /** The changes are null for a read. */
   RowCall(Runner runner, Instance instance, @Nullable Changes changes, boolean mayGrow) {
-    growth = mayGrow ? null : new Growth();
+    growth = mayGrow ? null : new AddedBytes();
     this.runner = runner;
     this.instance = instance;
     this.changes = changes;

@@ -197,7 +197,7 @@ final class Runner {
     return request.handler() != null
             && (failure instanceof VersionGap
                 || failure instanceof UnreadableState
-                || failure instanceof Growth.Refused)
+                || failure instanceof AddedBytes.Refused)
         ? BLAMELESS
         : dropped(request, Invocation.causeOf(failure));
   }

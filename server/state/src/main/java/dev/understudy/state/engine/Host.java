@@ -10,7 +10,7 @@ import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Groups;
-import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotId;
 import java.util.function.Supplier;
 
 /** What an engine works with, and whom it tells. */
@@ -77,8 +77,8 @@ public record Host(
         : enabled;
   }
 
-  public Identity identity(int partition, Position position) {
-    return new Identity(partition, position, true);
+  public SnapshotId identity(int partition, Position position) {
+    return new SnapshotId(partition, position, true);
   }
 
   public PartitionMachine machine(

@@ -4,8 +4,8 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.MalformedException;
-import dev.understudy.state.engine.Attempt;
 import dev.understudy.state.engine.Host;
+import dev.understudy.state.engine.WorkResult;
 import dev.understudy.state.snapshot.Frames;
 import dev.understudy.state.snapshot.HeapImage;
 import java.io.IOException;
@@ -88,12 +88,12 @@ final class CheckpointLoad {
   private void onRead(byte[] bytes, int asked) {
     failedReads = 0;
     boolean atEnd = bytes.length < asked;
-    Attempt.offload(
+    WorkResult.offload(
         env,
         () -> decode(bytes, atEnd),
         nextLength -> {
           if (atEnd) {
-            Attempt.offload(env, builder::build, this::onBuilt, this::onRefused);
+            WorkResult.offload(env, builder::build, this::onBuilt, this::onRefused);
           } else {
             read(nextLength);
           }

@@ -2,8 +2,8 @@ package dev.understudy.state.memory;
 
 import dev.understudy.env.Completion;
 import dev.understudy.state.copy.Snapshots;
-import dev.understudy.state.engine.Attempt;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.engine.WorkResult;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -75,7 +75,7 @@ final class MemoryImport implements Snapshots.Import {
   }
 
   private <T> void onWorker(Supplier<T> work, Consumer<T> then, Completion done) {
-    Attempt.offload(
+    WorkResult.offload(
         engine.host.env(),
         work,
         result -> {

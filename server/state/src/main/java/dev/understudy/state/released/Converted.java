@@ -2,7 +2,7 @@ package dev.understudy.state.released;
 
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.RowSource;
-import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotWriter;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A snapshot whose position is not known yet, since it is that of the entry that ends it. */
 final class Converted {
-  private static final Identity UNKNOWN = new Identity(0, Position.EMPTY, true);
+  private static final SnapshotId UNKNOWN = new SnapshotId(0, Position.EMPTY, true);
 
   private final List<byte[]> blocks = new ArrayList<>();
 
@@ -26,7 +26,7 @@ final class Converted {
     return blocks.size();
   }
 
-  List<byte[]> blocksOf(Identity identity) {
+  List<byte[]> blocksOf(SnapshotId identity) {
     blocks.set(0, Objects.requireNonNull(new SnapshotWriter(identity, new byte[0], null).next()));
     return blocks;
   }

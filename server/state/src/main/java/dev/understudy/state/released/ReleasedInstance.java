@@ -67,7 +67,7 @@ final class ReleasedInstance implements StateMachine {
       replaceBy(rescuer, saved.state());
     }
     if (!isRescued
-        && !Layout.restore(
+        && !CollectionOrder.restore(
             saved.layout(), machine().asReleased().instance(), saved.state().length)) {
       replaceBy(first, saved.state());
     }
@@ -210,7 +210,7 @@ final class ReleasedInstance implements StateMachine {
     boolean keepsOrders;
     try {
       keepsOrders =
-          Layout.keepsOrders(
+          CollectionOrder.keepsOrders(
               machine().asReleased().instance(), next.asReleased().instance(), savedBytes);
     } catch (RuntimeException | LinkageError | StackOverflowError unseen) {
       // Then only what is saved can tell.

@@ -11,7 +11,7 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -118,7 +118,7 @@ public final class Unconverted implements LiveState {
     install(position, new Converted(ids.encode(), null).blocksOf(identityAt(position)));
   }
 
-  Identity identityAt(Position position) {
+  SnapshotId identityAt(Position position) {
     return converter.host.identity(partition, position);
   }
 

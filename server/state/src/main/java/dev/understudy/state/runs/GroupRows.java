@@ -173,7 +173,7 @@ final class GroupRows implements Rows {
       long bytes = 0;
       GroupRoots roots = new GroupRoots(this, reader);
       for (int i = 0; i < roots.runs.length; i++) {
-        Cursor at = cursorIn(roots, i, false, low, reader);
+        LayerCursor at = cursorIn(roots, i, false, low, reader);
         while (at != null && at.valid && at.low.compareTo(high) < 0) {
           if (at.kind == Item.CHILD && (at.low.compareTo(low) < 0 || at.high.compareTo(high) > 0)) {
             at.open(low);
@@ -261,7 +261,7 @@ final class GroupRows implements Rows {
 
   private Merge merge(Cut start, Cut limit, boolean descending, CachedReader source) {
     GroupRoots roots = new GroupRoots(this, source);
-    Cursor[] cursors = new Cursor[1 + layers.frozen.length + roots.runs.length];
+    LayerCursor[] cursors = new LayerCursor[1 + layers.frozen.length + roots.runs.length];
     int count = 0;
     for (int i = -1; i < layers.frozen.length; i++) {
       Memtable table = i < 0 ? layers.active : layers.frozen[i].table();
@@ -271,7 +271,7 @@ final class GroupRows implements Rows {
       }
     }
     for (int i = 0; i < roots.runs.length; i++) {
-      Cursor cursor = cursorIn(roots, i, descending, start, source);
+      LayerCursor cursor = cursorIn(roots, i, descending, start, source);
       if (cursor != null) {
         cursors[count++] = cursor;
       }
@@ -280,7 +280,7 @@ final class GroupRows implements Rows {
     return new Merge(cursors, count, descending, start, limit);
   }
 
-  private static @Nullable Cursor cursorIn(
+  private static @Nullable LayerCursor cursorIn(
       GroupRoots roots, int run, boolean descending, Cut start, BlockSource source) {
     Block root = roots.in(run);
     return root == null ? null : new TreeCursor(roots.runs[run], source, root, descending, start);

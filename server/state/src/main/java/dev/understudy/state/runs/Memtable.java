@@ -224,11 +224,11 @@ final class Memtable {
   }
 
   /** Without a place it ascends from the first item. */
-  Cursor cursor(int group, boolean descending, @Nullable Cut from) {
+  LayerCursor cursor(int group, boolean descending, @Nullable Cut from) {
     return new SlotCursor(group, descending, from);
   }
 
-  private final class SlotCursor extends Cursor {
+  private final class SlotCursor extends LayerCursor {
     private final int group;
     private int place = ItemOrder.NONE;
 

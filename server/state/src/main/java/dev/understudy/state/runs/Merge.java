@@ -13,17 +13,17 @@ final class Merge {
 
   final Cut far = new Cut();
 
-  private final Cursor[] cursors;
+  private final LayerCursor[] cursors;
   private final int step;
   private final @Nullable Cut limit;
   private int count;
-  private @Nullable Cursor item;
+  private @Nullable LayerCursor item;
 
   /** Nothing in another layer, nor the limit, comes before this. */
   private @Nullable Cut rival;
 
   /** The cursors are newest first, and have been brought to the start. */
-  Merge(Cursor[] cursors, int count, boolean descending, Cut start, @Nullable Cut limit) {
+  Merge(LayerCursor[] cursors, int count, boolean descending, Cut start, @Nullable Cut limit) {
     this.cursors = cursors;
     this.count = count;
     this.limit = limit;
@@ -41,7 +41,7 @@ final class Merge {
   /** Looks at each layer's first two items, and spoils the walk. */
   @Nullable Cut newestLeadingDeletion() {
     for (int i = 0; i < count; i++) {
-      Cursor cursor = cursors[i];
+      LayerCursor cursor = cursors[i];
       if (cursor.valid && cursor.kind == Item.ROW) {
         cursor.advance();
       }
@@ -52,13 +52,13 @@ final class Merge {
     return null;
   }
 
-  Cursor item() {
+  LayerCursor item() {
     return Objects.requireNonNull(item);
   }
 
   /** Goes to the next item, which is never a child. */
   boolean next() {
-    Cursor last = item;
+    LayerCursor last = item;
     if (last != null && last.kind <= Item.DELETED) {
       last.advance();
       if (last.valid
@@ -69,7 +69,7 @@ final class Merge {
         return true;
       }
     }
-    for (Cursor first = choose(); first != null; first = choose()) {
+    for (LayerCursor first = choose(); first != null; first = choose()) {
       item = first;
       if (first.kind != Item.CHILD) {
         take(first);
@@ -81,12 +81,12 @@ final class Merge {
     return false;
   }
 
-  private @Nullable Cursor choose() {
-    Cursor first = null;
+  private @Nullable LayerCursor choose() {
+    LayerCursor first = null;
     Cut firstAt = limit;
     rival = limit;
     for (int i = 0; i < count; i++) {
-      Cursor cursor = cursors[i];
+      LayerCursor cursor = cursors[i];
       cursor.skipTo(far);
       if (cursor.valid) {
         Cut at = cursor.kind > Item.DELETED && isBefore(cursor.near, far) ? far : cursor.near;
@@ -106,7 +106,7 @@ final class Merge {
     return first;
   }
 
-  private void take(Cursor first) {
+  private void take(LayerCursor first) {
     near.set(isBefore(first.near, far) ? far : first.near);
     Cut end = first.far;
     for (int i = 0; first.kind == Item.GAP && cursors[i] != first; i++) {

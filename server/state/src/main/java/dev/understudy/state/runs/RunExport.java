@@ -6,7 +6,7 @@ import dev.understudy.state.DiskStore;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.RowSource;
-import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -85,7 +85,7 @@ final class RunExport implements Snapshots.Export {
     runs = List.of(layers.runs);
     byte[] ids = machine.encodeIds();
     estimatedBytes += ids.length + runs.stream().mapToLong(run -> run.treeBytes).sum();
-    Identity identity = engine.host.identity(state.partition, machine.position());
+    SnapshotId identity = engine.host.identity(state.partition, machine.position());
     snapshot = new SnapshotWriter(identity, ids, this::giveRows);
   }
 

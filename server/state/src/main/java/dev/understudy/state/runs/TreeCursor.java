@@ -4,7 +4,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Walks a block and those of its children that are opened. */
-final class TreeCursor extends Cursor {
+final class TreeCursor extends LayerCursor {
   private final Run run;
   private final BlockSource source;
   private Block block;

@@ -15,7 +15,7 @@ final class Walk {
   private final int[] passed;
   private final TreeCursor[] trees;
   private final StreamReader[] readers;
-  private final Cursor[] cursors;
+  private final LayerCursor[] cursors;
   private final TreeCursor[] inGroup;
   private final Merge items;
 
@@ -27,7 +27,7 @@ final class Walk {
     trees = new TreeCursor[runs.size()];
     inGroup = new TreeCursor[runs.size()];
     readers = new StreamReader[runs.size()];
-    cursors = new Cursor[tables.size() + runs.size()];
+    cursors = new LayerCursor[tables.size() + runs.size()];
     for (int i = 0; i < trees.length; i++) {
       Run run = runs.get(i);
       readers[i] = new StreamReader(reads);

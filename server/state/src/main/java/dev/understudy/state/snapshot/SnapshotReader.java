@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class SnapshotReader {
   private static final BlockKind[] KINDS = BlockKind.values();
 
-  private final Identity expected;
+  private final SnapshotId expected;
   private final Encoder ids = new Encoder(0);
   private final Encoder heap = new Encoder(0);
   private boolean takesHeap;
@@ -39,7 +39,7 @@ public final class SnapshotReader {
     }
   }
 
-  public SnapshotReader(Identity expected) {
+  public SnapshotReader(SnapshotId expected) {
     this.expected = expected;
   }
 
@@ -92,7 +92,7 @@ public final class SnapshotReader {
       throw new Unsupported(
           "it has format " + version + ", and this build reads formats up to " + BlockKind.VERSION);
     }
-    Identity found = Identity.decode(in);
+    SnapshotId found = SnapshotId.decode(in);
     isOfHeap = !found.usesStore();
     if (isOfHeap && !takesHeap) {
       throw new Unsupported("it was saved by a service that keeps its state on the heap");

@@ -10,14 +10,14 @@ public final class SnapshotWriter {
   /** Small enough that G1 does not treat a block as a huge object. */
   private static final int BLOCK_BYTES = 224 << 10;
 
-  private final Identity identity;
+  private final SnapshotId identity;
   private final byte[] ids;
   private @Nullable RowSource rows;
   private int idsWritten;
   private long blocks;
   private boolean ended;
 
-  public SnapshotWriter(Identity identity, byte[] ids, @Nullable RowSource rows) {
+  public SnapshotWriter(SnapshotId identity, byte[] ids, @Nullable RowSource rows) {
     this.identity = identity;
     this.ids = ids;
     this.rows = rows;

@@ -2,7 +2,7 @@ package dev.understudy.state.work;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.LeftThread;
-import dev.understudy.state.work.Agenda.Running;
+import dev.understudy.state.work.WorkerSide.Running;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -38,7 +38,7 @@ final class Watchdog {
 
   private final Environment env;
   private final WorkQueue queue;
-  private final Agenda agenda;
+  private final WorkerSide agenda;
   private final long limitNanos;
   private final List<Aside> aside = new ArrayList<>(0);
   private final Runnable tick = this::onTick;
@@ -100,7 +100,7 @@ final class Watchdog {
     }
   }
 
-  Watchdog(Environment env, WorkQueue queue, Agenda agenda, long limitNanos) {
+  Watchdog(Environment env, WorkQueue queue, WorkerSide agenda, long limitNanos) {
     this.env = env;
     this.queue = queue;
     this.agenda = agenda;

@@ -38,7 +38,7 @@ public final class WorkQueue {
   private static final long LONGEST_PRETENDED_NANOS = 3_000_000;
 
   private final Environment env;
-  private final Agenda agenda;
+  private final WorkerSide agenda;
   private final Watchdog watchdog;
   private final ArrayDeque<Task> waiting = new ArrayDeque<>();
   private final Runnable send = this::send;
@@ -128,7 +128,7 @@ public final class WorkQueue {
 
   public WorkQueue(Environment env, long callLimitNanos, Batches batches) {
     this.env = env;
-    agenda = new Agenda(env, batches);
+    agenda = new WorkerSide(env, batches);
     watchdog = new Watchdog(env, this, agenda, callLimitNanos);
     fullBytes = env.rarely("the worker has a tiny queue") ? 2048 : FULL_BYTES;
   }
@@ -259,7 +259,7 @@ public final class WorkQueue {
     add(() -> {});
   }
 
-  void resume(Agenda.Running ended) {
+  void resume(WorkerSide.Running ended) {
     add(() -> agenda.resume(ended));
   }
 
@@ -322,13 +322,13 @@ public final class WorkQueue {
     sendSoon();
   }
 
-  private void finishSlice(Agenda.Outcome outcome) {
+  private void finishSlice(WorkerSide.Outcome outcome) {
     slicesOut = Math.max(0, slicesOut - 1);
     finish(outcome);
     sendSoon();
   }
 
-  private void sendBatch(int mostCost, Consumer<Agenda.Outcome> then) {
+  private void sendBatch(int mostCost, Consumer<WorkerSide.Outcome> then) {
     List<Task> batch = new ArrayList<>(Math.min(waiting.size(), mostCost));
     int calls = 0;
     for (int cost = 0; cost < mostCost && !pace.fillsABatch(calls) && !waiting.isEmpty(); ) {
@@ -375,12 +375,12 @@ public final class WorkQueue {
     }
   }
 
-  private void finish(Agenda.Outcome outcome) {
-    if (outcome instanceof Agenda.Late late) {
+  private void finish(WorkerSide.Outcome outcome) {
+    if (outcome instanceof WorkerSide.Late late) {
       watchdog.onReturned(late.returned());
       return;
     }
-    Agenda.Ended ended = (Agenda.Ended) outcome;
+    WorkerSide.Ended ended = (WorkerSide.Ended) outcome;
     batchesOut--;
     long tookNanos = env.nanos() - progressNanos;
     progressNanos += tookNanos;
@@ -389,10 +389,10 @@ public final class WorkQueue {
       finishAll(done.subList(from, Math.min(done.size(), from + FINISHED_TOGETHER)));
     }
     pace.onBatch(ended.calls(), tookNanos);
-    for (Agenda.Running delayed : ended.delayed()) {
+    for (WorkerSide.Running delayed : ended.delayed()) {
       env.schedule(env.random().nextLong(LONGEST_PRETENDED_NANOS), () -> resume(delayed));
     }
-    for (Agenda.Missed missed : ended.missed()) {
+    for (WorkerSide.Missed missed : ended.missed()) {
       missed.miss().fetch(() -> unpark(missed.track()));
     }
     ended.report().run();

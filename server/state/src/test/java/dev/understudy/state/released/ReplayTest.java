@@ -18,7 +18,7 @@ import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapRows;
 import dev.understudy.state.snapshot.Frames;
-import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,7 +27,7 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class ReplayTest {
-  private static final Identity IDENTITY = new Identity(0, new Position(100, 1), true);
+  private static final SnapshotId IDENTITY = new SnapshotId(0, new Position(100, 1), true);
 
   interface Counts {
     @Write

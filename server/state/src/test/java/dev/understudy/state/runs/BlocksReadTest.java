@@ -84,7 +84,7 @@ class BlocksReadTest implements BlockSource {
       }
       builder.endGroup(key(0));
       Run run = builder.endRun(new byte[0], 0, 0, 0);
-      Cursor[] cursors = {new TreeCursor(run, this, onlyGroupOf(run), true, key(rows))};
+      LayerCursor[] cursors = {new TreeCursor(run, this, onlyGroupOf(run), true, key(rows))};
       Merge items = new Merge(cursors, 1, true, key(rows), null);
       leaves = 0;
       for (int age = 1; age <= 20; age++) {

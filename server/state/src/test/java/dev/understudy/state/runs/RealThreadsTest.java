@@ -24,7 +24,7 @@ import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.snapshot.Identity;
+import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
@@ -169,7 +169,7 @@ class RealThreadsTest implements Host.Events {
       state.export(
           export -> {
             Position position = new Position(export.index(), export.term());
-            SnapshotReader reader = new SnapshotReader(new Identity(number, position, true));
+            SnapshotReader reader = new SnapshotReader(new SnapshotId(number, position, true));
             drain(export, reader, new ModelStore(), expected);
           });
     }

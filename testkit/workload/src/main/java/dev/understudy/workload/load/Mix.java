@@ -1,6 +1,6 @@
 package dev.understudy.workload.load;
 
-import dev.understudy.workload.scenario.Names;
+import dev.understudy.workload.scenario.Spelling;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -17,7 +17,7 @@ final class Mix {
     operations = sorted.keySet().toArray(String[]::new);
     for (String operation : operations) {
       if (!known.containsKey(operation)) {
-        throw Names.unknown("operation in the mix", operation, known.keySet());
+        throw Spelling.unknown("operation in the mix", operation, known.keySet());
       }
     }
     cumulative = sorted.values().stream().mapToDouble(weight -> weight).toArray();

@@ -1,0 +1,231 @@
+package dev.understudy.cli.backup;
+
+import dev.understudy.cli.support.Failure;
+import dev.understudy.protocol.Entry;
+import dev.understudy.runtime.DurableFiles;
+import dev.understudy.service.Admissions;
+import dev.understudy.state.archive.Sequel;
+import dev.understudy.state.machine.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The last finished backup in a directory, with its archive if it has one. No later backup replaces
+ * it until this is closed.
+ */
+public final class SavedBackup implements AutoCloseable {
+  final BackupDirectory directory;
+  final Manifest manifest;
+  private final @Nullable Archive archive;
+  private final DirectoryLock lock;
+
+  /** Of each partition, the last leg that has begun by this time is used. */
+  private long legsMillis = Long.MAX_VALUE;
+
+  public SavedBackup(Path from) throws IOException {
+    directory = new BackupDirectory(from);
+    if (!Files.exists(directory.finished())) {
+      throw new IllegalArgumentException(
+          Files.exists(directory.unfinished())
+              ? "the backup in " + from + " is incomplete: it was interrupted, or is still running"
+              : "there is no complete backup in %s: %s is missing"
+                  .formatted(from, directory.finished()));
+    }
+    Object identity = identityOf(directory.finished());
+    manifest = Manifest.read(directory.finished());
+    DirectoryLock taken = DirectoryLock.tryToRead(directory);
+    if (taken == null || !identity.equals(identityOf(directory.finished()))) {
+      throw new Failure("the backup in " + from + " is just being replaced: try again");
+    }
+    lock = taken;
+    archive = manifest.archived() ? new Archive(directory, manifest) : null;
+  }
+
+  /**
+   * Chooses the legs from which to restore through a time, or else as much as it can.
+   *
+   * @param areTied whether partitions depend on each other, so that all need legs of one moment
+   */
+  void aimAt(@Nullable Instant at, boolean areTied) {
+    if (at == null && !areTied) {
+      return;
+    }
+    long millis = at == null ? through().toEpochMilli() : at.toEpochMilli();
+    for (Archive.Arrival gap = gapAround(millis); gap != null; gap = gapAround(millis)) {
+      if (at != null) {
+        throw new IllegalArgumentException(
+            "the archive had fallen behind, and lacks some of the log from %s to %s. Choose another time"
+                .formatted(
+                    Instant.ofEpochMilli(gap.afterMillis()), Instant.ofEpochMilli(gap.byMillis())));
+      }
+      millis = gap.afterMillis();
+    }
+    legsMillis = millis;
+  }
+
+  private Archive.@Nullable Arrival gapAround(long millis) {
+    for (int partition = 0; archive != null && partition < manifest.parts().size(); partition++) {
+      for (Leg leg : archive.legs(partition)) {
+        if (leg.gap != null && leg.gap.afterMillis() < millis && !leg.hasBegunBy(millis)) {
+          return leg.gap;
+        }
+      }
+    }
+    return null;
+  }
+
+  private Leg leg(int partition) {
+    if (archive == null) {
+      Manifest.Part saved = manifest.parts().get(partition);
+      return new Leg(saved, saved.position(), null);
+    }
+    return archive.legs(partition).stream()
+        .filter(leg -> leg.hasBegunBy(legsMillis))
+        .reduce((earlier, later) -> later)
+        .orElseThrow();
+  }
+
+  /** The legs that are used have every write that was acknowledged before this time. */
+  long usedThroughMillis() {
+    return Math.min(legsMillis, through().toEpochMilli());
+  }
+
+  /** What a service must be able to run, to read a partition as it was saved. */
+  byte[] savedSchema(int partition) {
+    Archive.Arrival gap = leg(partition).gap;
+    return gap == null ? manifest.schema() : Admissions.newer(manifest.schema(), gap.schema());
+  }
+
+  private static Object identityOf(Path file) throws IOException {
+    return Files.getAttribute(file, "fileKey");
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  static Path requirePresent(Path file) {
+    if (!DurableFiles.exists(file)) {
+      throw new IllegalArgumentException("the backup is incomplete: " + file + " is missing");
+    }
+    return file;
+  }
+
+  /** It holds every write that was acknowledged before this time. */
+  Instant through() {
+    return archive == null
+        ? Instant.parse(manifest.began())
+        : Instant.ofEpochMilli(archive.end.throughMillis());
+  }
+
+  /** Tells what a restore through that time loads from what any other does. It is never 0. */
+  long id(@Nullable Instant at) {
+    long cut =
+        archive == null ? 0 : 31 * archive.end.bytes() + (at == null ? 0 : 37 * at.toEpochMilli());
+    return manifest.id() + 2 * cut;
+  }
+
+  /** Where a partition was saved. */
+  public Position position(int partition) {
+    if (partition < 0 || partition >= manifest.parts().size()) {
+      throw new IllegalArgumentException(
+          "the backup has partitions 0 to " + (manifest.parts().size() - 1));
+    }
+    return leg(partition).saved.position();
+  }
+
+  SnapshotFile file(int partition) {
+    SnapshotFile file = directory.file(partition, position(partition));
+    requirePresent(file.path());
+    return file;
+  }
+
+  /** Reads a partition's saved state, and refuses one that the manifest does not list. */
+  SnapshotFile.Contents read(int partition, Sequel.RowTaker taker) throws IOException {
+    return listed(partition, file(partition).read(taker));
+  }
+
+  /** The same, for the names of its groups. */
+  SnapshotFile.Contents readGroups(int partition, Consumer<byte[]> taker) throws IOException {
+    return listed(partition, file(partition).readGroups(taker));
+  }
+
+  private SnapshotFile.Contents listed(int partition, SnapshotFile.Contents contents) {
+    if (!contents.part().equals(leg(partition).saved)) {
+      throw new SnapshotFile.Damaged(
+          file(partition).path(), "it is not the file that the manifest lists");
+    }
+    return contents;
+  }
+
+  /** Gives the blocks of that state, once all have been checked. */
+  public void readBlocks(int partition, Consumer<byte[]> taker) throws IOException {
+    read(partition, (group, key, value) -> {});
+    file(partition)
+        .readBlocks(
+            (bytes, at, length) -> taker.accept(Arrays.copyOfRange(bytes, at, at + length)));
+  }
+
+  public long lastIndex(int partition) {
+    return Math.max(
+        position(partition).index(), isSpliced(partition) ? 0 : leg(partition).lastIndex());
+  }
+
+  /** Format 1 let a partition be saved from another history than its archive's. */
+  boolean isSpliced(int partition) {
+    return archive != null && leg(partition).lineage.contradicts(position(partition));
+  }
+
+  void forEachArchived(int partition, BiConsumer<Entry, Archive.Arrival> taker) throws IOException {
+    if (archive != null && !isSpliced(partition)) {
+      archive.forEach(leg(partition), taker);
+    }
+  }
+
+  /** Some archived entries from an index on. */
+  public List<Entry> readFrom(int partition, long index) throws IOException {
+    return Objects.requireNonNull(archive).readFrom(leg(partition), index);
+  }
+
+  /** Where a restore through that time stops. Without a time, it takes all. */
+  ArchiveCut cut(int partition, @Nullable Instant at) throws IOException {
+    if (at == null) {
+      return new ArchiveCut(this, partition, null);
+    } else if (archive == null) {
+      throw new IllegalArgumentException("--at needs a backup that was made with --archive");
+    } else if (at.isAfter(through()) || at.isBefore(Instant.parse(manifest.began()))) {
+      throw new IllegalArgumentException(
+          "--at must be from %s to %s, where the archive ends"
+              .formatted(manifest.began(), through()));
+    } else if (leg(partition).lineage.last().index() < position(partition).index()) {
+      throw ArchiveCut.savedTooLate(partition, at.toEpochMilli());
+    }
+    return new ArchiveCut(this, partition, at);
+  }
+
+  /** Gives a partition's rows as of an entry, in a fixed order, and returns its request ids. */
+  byte[] readThrough(int partition, long index, Sequel.RowTaker taker) throws IOException {
+    if (index == position(partition).index()) {
+      return read(partition, taker).ids();
+    }
+    Sequel sequel =
+        new Sequel(position(partition), read(partition, (group, key, value) -> {}).ids());
+    while (sequel.position().index() < index) {
+      readFrom(partition, sequel.position().index() + 1).stream()
+          .filter(entry -> entry.index() <= index)
+          .forEach(sequel::apply);
+    }
+    read(partition, sequel.kept(taker));
+    sequel.giveNewRows(taker);
+    return sequel.ids();
+  }
+}

@@ -1,0 +1,296 @@
+package dev.understudy.gateway.pipeline;
+
+import dev.understudy.client.Callback;
+import dev.understudy.client.Chain;
+import dev.understudy.client.Outcome;
+import dev.understudy.service.Signature;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's calls to the cluster. Those on different keys run together, and those on one key
+ * go through a {@link KeyQueue}. None starts behind a command that was left unsettled.
+ */
+final class ConnectionCalls {
+  /** A chain logs a read's result, so one that is likely to be larger waits for its turn. */
+  private static final int CHAINED_RESULT_BYTES = 64 << 10;
+
+  private static final Reply.Failure BEHIND_FAILURE =
+      Reply.Failure.refused("an earlier command has failed, and this connection is closing");
+
+  private static final String ABOUT_EXPIRY =
+      "; it is too old, or dates from before an id that was too old failed on this key, or within a second of that."
+          + " Only an earlier copy of this write can have run";
+
+  private final Backend backend;
+  private final Budget budget;
+  private final Supplier<Chain> newChain;
+  private final Exchanges exchanges;
+  private final Pipeline pipeline;
+  private final Map<String, KeyQueue<Call>> queues = new HashMap<>();
+
+  /** The keys whose next command waits until the client has read some results. */
+  private final Set<String> heldBack = new LinkedHashSet<>();
+
+  /** The open reads in chains whose key has not shown how much they return, on all keys. */
+  private int untriedReads;
+
+  /** What the open writes bring, if each returns as much as the latest on its key did. */
+  private long comingResultBytes;
+
+  /**
+   * Whether a chain has been of use. Until then, nodes are spared remembering one for each write.
+   */
+  private boolean repeatsKeys;
+
+  /** No command starts behind this position. */
+  private long lastToStart = Long.MAX_VALUE;
+
+  private Reply.Failure refusal = BEHIND_FAILURE;
+
+  ConnectionCalls(Backend backend, Exchanges exchanges, Pipeline pipeline) {
+    this.backend = backend;
+    this.exchanges = exchanges;
+    this.pipeline = pipeline;
+    budget = backend.budget;
+    newChain = backend.client::newChain;
+  }
+
+  void add(Exchange exchange, ServiceCommands.Invocation invocation) {
+    if (exchange.position > lastToStart) {
+      exchange.leaveUnsettled(refusal);
+      return;
+    }
+    exchange.key = invocation.key();
+    exchanges.expectResult(exchange, budget.expectedResultBytes(invocation.method()));
+    KeyQueue<Call> queue = queues.computeIfAbsent(invocation.key(), absent -> new KeyQueue<>());
+    queue.add(new Call(exchange, invocation, queue));
+    advance(invocation.key(), queue);
+  }
+
+  /** The commands before it go on, since their replies are still due. */
+  void leaveUnsettled(Exchange exchange, Reply.Failure failure) {
+    exchange.leaveUnsettled(failure);
+    refuseBehind(exchange.position, BEHIND_FAILURE);
+  }
+
+  void startNoMore(String reason) {
+    refuseBehind(-1, Reply.Failure.refused(reason));
+  }
+
+  private void refuseBehind(long position, Reply.Failure failure) {
+    if (position >= lastToStart) {
+      return;
+    }
+    lastToStart = position;
+    refusal = failure;
+    for (KeyQueue<Call> queue : queues.values()) {
+      for (Call refused : queue.removeLatest(call -> call.exchange.position > position)) {
+        refused.exchange.leaveUnsettled(failure);
+      }
+    }
+  }
+
+  void resumeHeldBack() {
+    if (heldBack.isEmpty()) {
+      return;
+    }
+    Exchange first = exchanges.first();
+    if (exchanges.holdsFewResults()) {
+      List<String> keys = List.copyOf(heldBack);
+      heldBack.clear();
+      keys.forEach(this::advance);
+    } else if (first != null && first.key != null) {
+      advance(first.key);
+    }
+  }
+
+  private void advance(String key) {
+    KeyQueue<Call> queue = queues.get(key);
+    if (queue != null) {
+      advance(key, queue);
+    }
+  }
+
+  /** Starts what may go of the commands that wait on that key. */
+  private void advance(String key, KeyQueue<Call> queue) {
+    if (!queue.start(repeatsKeys, newChain, Call::start)) {
+      heldBack.add(key);
+    } else if (queue.isEmpty()) {
+      queues.remove(key);
+    }
+  }
+
+  private final class Call implements KeyQueue.Member, Callback {
+    private final Exchange exchange;
+    private final ServiceCommands.Invocation invocation;
+    private final Signature method;
+    private final KeyQueue<Call> queue;
+    private long likelyResultBytes;
+    private boolean sharesChain;
+    private boolean untried;
+    private boolean repeatable;
+    private boolean expired;
+
+    Call(Exchange exchange, ServiceCommands.Invocation invocation, KeyQueue<Call> queue) {
+      this.exchange = exchange;
+      this.invocation = invocation;
+      this.queue = queue;
+      method = invocation.method();
+    }
+
+    @Override
+    public boolean writes() {
+      return method.write();
+    }
+
+    @Override
+    public boolean fitsInChain() {
+      if (writes()) {
+        // The results of those that are open together must all be held.
+        return comingResultBytes <= exchanges.fewResultBytes();
+      }
+      return budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES
+          && Objects.requireNonNullElse(
+              queue.hasReturnedLittle(method.id()), untriedReads < KeyQueue.MOST_OPEN_READS);
+    }
+
+    @Override
+    public boolean mayStart() {
+      return exchanges.holdsFewResults() || exchanges.isFirst(exchange);
+    }
+
+    void start(@Nullable Chain shared) {
+      // Only in a chain does an expired id close its key, and is a closed key heeded.
+      boolean needsOne = shared == null && invocation.id() != null;
+      Chain chain = needsOne ? Chain.ofOne() : shared;
+      sharesChain = shared != null;
+      untried = chain != null && !writes() && queue.hasReturnedLittle(method.id()) == null;
+      untriedReads += untried ? 1 : 0;
+      likelyResultBytes = writes() ? queue.latestWriteResultBytes() : 0;
+      comingResultBytes += likelyResultBytes;
+      // Commands behind a chained read may have run by the time that it could run again.
+      repeatable = chain == null && !writes();
+      exchange.unrepeatable = writes() && invocation.id() == null;
+      String key = invocation.key();
+      long now = backend.env.nanos();
+      if (chain == null) {
+        backend.client.start(writes(), invocation.id(), key, invocation.command(), this, now);
+      } else {
+        backend.client.startIn(
+            chain, writes(), invocation.id(), key, invocation.command(), this, now);
+      }
+    }
+
+    @Override
+    public boolean isWanted() {
+      return !pipeline.isOver();
+    }
+
+    /** Under an id of the gateway's own making, the command would run if it were sent again. */
+    @Override
+    public void onExpired() {
+      expired = invocation.id() != null;
+    }
+
+    @Override
+    public void onDone(Outcome outcome, byte[] body) {
+      untriedReads -= untried ? 1 : 0;
+      comingResultBytes -= likelyResultBytes;
+      try {
+        if (outcome == Outcome.OK) {
+          onResult(body);
+        } else if (expired) {
+          exchange.reply = new Reply.Failure("UNKNOWN", text(body) + ABOUT_EXPIRY);
+          end();
+        } else {
+          // A chained read may have run, and let the writes behind it run.
+          Outcome told = writes() || repeatable ? outcome : Outcome.UNKNOWN;
+          fail(new Reply.Failure(told.name(), text(body)));
+        }
+      } catch (RuntimeException bug) {
+        pipeline.fail(bug);
+      }
+    }
+
+    private static String text(byte[] reason) {
+      return new String(reason, StandardCharsets.UTF_8);
+    }
+
+    private void fail(Reply.Failure failure) {
+      leaveUnsettled(exchange, failure);
+      end();
+    }
+
+    private void end() {
+      queue.onDone(this);
+      exchange.key = null;
+      advance(invocation.key(), queue);
+      pipeline.proceedSoon();
+    }
+
+    private void onResult(byte[] result) {
+      repeatsKeys |= sharesChain;
+      budget.onResult(method, result.length);
+      if (writes()) {
+        queue.onWritten(result.length);
+      } else {
+        queue.onRead(method.id(), result.length <= CHAINED_RESULT_BYTES);
+      }
+      boolean known = method.knowsAllOf(result);
+      boolean large = result.length > Exchanges.SMALL_RESULT_BYTES;
+      boolean goesStraightOut = large && exchanges.isFirst(exchange) && pipeline.takesReplies();
+      boolean hasRoom =
+          !large || goesStraightOut || exchanges.hold(exchange, repeatable, result.length);
+      if (!hasRoom && repeatable) {
+        exchange.postponed = this::startAgain;
+        pipeline.proceedSoon();
+        return;
+      }
+      exchanges.onRan(exchange);
+      exchange.reply = hasRoom ? new Reply.Result(method, result) : Exchanges.RESULT_DROPPED;
+      if (hasRoom && !known) {
+        readAfterNews(result);
+      }
+      end();
+      if (goesStraightOut && known) {
+        pipeline.sendReplies();
+      }
+    }
+
+    private void startAgain() {
+      exchange.postponed = null;
+      if (exchange.position > lastToStart) {
+        fail(refusal);
+      } else {
+        start(null);
+      }
+    }
+
+    /** The result may have parts that a new version of the service has added. */
+    private void readAfterNews(byte[] encoded) {
+      exchange.awaitsNews = true;
+      backend.catalog.findLatest(
+          method,
+          invocation.key(),
+          encoded,
+          latest -> {
+            exchange.awaitsNews = false;
+            if (exchange.reply instanceof Reply.Result) {
+              exchange.reply =
+                  latest.isPresent()
+                      ? new Reply.Result(latest.get(), encoded)
+                      : Reply.Failure.ranBut("its result has new parts, and " + SchemaNews.NONE);
+            }
+            pipeline.proceedSoon();
+          });
+    }
+  }
+}

@@ -1,0 +1,186 @@
+package dev.understudy.gateway.pipeline;
+
+import dev.understudy.client.Client;
+import dev.understudy.client.Outcome;
+import dev.understudy.client.RequestId;
+import dev.understudy.env.Environment;
+import dev.understudy.service.EventType;
+import dev.understudy.service.Schema;
+import dev.understudy.service.Shape;
+import dev.understudy.service.Signature;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Turns commands such as {@code INBOX.APPEND alice hi} into calls to the hosted service. */
+final class ServiceCommands {
+  private static final long MOST_AHEAD_MILLIS = 300_000;
+
+  /**
+   * A call that is ready to be made.
+   *
+   * @param id null for a read, and for a write that came without one
+   */
+  record Invocation(Signature method, String key, byte[] command, @Nullable RequestId id) {}
+
+  final SchemaNews news;
+
+  private final Client client;
+  private final boolean writesWithoutId;
+  private final Map<String, Signature> methods = new LinkedHashMap<>();
+  private Schema schema;
+
+  ServiceCommands(Environment env, Client client, boolean writesWithoutId) {
+    this.client = client;
+    this.writesWithoutId = writesWithoutId;
+    load();
+    news = new SchemaNews(env, client, this::load);
+  }
+
+  /** Takes the schema as the client last heard it. */
+  private void load() {
+    schema = Schema.decode(client.schema());
+    for (Signature method : schema.methods()) {
+      methods.put(commandName(method.name()), method);
+    }
+  }
+
+  private String commandName(String method) {
+    return (schema.name() + "." + method).toUpperCase(Locale.ROOT);
+  }
+
+  /**
+   * Calls back later with the version of a call's method by which to read a result that has new
+   * parts, or with nothing if neither a manager nor the primary can tell.
+   */
+  void findLatest(Signature method, String key, byte[] result, Consumer<Optional<Signature>> then) {
+    news.await(
+        fresh -> {
+          if (fresh) {
+            then.accept(Optional.of(methods.getOrDefault(commandName(method.name()), method)));
+          } else {
+            client.read(
+                key,
+                Schema.question(),
+                (outcome, own) ->
+                    then.accept(
+                        outcome == Outcome.OK
+                            ? Optional.ofNullable(Schema.decode(own).counterpart(method))
+                                .filter(latest -> latest.knowsAllOf(result))
+                            : Optional.empty()));
+          }
+        });
+  }
+
+  /** Throws {@link IllegalArgumentException} if the service has no events. */
+  EventType eventType() {
+    return EventType.of(schema);
+  }
+
+  /** A line for each method. */
+  List<String> help() {
+    List<String> lines = new ArrayList<>();
+    methods.forEach((name, method) -> lines.add(name + ": " + method));
+    return lines;
+  }
+
+  /** Whether a later version of the service could take a command that this one does not. */
+  boolean mayBeNew(Command command) {
+    return command.keyword(startsWithId(command) ? 2 : 0).startsWith(commandName(""));
+  }
+
+  /** Whether a command that cannot be parsed may have an id. */
+  static boolean mayHaveId(Command command) {
+    return startsWithId(command) || endsWithId(command);
+  }
+
+  private static boolean startsWithId(Command command) {
+    return command.size() > 2 && command.isKeyword(0, "ID");
+  }
+
+  private static boolean endsWithId(Command command) {
+    return command.size() > 2 && command.isKeyword(command.size() - 2, "ID");
+  }
+
+  /** Throws {@link IllegalArgumentException} if the command is not a valid call. */
+  Invocation parse(String firstWord, Command command) {
+    if (startsWithId(command)) {
+      RequestId id = command.isKeyword(1, "NONE") ? null : parseId(command.text(1));
+      return invocation(method(command.keyword(2)), command, 3, command.size() - 3, id);
+    }
+    Signature method = method(firstWord);
+    int count = command.size() - 1;
+    if (count - 2 < method.requiredArguments() || !endsWithId(command)) {
+      return invocation(method, command, 1, count, null);
+    } else if (count <= method.parameters().size() && takesText(method, count - 2)) {
+      throw new IllegalArgumentException(
+          ("the last two words could be a request id or arguments of %s, so put the id first:"
+                  + " ID id %s ARG..., or ID NONE %s ARG...")
+              .formatted(method.name(), firstWord, firstWord));
+    }
+    return invocation(method, command, 1, count - 2, parseId(command.text(count)));
+  }
+
+  /** Whether the word ID, in some case, could be that argument. */
+  private static boolean takesText(Signature method, int position) {
+    Shape shape = method.parameters().get(position).shape().required();
+    return switch (shape.kind()) {
+      case STRING, BYTES -> true;
+      case ENUM -> shape.parts().stream().anyMatch(each -> each.name().equalsIgnoreCase("ID"));
+      default -> false;
+    };
+  }
+
+  private Signature method(String name) {
+    Signature method = methods.get(name);
+    if (method == null) {
+      throw new IllegalArgumentException(
+          "unknown command '%.60s'; the service has %s"
+              .formatted(name, String.join(", ", methods.keySet())));
+    }
+    return method;
+  }
+
+  private static Invocation invocation(
+      Signature method, Command command, int first, int count, @Nullable RequestId id) {
+    method.checkCount(count);
+    List<@Nullable Object> arguments = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      boolean raw = method.parameters().get(i).shape().required().kind() == Shape.Kind.BYTES;
+      arguments.add(
+          raw ? command.words().get(first + i) : method.plainArgument(i, command.text(first + i)));
+    }
+    byte[] encoded = method.encodePlain(arguments);
+    return new Invocation(method, method.key(encoded), encoded, method.write() ? id : null);
+  }
+
+  /** The error for a write that has neither an id nor its sender's word that it needs none. */
+  Reply.@Nullable Failure objectionTo(Invocation call, Command command) {
+    if (!call.method().write() || call.id() != null || writesWithoutId || startsWithId(command)) {
+      return null;
+    }
+    return Reply.Failure.usage(
+        ("a write needs an id, so that it applies once if it is sent again: %1$s ARG... ID <a new"
+                + " UUIDv7, or an id from NEWID>. From a client that never resends, such as"
+                + " redis-cli: ID NONE %1$s ARG...")
+            .formatted(commandName(call.method().name())));
+  }
+
+  /** A partition keeps an id until its time has passed, so a wrong clock would fill its table. */
+  private RequestId parseId(String text) {
+    RequestId id = RequestId.parse(text);
+    long aheadMillis = id.issuedMillis() - client.newId().issuedMillis();
+    // The cluster's own ids are ahead on purpose after its clocks have been put back.
+    if (aheadMillis > MOST_AHEAD_MILLIS && !text.equals(id.toString())) {
+      throw new IllegalArgumentException(
+          "the id is dated %d s ahead of the cluster's time: set the clock of its maker"
+              .formatted(aheadMillis / 1000));
+    }
+    return id;
+  }
+}

@@ -1,0 +1,286 @@
+package dev.understudy.gateway.pipeline;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.client.Outcome;
+import dev.understudy.client.PageRequest;
+import dev.understudy.client.Watches;
+import dev.understudy.env.Timer;
+import dev.understudy.service.EventType;
+import dev.understudy.service.Schema;
+import dev.understudy.service.events.EventPage;
+import dev.understudy.service.events.EventQuery;
+import dev.understudy.service.events.StoredEvent;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs one connection's XREADs, one at a time. The next mostly repeats the last but for one cursor,
+ * so the keys that have had nothing go on waiting.
+ */
+final class Xreads {
+  private static final int ENOUGH_BYTES = 4 << 20;
+
+  /** So long events that are at hand wait for other keys, whose partitions may be down. */
+  private static final long GATHER_NANOS = 50_000_000;
+
+  /** It cannot say that there is nothing until every key has answered. */
+  private static final long LOOK_NANOS = 30_000_000_000L;
+
+  private static final long LINGER_NANOS = 5_000_000_000L;
+  private static final long LONGEST_BLOCK_MILLIS = TimeUnit.DAYS.toMillis(36_525);
+
+  private final Backend backend;
+  private final List<Source> sources = new ArrayList<>();
+  private final List<Source> found = new ArrayList<>();
+  private final List<Timer> timers = new ArrayList<>();
+
+  /** Takes the reply. It is null between commands. */
+  private @Nullable Consumer<Object> then;
+
+  private @Nullable EventType knownType;
+  private long count;
+  private boolean blocks;
+  private boolean hasJustFound;
+
+  /** How many keys may have events already that it has not got. */
+  private int unknown;
+
+  private long heldBytes;
+
+  Xreads(Backend backend) {
+    this.backend = backend;
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if the command is not valid.
+   *
+   * @param whenDone takes the reply, later
+   */
+  void start(Command command, Consumer<Object> whenDone) {
+    StreamQuery query = StreamQuery.parse(command);
+    knownType = backend.catalog.eventType();
+    blocks = query.blockMillis() != StreamQuery.NO_BLOCK;
+    if (!blocks || query.count() != count) {
+      cancel();
+    }
+    cancelTimers();
+    count = query.count();
+    try {
+      follow(query);
+    } catch (IllegalArgumentException bad) {
+      cancel();
+      throw bad;
+    }
+    then = whenDone;
+    if (query.blockMillis() > 0) {
+      long millis = Math.min(query.blockMillis(), LONGEST_BLOCK_MILLIS);
+      after(TimeUnit.MILLISECONDS.toNanos(millis), this::stopBlocking);
+    }
+  }
+
+  private void follow(StreamQuery query) {
+    while (sources.size() > query.keys()) {
+      sources.remove(sources.size() - 1).end();
+    }
+    for (int at = 0; at < query.keys(); at++) {
+      if (at == sources.size()) {
+        sources.add(new Source(query, at));
+      } else if (!sources.get(at).serves(query, at)) {
+        sources.get(at).end();
+        sources.set(at, new Source(query, at));
+      }
+    }
+  }
+
+  private void after(long nanos, Runnable task) {
+    timers.add(backend.env.schedule(nanos, task));
+  }
+
+  private void cancelTimers() {
+    timers.forEach(Timer::cancel);
+    timers.clear();
+  }
+
+  /** A later {@code $} must stand behind whatever that does. */
+  void onOtherCommand() {
+    hasJustFound = false;
+  }
+
+  /** It replies as soon as it knows what there is. */
+  void stopBlocking() {
+    if (blocks && then != null) {
+      blocks = false;
+      if (unknown > 0) {
+        after(LOOK_NANOS, () -> fail(Reply.Failure.refused("a key's partition does not answer")));
+      }
+      replyIfKnown();
+    }
+  }
+
+  /** Ends all waiting, and gives no reply. */
+  void cancel() {
+    endCommand();
+    sources.forEach(Source::end);
+    sources.clear();
+  }
+
+  private void endCommand() {
+    then = null;
+    cancelTimers();
+    found.forEach(Source::end);
+    found.clear();
+    backend.budget.results.giveBack(heldBytes);
+    heldBytes = 0;
+  }
+
+  private void fail(Reply.Failure failure) {
+    Consumer<Object> caller = Objects.requireNonNull(then);
+    cancel();
+    caller.accept(failure);
+  }
+
+  private void replyIfKnown() {
+    if (then != null && unknown == 0 && (!found.isEmpty() || !blocks)) {
+      reply();
+    }
+  }
+
+  private void reply() {
+    Consumer<Object> caller = Objects.requireNonNull(then);
+    found.sort(Comparator.comparingInt(source -> source.position));
+    List<List<StoredEvent>> keys = found.stream().map(source -> source.events).toList();
+    hasJustFound = !keys.isEmpty();
+    endCommand();
+    after(LINGER_NANOS, this::cancel);
+    EventType type = Objects.requireNonNull(knownType);
+    for (List<StoredEvent> events : keys) {
+      if (!events.stream().allMatch(event -> type.holdsAllOf(event.value()))) {
+        // In the middle of an upgrade, only the new version knows all of its events' fields.
+        backend.client.read(
+            events.get(0).key(),
+            Schema.question(),
+            (outcome, own) ->
+                caller.accept(
+                    new Reply.Streams(
+                        outcome == Outcome.OK ? type.orLater(Schema.decode(own)) : type, keys)));
+        return;
+      }
+    }
+    caller.accept(new Reply.Streams(type, keys));
+  }
+
+  /** One key, from one cursor. */
+  private final class Source implements Watches.Reader {
+    private final int position;
+    private final byte[] keyWord;
+    private final byte[] cursorWord;
+    private final String key;
+    private final @Nullable Cursor after;
+    private List<StoredEvent> events = List.of();
+    private Watches.Request request;
+    private boolean waits;
+    private boolean isKnown = true;
+
+    Source(StreamQuery query, int position) {
+      this.position = position;
+      keyWord = query.keyWord(position);
+      cursorWord = query.cursorWord(position);
+      key = query.key(position);
+      after = query.cursor(position);
+      PageRequest wait = blocks ? backend.client.watches().await(key, after, limit(), this) : null;
+      request = wait == null ? read(after) : wait;
+      waits = blocks;
+      setKnown(false);
+      if (wait != null) {
+        wait.onceLooked(this::onCaughtUp);
+      }
+    }
+
+    /** A loop repeats {@code $} for its quiet keys, and every event would have them all read. */
+    boolean serves(StreamQuery query, int at) {
+      return waits
+          && (after != null || hasJustFound)
+          && Arrays.equals(keyWord, query.keyWord(at))
+          && Arrays.equals(cursorWord, query.cursorWord(at));
+    }
+
+    void end() {
+      request.cancel();
+      waits = false;
+      events = List.of();
+      setKnown(true);
+    }
+
+    private Watches.Request read(@Nullable Cursor from) {
+      return backend.client.watches().read(key, from, limit(), this);
+    }
+
+    private int limit() {
+      return (int) Math.min(EventQuery.MOST_EVENTS, count - events.size());
+    }
+
+    private void setKnown(boolean known) {
+      unknown += (isKnown ? 1 : 0) - (known ? 1 : 0);
+      isKnown = known;
+    }
+
+    private void onCaughtUp() {
+      setKnown(true);
+      replyIfKnown();
+    }
+
+    @Override
+    public void onPage(EventPage page) {
+      if (then == null) {
+        end();
+      } else if (page.verdict() != EventPage.Verdict.HOLDS && events.isEmpty()) {
+        String cursor = "the cursor %s of '%.60s' ".formatted(Objects.toString(after, "$"), key);
+        fail(new Reply.Failure(page.verdict().name(), cursor + page.verdict().complaint));
+      } else if (page.events().isEmpty()) {
+        onCaughtUp();
+      } else {
+        onEvents(page);
+      }
+    }
+
+    private void onEvents(EventPage page) {
+      boolean startsGathering = found.isEmpty() && waits;
+      if (events.isEmpty()) {
+        events = new ArrayList<>();
+        found.add(this);
+      }
+      events.addAll(page.events());
+      int bytes = page.events().stream().mapToInt(StoredEvent::weightBytes).sum();
+      if (heldBytes + bytes >= ENOUGH_BYTES || !backend.budget.results.takeFromFirstHalf(bytes)) {
+        reply();
+        return;
+      }
+      heldBytes += bytes;
+      Cursor end = page.end(Cursor.OLDEST);
+      if (limit() > 0 && page.latest().isAfter(end)) {
+        request = read(end);
+        setKnown(false);
+      } else {
+        onCaughtUp();
+      }
+      if (startsGathering && then != null) {
+        after(GATHER_NANOS, Xreads.this::reply);
+      }
+    }
+
+    @Override
+    public void onFailed(String reason) {
+      if (then == null) {
+        end();
+      } else {
+        fail(Reply.Failure.refused(reason));
+      }
+    }
+  }
+}

@@ -1,0 +1,259 @@
+package dev.understudy.manager.serve;
+
+import dev.understudy.manager.decide.Orders;
+import dev.understudy.manager.decide.Planner;
+import dev.understudy.manager.health.Fleet;
+import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.state.ClusterState;
+import dev.understudy.manager.state.Health;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.raft.Raft;
+import dev.understudy.service.Admissions;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * The leader's answers to operators. A command only commits an intent, which the rules then carry
+ * out, so it survives a change of leader and the operator's going away.
+ */
+public final class OperatorDesk {
+  private final ClusterState state;
+  private final Agenda agenda;
+  private final Fleet fleet;
+  private final Orders orders;
+  private final Raft raft;
+  private final StatusView view;
+  private final Recoveries recoveries;
+  private final Inspector inspector;
+  private final ForgottenHistories forgotten;
+  private final WriteOffs writeOffs;
+  private final RestartTurns turns;
+
+  public OperatorDesk(
+      ClusterState state,
+      Agenda agenda,
+      Fleet fleet,
+      Planner planner,
+      Pusher pusher,
+      Raft raft,
+      Builds builds) {
+    this.state = state;
+    this.agenda = agenda;
+    this.fleet = fleet;
+    orders = planner.orders();
+    this.raft = raft;
+    view = new StatusView(state, raft, fleet, planner, builds);
+    inspector = new Inspector(state, agenda, fleet, orders, pusher);
+    recoveries = new Recoveries(state, agenda, fleet, orders, view, inspector);
+    forgotten = new ForgottenHistories(state, orders, inspector);
+    writeOffs = new WriteOffs(state, agenda, fleet, orders, view);
+    turns = new RestartTurns(agenda.now());
+  }
+
+  public StatusView view() {
+    return view;
+  }
+
+  public void onReport(NodeView node, ReportMessage.Report report) {
+    forgotten.onReport(node, report);
+    recoveries.onReport(node);
+  }
+
+  public void onHolding(NodeView node, ReportMessage.Holding holding) {
+    inspector.onHolding(node, holding);
+  }
+
+  /** Answers anything but a request for the status. */
+  public void answer(OperatorMessage.Request request, Consumer<Reply> reply) {
+    if (request instanceof OperatorMessage.AskKey ask) {
+      int partitions = state.hasPlan() ? state.plan().partitions() : 1;
+      describe(Partitioning.partitionOf(ask.key(), partitions), reply);
+    } else if (request instanceof OperatorMessage.AskPartition ask) {
+      describe(ask.partition(), reply);
+    } else if (request instanceof OperatorMessage.AskNodes ask) {
+      reply.accept(view.nodes(ask));
+    } else if (request instanceof OperatorMessage.AskHistory ask) {
+      reply.accept(view.history(ask));
+    } else if (request instanceof OperatorMessage.Drain drain) {
+      drain(drain.machine(), reply, nodes -> reply.accept(drained(nodes, "drained")));
+    } else if (request instanceof OperatorMessage.Resume resume) {
+      reply.accept(Resumptions.answer(resume, fleet));
+    } else if (request instanceof OperatorMessage.Undrain undrain) {
+      undrain(undrain.machine(), reply);
+    } else if (request instanceof OperatorMessage.RemoveNode remove) {
+      remove(remove.machine(), reply);
+    } else if (request instanceof OperatorMessage.AddManager add) {
+      boolean votes = raft.seats().stream().anyMatch(seat -> seat.id() == add.id() && seat.voter());
+      reply.accept(seating(raft.add(add.id(), add.address()), votes, add.id(), "added"));
+    } else if (request instanceof OperatorMessage.RemoveManager remove) {
+      boolean gone = raft.seats().stream().noneMatch(seat -> seat.id() == remove.id());
+      reply.accept(seating(raft.remove(remove.id()), gone, remove.id(), "removed"));
+    } else if (request instanceof OperatorMessage.Recover recover
+        && exists(recover.partition(), reply)) {
+      recoveries.recover(recover, reply);
+    } else if (request instanceof OperatorMessage.RecoverAll recover && exists(0, reply)) {
+      recoveries.recoverAll(recover, reply);
+    } else if (request instanceof OperatorMessage.WriteOff writeOff && exists(0, reply)) {
+      writeOffs.answer(writeOff, reply);
+    } else if (request instanceof OperatorMessage.TakeTurn take && exists(0, reply)) {
+      reply.accept(turns.ask(take.group(), agenda.now(), recovery()));
+    } else if (request instanceof OperatorMessage.Inherit inherit && exists(0, reply)) {
+      inherit(inherit.savedSchema(), reply);
+    } else if (request instanceof OperatorMessage.CheckService check) {
+      String objection = orders.objectionTo(check.schema());
+      reply.accept(new OperatorMessage.ServiceChecked(objection));
+    }
+  }
+
+  private void inherit(byte[] savedSchema, Consumer<Reply> reply) {
+    String objection = Admissions.objectionToRestore(state.enabledSchema(), savedSchema);
+    if (objection != null) {
+      reply.accept(new Refused(objection));
+    } else {
+      orders.inherit(savedSchema, () -> reply.accept(new Progress(true, 0, "inherited")));
+    }
+  }
+
+  private RestartTurns.Recovery recovery() {
+    if (!isWhole()) {
+      return RestartTurns.Recovery.SHORT_OF_REPLICAS;
+    }
+    return fleet.views().stream().noneMatch(this::awaitsPrimaries)
+        ? RestartTurns.Recovery.COMPLETE
+        : RestartTurns.Recovery.UNEVEN;
+  }
+
+  /** One that is busy, or has not just come back, leads few because it is slow. */
+  private boolean awaitsPrimaries(NodeView node) {
+    return node.entry().primaries()
+            < node.entry().partitionCount() / state.plan().replicas() * 3 / 4
+        && agenda.now() - node.changedNanos() < RestartTurns.LONGEST_UNEVEN_NANOS
+        && !fleet.strains().isDoubted(node)
+        && node.usualPercent() <= fleet.strains().fullPercent();
+  }
+
+  private boolean isWhole() {
+    return state.underReplicated() == 0
+        && view.unavailable().isEmpty()
+        && state.entries().stream().noneMatch(entry -> entry.record().health() == Health.LEAVING)
+        && raft.seats().stream().allMatch(seat -> seat.voter() && raft.isReachable(seat.id()));
+  }
+
+  private void describe(int partition, Consumer<Reply> reply) {
+    if (exists(partition, reply)) {
+      reply.accept(view.partition(state.config(partition)));
+    }
+  }
+
+  private boolean exists(int partition, Consumer<Reply> reply) {
+    if (!state.isLaidOut()) {
+      reply.accept(new Refused("the partitions are not laid out until all nodes have registered"));
+    } else if (!state.hasPartition(partition)) {
+      int last = state.plan().partitions() - 1;
+      reply.accept(new Refused("partitions run from 0 to " + last + ", not " + partition));
+    }
+    return state.hasPartition(partition);
+  }
+
+  private static Reply seating(String objection, boolean done, int id, String verb) {
+    if (Raft.isPassing(objection)) {
+      return new Progress(false, 1, "manager:" + id + " is about to be " + verb);
+    }
+    return objection.isEmpty()
+        ? new Progress(done, done ? 0 : 1, "manager:" + id + (done ? " is " : " is being ") + verb)
+        : new Refused(objection);
+  }
+
+  private void drain(int machine, Consumer<Reply> reply, Consumer<List<NodeView>> then) {
+    List<NodeView> nodes = nodesOf(machine);
+    long others =
+        fleet.views().stream()
+            .filter(node -> !node.record().draining())
+            .map(node -> NodeIds.machine(node.node()))
+            .filter(other -> other != machine)
+            .distinct()
+            .count();
+    if (nodes.isEmpty()) {
+      reply.accept(unknown(machine));
+    } else if (!state.isLaidOut()) {
+      exists(0, reply);
+    } else if (others < state.plan().replicas() && !nodes.get(0).record().draining()) {
+      reply.accept(
+          new Refused(
+              "that would leave "
+                  + others
+                  + " machines for "
+                  + state.plan().replicas()
+                  + " replicas; add a node first"));
+    } else {
+      setDraining(nodes, true, () -> then.accept(nodes));
+    }
+  }
+
+  private void undrain(int machine, Consumer<Reply> reply) {
+    List<NodeView> nodes = nodesOf(machine);
+    if (nodes.isEmpty()) {
+      reply.accept(unknown(machine));
+    } else {
+      String text = "node:" + machine + " takes replicas";
+      setDraining(nodes, false, () -> reply.accept(new Progress(true, 0, text)));
+    }
+  }
+
+  private void remove(int machine, Consumer<Reply> reply) {
+    if (nodesOf(machine).isEmpty()) {
+      String text = "node:" + machine + " is not in the cluster";
+      orders.afterCommit(() -> reply.accept(new Progress(true, 0, text)));
+      return;
+    }
+    drain(
+        machine,
+        reply,
+        nodes -> {
+          Progress progress = drained(nodes, "removed");
+          if (progress.done()) {
+            orders.remove(
+                nodes,
+                () -> reply.accept(new Progress(nodesOf(machine).isEmpty(), 0, progress.text())));
+          } else {
+            reply.accept(progress);
+          }
+        });
+  }
+
+  private void setDraining(List<NodeView> nodes, boolean draining, Runnable then) {
+    for (NodeView node : nodes) {
+      if (node.record().draining() != draining) {
+        String what = draining ? Event.DRAINED : Event.UNDRAINED;
+        agenda.note(Event.Kind.NODE_OPERATED, node.node(), node.name() + what);
+        fleet.update(node, node.record().withDraining(draining));
+      }
+    }
+    orders.afterCommit(then);
+  }
+
+  private static Progress drained(List<NodeView> nodes, String outcome) {
+    long left = nodes.stream().mapToLong(node -> node.entry().partitionCount()).sum();
+    String name = NodeIds.processName(nodes.get(0).node());
+    return new Progress(
+        left == 0,
+        left,
+        name + (left == 0 ? " is " + outcome : " still has " + left + " replicas"));
+  }
+
+  private static Refused unknown(int machine) {
+    return new Refused("there is no node:" + machine + " in the cluster");
+  }
+
+  private List<NodeView> nodesOf(int machine) {
+    return fleet.views().stream().filter(node -> NodeIds.machine(node.node()) == machine).toList();
+  }
+}

@@ -1,0 +1,221 @@
+package dev.understudy.node.mail;
+
+import dev.understudy.env.Timer;
+import dev.understudy.node.replica.Lead;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
+import dev.understudy.state.machine.ListBacklogs;
+import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.Settle;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
+import dev.understudy.state.mail.Backlog;
+import dev.understudy.state.mail.OutboxTable;
+import dev.understudy.state.mail.Parcel;
+import dev.understudy.state.mail.Stamp;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Empties a partition's outbox, in one term. It takes this term's parcels from the log as they are
+ * made, reads others from the store, and settles those that their targets have committed.
+ */
+final class MailSender implements OutboxTable.Watcher {
+  /** A longer wait makes fewer entries, and leaves more for a successor to send again. */
+  private static final long SETTLE_NANOS = 50_000_000;
+
+  private static final int MOST_SETTLED = 4096;
+  private static final long PAUSE_NANOS = 100_000_000;
+
+  final PostOffice office;
+  final Lead lead;
+
+  private final Map<Integer, OutStream> streams = new LinkedHashMap<>(0);
+  private final ArrayDeque<Awaited> uncommitted = new ArrayDeque<>(0);
+  private final ArrayDeque<Taken> unsettled = new ArrayDeque<>(0);
+  private long runningIndex;
+  private @Nullable Timer settling;
+
+  /** Null once every backlog from before this term has its stream. */
+  private @Nullable Survey survey = new Survey();
+
+  private boolean hasEnded;
+
+  private record Awaited(long index, OutStream stream) {}
+
+  private record Taken(int target, Stamp parcel, long targetIndex) {}
+
+  MailSender(PostOffice office, Lead lead) {
+    this.office = office;
+    this.lead = lead;
+  }
+
+  void onRan(Entry entry) {
+    Write write = entry.write();
+    if (write != null
+        && (SystemCommand.isIn(write, RestoreStep.class)
+            || SystemCommand.isIn(write, Transition.Promote.class))) {
+      // Its rows come in parts or out of order, and must wait until the partition opens.
+
+      survey = new Survey();
+    } else if (write != null
+        && isRefused(entry)
+        && SystemCommand.in(write) instanceof Settle refused) {
+      // The partition was closed for a moment, as by a switch to a standby that was given up.
+      refused
+          .targets()
+          .forEach(
+              taken ->
+                  taken
+                      .parcels()
+                      .forEach(
+                          parcel ->
+                              settleSoon(new Taken(taken.target(), parcel, taken.targetIndex()))));
+    } else if (entry.effect() != null) {
+      runningIndex = entry.index();
+      OutboxTable.watch(entry, this);
+    }
+  }
+
+  private static boolean isRefused(Entry entry) {
+    return entry.effect() != null && entry.effect().kind() == Effect.Kind.REFUSED;
+  }
+
+  @Override
+  public void onAdded(int target, Parcel parcel) {
+    OutStream stream = streams.get(target);
+    if (stream == null) {
+      stream = new OutStream(this, target, survey != null);
+      streams.put(target, stream);
+    }
+    stream.add(parcel, runningIndex);
+    uncommitted.add(new Awaited(runningIndex, stream));
+  }
+
+  @Override
+  public void onBacklog(int target, @Nullable Backlog backlog) {
+    OutStream stream = backlog == null ? streams.remove(target) : streams.get(target);
+    if (stream != null && backlog != null) {
+      stream.messages = backlog.messages();
+    } else if (stream != null) {
+      stream.close();
+    }
+  }
+
+  void onApplied(long index) {
+    if (survey != null && lead.isServing()) {
+      survey.start();
+    }
+    while (!uncommitted.isEmpty() && uncommitted.element().index <= index) {
+      uncommitted.remove().stream.advance();
+    }
+  }
+
+  void onReceipt(MailMessage.Receipt receipt) {
+    OutStream stream = streams.get(receipt.target());
+    if (stream != null) {
+      stream.onReceipt(receipt);
+    }
+  }
+
+  void onTaken(int target, Parcel parcel, long targetIndex) {
+    settleSoon(new Taken(target, parcel.stamp(), targetIndex));
+  }
+
+  private void settleSoon(Taken taken) {
+    unsettled.add(taken);
+    if (settling == null) {
+      settling = office.env.schedule(SETTLE_NANOS, this::settle);
+    }
+  }
+
+  private void settle() {
+    while (!unsettled.isEmpty() && lead.canRun()) {
+      Map<Integer, List<Taken>> byTarget = new TreeMap<>();
+      for (int count = 0; count < MOST_SETTLED && !unsettled.isEmpty(); count++) {
+        Taken next = unsettled.remove();
+        byTarget.computeIfAbsent(next.target, unused -> new ArrayList<>()).add(next);
+      }
+      office.env.reached("messages are settled");
+      lead.log(new Settle(byTarget.values().stream().map(MailSender::merge).toList()).encode());
+    }
+    settling = unsettled.isEmpty() ? null : office.env.schedule(PAUSE_NANOS, this::settle);
+  }
+
+  private static Settle.Taken merge(List<Taken> ofOneTarget) {
+    long targetIndex = 0;
+    List<Stamp> parcels = new ArrayList<>(ofOneTarget.size());
+    for (Taken each : ofOneTarget) {
+      targetIndex = Math.max(targetIndex, each.targetIndex);
+      parcels.add(each.parcel);
+    }
+    return new Settle.Taken(ofOneTarget.get(0).target, targetIndex, parcels);
+  }
+
+  long waitingMessages() {
+    return streams.values().stream().mapToLong(stream -> stream.messages).sum();
+  }
+
+  void abandon() {
+    hasEnded = true;
+    streams.values().forEach(OutStream::close);
+    streams.clear();
+    if (settling != null) {
+      settling.cancel();
+    }
+  }
+
+  /** Finds the targets for which the outbox held something when the term began. */
+  private final class Survey {
+    private boolean hasStarted;
+    private int nextTarget;
+
+    void start() {
+      if (!hasStarted) {
+        hasStarted = true;
+        ask();
+      }
+    }
+
+    private boolean isWanted() {
+      return !hasEnded && equals(survey);
+    }
+
+    private void ask() {
+      if (isWanted() && lead.canRun()) {
+        lead.read(new ListBacklogs(nextTarget), this::onListed);
+      } else if (isWanted()) {
+        office.env.schedule(PAUSE_NANOS, this::ask);
+      }
+    }
+
+    private void onListed(Status status, byte[] result) {
+      if (status != Status.OK || !isWanted()) {
+        office.env.schedule(PAUSE_NANOS, this::ask);
+        return;
+      }
+      List<Backlog> found = ListBacklogs.RESULT.fromBytes(result);
+      for (Backlog each : found) {
+        nextTarget = each.target() + 1;
+        if (!streams.containsKey(each.target())) {
+          OutStream stream = new OutStream(MailSender.this, each.target(), true);
+          streams.put(each.target(), stream);
+          stream.messages = each.messages();
+          stream.advance();
+        }
+      }
+      if (found.isEmpty()) {
+        survey = null;
+      } else {
+        ask();
+      }
+    }
+  }
+}

@@ -1,7 +1,0 @@
-package dev.understudy.node.session;
-
-import dev.understudy.env.Address;
-import dev.understudy.protocol.Rack;
-
-/** What a node was started with, and tells the managers of itself. */
-record Identity(byte[] schema, int loops, Rack rack, Address address) {}

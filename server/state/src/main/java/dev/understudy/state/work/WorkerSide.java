@@ -1,0 +1,193 @@
+package dev.understudy.state.work;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Warmer;
+import dev.understudy.env.Work;
+import dev.understudy.state.rows.Miss;
+import dev.understudy.state.work.WorkQueue.Task;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The worker's side of a {@link WorkQueue}. When a call is set aside, this passes to the next
+ * thread in the middle of a batch.
+ */
+final class WorkerSide {
+  private static final int WARMED_TOGETHER = 64;
+
+  /** So many keep the disk busy, so that a wrong guess would only take the place of a read. */
+  private static final int ENOUGH_MISSES = 4;
+
+  private final Environment env;
+  private final Warmer warmer = new Warmer();
+  private final WorkQueue.Batches batches;
+  private final List<Task> tasks = new ArrayList<>();
+  private List<Task> done = new ArrayList<>();
+  private List<Missed> missed = new ArrayList<>(0);
+  private int next;
+
+  /** The call that the worker is in, for the watchdog. */
+  final AtomicReference<@Nullable Running> running = new AtomicReference<>();
+
+  record Running(Task task, Invocation call) {
+    /** Holds back the partition's later tasks. */
+    void park() {
+      Objects.requireNonNull(task.track()).parked = new ArrayList<>();
+    }
+  }
+
+  /** A track that is parked, with the call that is to run again at its front. */
+  record Missed(Track track, Miss miss) {}
+
+  /** How a batch ended for the thread that began it. */
+  sealed interface Outcome {}
+
+  /** Every task has run, or is parked. The calls are those that reached the service. */
+  record Ended(
+      List<Task> done, List<Running> delayed, List<Missed> missed, int calls, Runnable report)
+      implements Outcome {}
+
+  /** This call was set aside and has now returned. Another thread took over the batch. */
+  record Late(Running returned) implements Outcome {}
+
+  WorkerSide(Environment env, WorkQueue.Batches batches) {
+    this.env = env;
+    this.batches = batches;
+  }
+
+  /**
+   * Runs what is left, and then a new batch.
+   *
+   * @param delaying whether to treat its first call as if it had been slow
+   */
+  Outcome run(List<Task> batch, long nanos, boolean delaying) {
+    batches.begin(nanos);
+    tasks.addAll(batch);
+    List<Running> delayed = List.of();
+    int calls = 0;
+    for (int warmed = next; next < tasks.size() || fetchMissed(); ) {
+      // An engine looks ahead too, through the partitions' objects.
+      while (warmed < Math.min(tasks.size(), next + WARMED_TOGETHER)) {
+        int from = warmed;
+        warmed = Math.min(tasks.size(), from + WARMED_TOGETHER);
+        warm(tasks.subList(from, warmed));
+      }
+      batches.lookAhead(tasks, next);
+      Task task = tasks.get(next++);
+      Track track = task.track();
+      if (track != null && track.parked != null) {
+        track.parked.add(task);
+        continue;
+      }
+      if (task.deadlineNanos() != Long.MAX_VALUE && env.workerNanos() > task.deadlineNanos()) {
+        task.onLate();
+      }
+      Invocation call = task.run();
+      if (call != null) {
+        env.did(Work.CALL);
+        Running watched = new Running(task, call);
+        if (!runWatched(watched)) {
+          return new Late(watched);
+        } else if (delaying && delayed.isEmpty()) {
+          watched.park();
+          delayed = List.of(watched);
+          calls++;
+          continue;
+        }
+        conclude(task);
+        calls += Objects.requireNonNull(track).isAside() ? 0 : 1;
+      } else {
+        endOrPark(task);
+      }
+    }
+    guessAhead();
+    Ended ended = new Ended(done, delayed, missed, calls, batches.end());
+    missed = new ArrayList<>(0);
+    done = new ArrayList<>();
+    tasks.clear();
+    next = 0;
+    return ended;
+  }
+
+  /**
+   * Returns whether the tracks that missed can go on at once. A fetch through the loop takes two of
+   * its turns, which would limit a partition to some dozens a second.
+   */
+  private boolean fetchMissed() {
+    if (missed.isEmpty()) {
+      return false;
+    } else if (missed.size() < ENOUGH_MISSES) {
+      guessAhead();
+    }
+    List<Runnable> reads = new ArrayList<>();
+    missed.forEach(each -> reads.addAll(each.miss.reads()));
+    if (!env.readTogether(reads)) {
+      return false;
+    }
+    while (!missed.isEmpty()) {
+      unpark(missed.remove(missed.size() - 1).track);
+    }
+    return true;
+  }
+
+  private void guessAhead() {
+    missed.forEach(each -> batches.onMissed(each.miss, Objects.requireNonNull(each.track.parked)));
+  }
+
+  private void warm(List<Task> coming) {
+    warmer.touch(coming);
+    Track[] tracks = new Track[coming.size()];
+    int count = 0;
+    for (int i = 0; i < tracks.length; i++) {
+      Track track = coming.get(i).track();
+      if (track != null && (count == 0 || tracks[count - 1] != track)) {
+        tracks[count++] = track;
+      }
+    }
+    warmer.warm(tracks, count);
+  }
+
+  /** Returns whether this thread is still the worker. */
+  private boolean runWatched(Running watched) {
+    running.lazySet(watched);
+    watched.call.run();
+    if (watched.call.trySettle()) {
+      running.lazySet(null);
+      return true;
+    }
+    // The watchdog holds this lock until it has replaced the thread.
+    synchronized (watched) {
+      return false;
+    }
+  }
+
+  /** Goes on with a partition whose call has returned or been revoked. */
+  void resume(Running ended) {
+    unpark(Objects.requireNonNull(ended.task.track()));
+    conclude(ended.task);
+  }
+
+  void unpark(Track track) {
+    tasks.addAll(next, Objects.requireNonNull(track.parked));
+    track.parked = null;
+  }
+
+  private void conclude(Task call) {
+    call.conclude();
+    endOrPark(call);
+  }
+
+  private void endOrPark(Task call) {
+    Miss miss = call.takeMiss();
+    if (miss == null) {
+      done.add(call);
+    } else {
+      Track track = Objects.requireNonNull(call.track());
+      track.parked = new ArrayList<>(List.of(call));
+      missed.add(new Missed(track, miss));
+    }
+  }
+}
