@@ -163,7 +163,7 @@ final class Batches {
       }
     } else {
       // One change can open the way for the next, such as a drop after a handover.
-      round.afterCommit.add(() -> round.forEachPartition(agenda::followUp));
+      round.afterCommit.add(() -> round.followUp(agenda));
       inFlight = round;
       inFlightSinceNanos = agenda.now();
       marksStoredNanos = inFlightSinceNanos;

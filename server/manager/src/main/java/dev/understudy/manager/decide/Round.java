@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.index.PartitionSet;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Outcomes;
@@ -16,6 +17,12 @@ final class Round {
   static final int MAX_REVIEWS = 2_000;
 
   private static final int MAX_SHARED = 30_000;
+
+  /**
+   * A shared outcome can commit, or is due again with its cohort. Reviewing each takes several times
+   * as long as deciding did, so that waits until the failure's other verdicts and calls are done.
+   */
+  private static final long LULL_NANOS = 1_000_000_000L;
 
   final Outcomes batch = new Outcomes();
   final List<Runnable> afterCommit = new ArrayList<>();
@@ -69,6 +76,15 @@ final class Round {
   void forEachPartition(IntConsumer action) {
     drafts.keySet().forEach(action::accept);
     shared().forEach(outcome -> action.accept(outcome.partition()));
+  }
+
+  /** Has all that it changed reviewed again, once it is committed. */
+  void followUp(Agenda agenda) {
+    drafts.keySet().forEach(agenda::followUp);
+    List<Config> outcomes = shared();
+    if (!outcomes.isEmpty()) {
+      agenda.after(LULL_NANOS, () -> outcomes.forEach(each -> agenda.followUp(each.partition())));
+    }
   }
 
   void raiseVersionFloor(long version) {
