@@ -121,6 +121,13 @@ final class Arrears {
     return items.isEmpty();
   }
 
+  /** The place in the queue of work that bears that date. */
+  long nanosOf(long wallMillis) {
+    NodeClock clock = node.parts.clock();
+    long ageMillis = Math.min(OLDEST_MILLIS, clock.wallMillis() - wallMillis);
+    return clock.turnNanos() - Math.max(0, ageMillis) * 1_000_000;
+  }
+
   /** A failure's configurations have come. */
   void begin() {
     if (!isDue) {
@@ -181,9 +188,7 @@ final class Arrears {
       return false;
     }
     if (request instanceof WriteRequest sent) {
-      NodeClock clock = node.parts.clock();
-      long ageMillis = Math.min(OLDEST_MILLIS, clock.wallMillis() - sent.write().issuedMillis());
-      madeNanos = clock.turnNanos() - Math.max(0, ageMillis) * 1_000_000;
+      madeNanos = nanosOf(sent.write().issuedMillis());
     }
     add(madeNanos, new Call(caller, request));
     bytes += weightOf(request);

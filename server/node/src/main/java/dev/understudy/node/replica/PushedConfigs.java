@@ -1,5 +1,7 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.protocol.Config;
@@ -146,7 +148,10 @@ final class PushedConfigs {
     pending.put(partition, config);
     Primary primary = primaryOf(partition);
     boolean takesOver = primary == null && appointsThisNode(config);
-    if (primary == null
+    long tailNanos = takesOver ? uncommittedSinceNanos(partition) : 0;
+    if (tailNanos != 0) {
+      node.arrears.addConfig(partition, tailNanos);
+    } else if (primary == null
         ? takesOver && known == null
         : primary.term != config.term() || primary.isAwaited()) {
       long oldestNanos = primary == null ? 0 : primary.writes.oldestNanos();
@@ -161,6 +166,20 @@ final class PushedConfigs {
     if (known != null && config.term() != known.term()) {
       onRouteChanged.accept(partition);
     }
+  }
+
+  /**
+   * When the oldest entry that awaits its commit was made, or 0. Its caller has waited longest and
+   * needs two commits, so the first should not wait until that caller has found this node.
+   */
+  private long uncommittedSinceNanos(int partition) {
+    Replica replica = node.assignments.replica(partition);
+    if (replica == null || replica.commitIndex() >= replica.log.lastIndex()) {
+      return 0;
+    }
+    long index = replica.commitIndex() + 1;
+    Entries run = replica.log.cached(index);
+    return run == null ? 0 : node.arrears.nanosOf(Entry.view(run.at(index)).wallMillis());
   }
 
   private boolean appointsThisNode(Config config) {
