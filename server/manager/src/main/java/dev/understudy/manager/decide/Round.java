@@ -1,9 +1,9 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.index.PartitionSet;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Outcomes;
+import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -19,8 +19,9 @@ final class Round {
   private static final int MAX_SHARED = 30_000;
 
   /**
-   * A shared outcome can commit, or is due again with its cohort. Reviewing each takes several times
-   * as long as deciding did, so that waits until the failure's other verdicts and calls are done.
+   * A shared outcome can commit, or is due again with its cohort. Reviewing each takes several
+   * times as long as deciding did, so that waits until the failure's other verdicts and calls are
+   * done.
    */
   private static final long LULL_NANOS = 1_000_000_000L;
 

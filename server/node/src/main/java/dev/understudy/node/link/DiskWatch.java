@@ -162,14 +162,14 @@ final class DiskWatch {
   }
 
   private boolean isAnyInDoubt(List<Link> peers) {
-    return peers.stream().anyMatch(peer -> peer.disk().waitNanos() >= earliestNanos / 5);
+    return peers.stream().anyMatch(peer -> peer.news.disk().waitNanos() >= earliestNanos / 5);
   }
 
   private boolean isLogOutdone(long awake, List<Link> peers) {
     long better =
         peers.stream()
-            .filter(peer -> peer.hasSyncedSince(awake - waitNanos / 2))
-            .filter(peer -> BETTER_FACTOR * peer.disk().lagNanos() <= waitNanos)
+            .filter(peer -> peer.news.hasSyncedSince(awake - waitNanos / 2))
+            .filter(peer -> BETTER_FACTOR * peer.news.disk().lagNanos() <= waitNanos)
             .count();
     boolean aloneOrOutdone = peers.isEmpty() || better > 0;
     return 2 * better > peers.size() || (waitNanos >= limitNanos && aloneOrOutdone);
@@ -179,6 +179,6 @@ final class DiskWatch {
     return peers.isEmpty()
         || stalledNanos >= HOPELESS_STALLS * limitNanos
         || peers.stream()
-            .anyMatch(peer -> BETTER_FACTOR * peer.disk().storeNanos() <= stalledNanos);
+            .anyMatch(peer -> BETTER_FACTOR * peer.news.disk().storeNanos() <= stalledNanos);
   }
 }

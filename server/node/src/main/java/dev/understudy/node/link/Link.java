@@ -2,53 +2,45 @@ package dev.understudy.node.link;
 
 import dev.understudy.env.Environment;
 import dev.understudy.node.Timing;
-import dev.understudy.node.link.PeerMessage.DiskNews;
 import dev.understudy.node.link.PeerMessage.Health;
 import dev.understudy.node.link.PeerMessage.Heartbeat;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
-import java.util.ArrayList;
 import java.util.List;
 
-/** Carries heartbeats, and the messages of all partitions that this node shares with one peer. */
+/**
+ * Carries the messages of all partitions that this node shares with one peer. It passes what
+ * happens on the connection to its parts, which dial, beat, hold leases and judge the peer.
+ */
 public final class Link implements Channel.Handler<PeerMessage> {
   final GoBetween.Peer asPeer = new GoBetween.Peer();
   final Deaths.Peer fate = new Deaths.Peer();
+  final PeerNews news = new PeerNews();
   final PeerWatch watch;
   final Dialler dialler;
   private final Links links;
   private final Environment env;
   private final int peer;
   private final PortCheck port;
-  private final List<Runnable> riders = new ArrayList<>();
-  private List<Runnable> afterHeartbeat = new ArrayList<>();
+  private final Heartbeats heartbeats;
   private Member remote = Member.NOBODY;
   private Leases leases = new Leases();
   private Congestion congestion;
-  private Health health = Health.WELL;
-  private DiskNews disk = DiskNews.NONE;
   private int users;
 
   private boolean up;
-  private boolean carriesData;
-  private boolean idle;
-  private boolean heartbeatMayRide;
-  private boolean roundDue;
-  private long heartbeatSentNanos;
   private long openedNanos;
 
-  private long wallOffsetMillis;
-
-  // These are on the awake clock.
+  /** On the awake clock. */
   private long usedAt;
-  private long syncedAt;
 
   Link(Links links, int peer) {
     this.links = links;
     this.env = links.env;
     this.peer = peer;
+    heartbeats = new Heartbeats(links, this);
     port = new PortCheck(links, this);
     congestion = new Congestion(links.timing);
     dialler = new Dialler(links, this);
@@ -84,7 +76,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   }
 
   public boolean isSaturated() {
-    return health == Health.SATURATED;
+    return news.health() == Health.SATURATED;
   }
 
   /** The longest window of request ids that the peer has room for. */
@@ -109,23 +101,18 @@ public final class Link implements Channel.Handler<PeerMessage> {
     Channel<PeerMessage> channel = dialler.channel();
     if (up && channel != null) {
       channel.send(message);
-      if (heartbeatMayRide) {
-        sendHeartbeat(false);
-      }
+      heartbeats.onDataSent();
     }
   }
 
   /** Runs a task once, by the next heartbeat, at a time when what it sends costs no frame. */
   public void addRider(Runnable task) {
-    riders.add(task);
+    heartbeats.addRider(task);
   }
 
   /** Runs those tasks now, since a frame is about to leave anyway. */
   public void sendRiders() {
-    for (int i = 0; i < riders.size(); i++) {
-      riders.get(i).run();
-    }
-    riders.clear();
+    heartbeats.sendRiders();
   }
 
   public boolean holdsLease(long nanos, long wallMillis) {
@@ -183,19 +170,12 @@ public final class Link implements Channel.Handler<PeerMessage> {
 
   /** Asks the peer for a prompt grant. */
   public void requestRound() {
-    if (!roundDue) {
-      roundDue = true;
-      env.atEndOfTurn(
-          () -> {
-            roundDue = false;
-            sendHeartbeat(true);
-          });
-    }
+    heartbeats.requestRound();
   }
 
   /** Runs a task once, when the next heartbeat comes or the link goes down. */
   public void afterNextHeartbeat(Runnable task) {
-    afterHeartbeat.add(task);
+    heartbeats.addWaiter(task);
   }
 
   /** When every lease granted so far on this connection is surely over. */
@@ -244,10 +224,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
     opened.usePieces();
     openedNanos = env.nanos();
     up = true;
-    health = Health.WELL;
-    disk = DiskNews.NONE;
-
-    sendHeartbeat(true);
+    news.onOpen();
+    heartbeats.onUp();
     links.deaths.onUp(this);
     links.goBetween.onUp(this);
     links.listener.onUp(this);
@@ -268,7 +246,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     } else if (message instanceof PeerMessage.OfManagers errand) {
       links.goBetween.onMessage(this, errand);
     } else {
-      carriesData = true;
+      heartbeats.onDataReceived();
       links.listener.onMessage(this, (PeerMessage.ToReplica) message);
     }
   }
@@ -303,26 +281,10 @@ public final class Link implements Channel.Handler<PeerMessage> {
       dialler.close();
       return false;
     }
-    if (dialler.onTick(awake)) {
-      return true;
-    }
-    if (nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() * 3 / 4
-        || isTurnToBeat(nowNanos)) {
-      sendHeartbeat(false);
-    } else {
-      heartbeatMayRide = nowNanos - heartbeatSentNanos >= timing.heartbeatNanos() / 4;
+    if (!dialler.onTick(awake)) {
+      heartbeats.onTick(nowNanos);
     }
     return true;
-  }
-
-  /**
-   * The ends of an idle link take turns, about half a heartbeat apart. Each then carries TCP's
-   * acknowledgement of the other's, which after 40 ms would take a packet of its own.
-   */
-  private boolean isTurnToBeat(long nowNanos) {
-    return idle
-        && heartbeatSentNanos < leases.grantedNanos()
-        && nowNanos - leases.grantedNanos() >= links.timing.heartbeatNanos() / 4;
   }
 
   /** Whether some partition needs it. */
@@ -330,33 +292,14 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return users > 0;
   }
 
-  /** What the peer last said of itself. */
-  Health health() {
-    return health;
-  }
-
   /** Whether the link is up and needed, so that the peer should be heard. */
   boolean isExpected() {
     return up && users > 0;
   }
 
-  /** What the peer last said of its disk. */
-  DiskNews disk() {
-    return disk;
-  }
-
-  /** Whether the peer has told of a new sync since that time on the awake clock. */
-  boolean hasSyncedSince(long awake) {
-    return syncedAt >= awake;
-  }
-
-  /** Whether {@link #wallOffsetMillis} is recent. */
+  /** Whether {@link PeerNews#wallOffsetMillis} is recent. */
   boolean tellsTime() {
     return up && leases.grantedNanos() != 0 && !isCongested();
-  }
-
-  long wallOffsetMillis() {
-    return wallOffsetMillis;
   }
 
   private void onHeartbeat(Heartbeat beat) {
@@ -370,52 +313,26 @@ public final class Link implements Channel.Handler<PeerMessage> {
     if (congestion.onPeerCounted(beat.pieces())) {
       onPiecesMoved();
     }
-    health = beat.health();
-    wallOffsetMillis = NodeClock.offsetOf(beat.sentWallMillis(), now);
-    if (beat.disk().timings() != disk.timings() && disk.timings() != 0) {
-      syncedAt = links.clock.awakeNanos();
-    }
-    disk = beat.disk();
-    if (links.disk.isOutdoneHere(disk)
-        || links.gauge.isFarBehind(disk.usualNanos())
+    news.onHeartbeat(beat, now, links.clock.awakeNanos());
+    if (links.disk.isOutdoneHere(beat.disk())
+        || links.gauge.isFarBehind(beat.disk().usualNanos())
         || isSaturated()) {
       watch.onUnsteady();
     }
-    if (beat.urgent()) {
-      sendHeartbeat(false);
-    }
-    idle = !carriesData;
-    carriesData = false;
-    wakeWaiters();
+    heartbeats.onReceived(beat.urgent(), now);
   }
 
-  private void sendHeartbeat(boolean urgent) {
-    heartbeatMayRide = false;
-    Channel<PeerMessage> channel = dialler.channel();
-    if (!up || channel == null) {
-      return;
-    }
-    sendRiders();
-    heartbeatSentNanos = env.nanos();
-    channel.send(
-        leases.next(
-            heartbeatSentNanos,
-            env.wallMillis(),
-            links.timing.leaseNanos(),
-            watch.ownHealth(),
-            links.disk.news(links.gauge.usualDelayNanos()),
-            links.idLimitMillis(),
-            congestion.piecesHere(),
-            urgent,
-            links.space.room()));
-  }
-
-  private void wakeWaiters() {
-    if (!afterHeartbeat.isEmpty()) {
-      List<Runnable> waiting = afterHeartbeat;
-      afterHeartbeat = new ArrayList<>();
-      waiting.forEach(Runnable::run);
-    }
+  Heartbeat heartbeat(long nowNanos, boolean urgent) {
+    return leases.next(
+        nowNanos,
+        env.wallMillis(),
+        links.timing.leaseNanos(),
+        watch.ownHealth(),
+        links.disk.news(links.gauge.usualDelayNanos()),
+        links.idLimitMillis(),
+        congestion.piecesHere(),
+        urgent,
+        links.space.room());
   }
 
   void onDisconnected() {
@@ -425,8 +342,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       links.listener.onDown(this);
       leases = new Leases();
       congestion = new Congestion(links.timing);
-      riders.clear();
-      wakeWaiters();
+      heartbeats.onDown();
     }
   }
 }

@@ -6,15 +6,12 @@ import dev.understudy.node.Timing;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
-import dev.understudy.protocol.Suspicion;
-import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.SpaceGauge;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -25,9 +22,6 @@ import org.jspecify.annotations.Nullable;
 
 /** All of a node's links. Its steady work follows their number, not the number of partitions. */
 public final class Links {
-  /** More of a node's peers than the largest of three racks is likely to hold. */
-  private static final double CUT_OFF_SHARE = 0.75;
-
   final Environment env;
   final Switchboard switchboard;
   final Timing timing;
@@ -40,6 +34,7 @@ public final class Links {
   final DiskWatch disk;
   final GoBetween goBetween;
   final Deaths deaths;
+  final Patience patience;
   PeerMessage.Health health = PeerMessage.Health.WELL;
 
   /** When this node's own link last looked full, on the awake clock. */
@@ -49,25 +44,8 @@ public final class Links {
 
   private final IdPressure ids;
   private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
-  private List<Suspicion> reported = List.of();
+  private final Complaints complaints;
   private long[] wallOffsets = new long[1];
-  private long[] gapsNanos = new long[1];
-  private long patienceNanos;
-  private long lastAloneAt;
-
-  /**
-   * The patience that this node's own long turns call for, and until when. Its peers share the
-   * load, and their silences fall into those turns, where the awake clock does not see them.
-   */
-  private long underLoadNanos;
-
-  private long underLoadUntil;
-
-  /**
-   * A node that loses nearly all its peers is likely to be the one that is cut off. It is slow to
-   * complain until its connections, which each back off alone, have had time to recover.
-   */
-  private long doubtsItselfUntil;
 
   /** Hears what happens on every link. */
   public interface Listener {
@@ -103,9 +81,8 @@ public final class Links {
     this.observer = parts.observer();
     this.listener = listener;
     this.deaths = new Deaths(this);
-    this.patienceNanos = timing.suspicionNanos();
-    this.lastAloneAt = clock.awakeNanos();
-
+    this.patience = new Patience(this);
+    this.complaints = new Complaints(this);
     switchboard.accept(Hello.Purpose.REPLICATION, PeerMessage.CODEC, Accepted::new);
   }
 
@@ -140,12 +117,7 @@ public final class Links {
    * own disk is slow, doing without a peer would gain nothing.
    */
   public long patienceNanos() {
-    return Math.max(Math.max(patienceNanos, timing.setbackNanos()), disk.recentLagNanos());
-  }
-
-  /** How long a peer may be silent at present. */
-  long silenceNanos() {
-    return Math.max(patienceNanos, underLoadNanos);
+    return Math.max(Math.max(patience.nanos(), timing.setbackNanos()), disk.recentLagNanos());
   }
 
   /** Whether this node's disk has stopped, to judge by its peers' disks. */
@@ -168,15 +140,6 @@ public final class Links {
         || byPeer.values().stream().anyMatch(link -> link.idLimitMillis() != IdPressure.NO_LIMIT);
   }
 
-  boolean doubtsItself() {
-    return clock.awakeNanos() < doubtsItselfUntil;
-  }
-
-  /** Whether this node got its first peers only moments ago. */
-  boolean isStarting() {
-    return clock.awakeNanos() - lastAloneAt < 2 * Patience.NOISE_SETBACKS * timing.setbackNanos();
-  }
-
   /** Whether it has peers, and would complain of them all. */
   public boolean hearsNoPeer() {
     long awake = clock.awakeNanos();
@@ -185,12 +148,7 @@ public final class Links {
   }
 
   public boolean complainsOf(int peer) {
-    for (Suspicion suspicion : reported) {
-      if (suspicion.suspect() == peer) {
-        return true;
-      }
-    }
-    return false;
+    return complaints.include(peer);
   }
 
   /** Whether that life of a peer is proved never to run again. */
@@ -200,13 +158,17 @@ public final class Links {
   }
 
   void onEnded(Member life) {
-    complain(clock.awakeNanos());
+    complaints.review(clock.awakeNanos());
     listener.onEnded(life);
   }
 
   /** This node is about to stop as planned. */
   public void onLeft() {
     deaths.onLeft();
+  }
+
+  @Nullable Link existing(int peer) {
+    return byPeer.get(peer);
   }
 
   Collection<Link> all() {
@@ -226,34 +188,22 @@ public final class Links {
     long now = env.nanos();
     if (wallOffsets.length <= byPeer.size()) {
       wallOffsets = new long[byPeer.size() + 1];
-      gapsNanos = new long[byPeer.size() + 1];
     }
-    if (byPeer.isEmpty()) {
-      lastAloneAt = clock.awakeNanos();
-    }
-    int gaps = 0;
     int clocks = 0;
     for (Link link : List.copyOf(byPeer.values())) {
       if (!link.onTick(now)) {
         byPeer.remove(link.peer());
       }
-      long gapNanos = link.watch.recentGapNanos();
-      gapsNanos[gaps++] = gapNanos == 0 && !link.isUp() ? Patience.DOWN : gapNanos;
       if (link.watch.complaint(awake) == null && link.tellsTime()) {
-        wallOffsets[clocks++] = link.wallOffsetMillis();
+        wallOffsets[clocks++] = link.news.wallOffsetMillis();
       }
     }
-    patienceNanos = Patience.of(gapsNanos, gaps, timing);
-    noteLoad(awake);
+    patience.onTick(awake);
     clock.agree(wallOffsets, clocks);
-
-    if (shareOfPeers(link -> link.watch.isQuiet(awake)) > CUT_OFF_SHARE) {
-      doubtsItselfUntil = awake + timing.setbackNanos();
-    }
     if (areMostCongested()) {
       mostCongestedAt = awake;
     }
-    complain(awake);
+    complaints.review(awake);
     goBetween.onTick(byPeer.values());
     deaths.onTick();
     if (gauge.onTick(health == PeerMessage.Health.SATURATED, byPeer.values())) {
@@ -267,14 +217,6 @@ public final class Links {
         && byPeer.values().stream().filter(Link::isCongested).count() > 1;
   }
 
-  private void noteLoad(long awake) {
-    long wantedNanos = Patience.after(clock.laggingNanos(), timing);
-    if (wantedNanos >= underLoadNanos || awake >= underLoadUntil) {
-      underLoadNanos = wantedNanos;
-      underLoadUntil = awake + wantedNanos;
-    }
-  }
-
   private void setHealth(PeerMessage.Health next) {
     boolean stops = next != health && next == PeerMessage.Health.DISK_STOPPED;
     health = next;
@@ -283,58 +225,8 @@ public final class Links {
     }
   }
 
-  /** Reports the complaints as of that time, and looks again if one falls due before the tick. */
-  private void complain(long awake) {
-    List<Suspicion> suspicions = new ArrayList<>();
-    long nextAt = Long.MAX_VALUE;
-    for (Link link : byPeer.values()) {
-      Suspicion.Reason reason = link.watch.complaint(awake);
-      if (reason == null) {
-        nextAt = Math.min(nextAt, link.watch.complaintDueAt());
-        long earlyAt = link.watch.earlyComplaintDueAt(awake);
-        if (earlyAt > awake) {
-          nextAt = Math.min(nextAt, earlyAt);
-        } else if (!doubtsItself()) {
-          reason = Suspicion.Reason.UNREACHABLE;
-        }
-      }
-      if (reason == null && link.isPortClosed()) {
-        reason = Suspicion.Reason.CLOSED;
-      }
-      if (reason != null) {
-        suspicions.add(
-            new Suspicion(
-                link.peer(), reason, link.remote().equals(Member.NOBODY) ? null : link.remote()));
-      }
-    }
-    if (!suspicions.equals(reported)) {
-      suspicions.forEach(suspicion -> noteIfNew(suspicion.suspect(), awake));
-      boolean isNews = !suspicions.equals(reported.stream().filter(this::isOfAPeer).toList());
-      reported = suspicions;
-      managers.suspect(suspicions, isNews);
-    }
-    if (nextAt < clock.awakeNanos() + timing.tickNanos()) {
-      complainAt(nextAt, nextAt - awake);
-    }
-  }
-
-  private boolean isOfAPeer(Suspicion suspicion) {
-    Link link = byPeer.get(suspicion.suspect());
-    return link != null && link.isNeeded();
-  }
-
-  private void noteIfNew(int suspect, long awake) {
-    if (!complainsOf(suspect)) {
-      long wallMillis = env.wallMillis();
-      long silentMillis = (awake - to(suspect).watch.heardAt()) / 1_000_000;
-      managers.noteStep(Span.Step.LAST_HEARD, wallMillis - silentMillis);
-      managers.noteStep(Span.Step.DETECTED, wallMillis);
-      listener.onSuspected(suspect);
-    }
-  }
-
   /** For what share of the peers that should be heard that holds. */
-  private double shareOfPeers(Predicate<Link> test) {
+  double shareOfPeers(Predicate<Link> test) {
     int expected = 0;
     int passed = 0;
     for (Link link : byPeer.values()) {
@@ -344,19 +236,6 @@ public final class Links {
       }
     }
     return passed / (double) Math.max(1, expected);
-  }
-
-  private void complainAt(long awake, long delayNanos) {
-    long tickedAt = clock.awakeNanos();
-    long dueNanos = env.nanos() + delayNanos;
-    env.schedule(
-        delayNanos,
-        () -> {
-          // After a pause of its own, this node has yet to read what its peers said meanwhile.
-          if (clock.awakeNanos() == tickedAt && env.nanos() - dueNanos < timing.tickNanos()) {
-            complain(awake);
-          }
-        });
   }
 
   /**

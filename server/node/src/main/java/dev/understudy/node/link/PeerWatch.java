@@ -136,8 +136,8 @@ final class PeerWatch {
 
   private long patienceNanos() {
     // Peers that start together are all busy loading code and opening their partitions.
-    boolean starting = !isSettled() && links.isStarting();
-    int setbacks = starting ? Patience.NOISE_SETBACKS : links.doubtsItself() ? 1 : 0;
+    boolean starting = !isSettled() && links.patience.isStarting();
+    int setbacks = starting ? Patience.NOISE_SETBACKS : links.patience.doubtsItself() ? 1 : 0;
     setbacks = Math.max(setbacks, heartbeats == 0 ? OPENING_SETBACKS : 0);
     setbacks = Math.max(setbacks, link.isCongested() ? Congestion.PATIENCE_SETBACKS : 0);
     return Math.max(silenceNanos(), setbacks * links.timing.setbackNanos());
@@ -153,8 +153,8 @@ final class PeerWatch {
         link.isUp()
             && recentGapNanos() == 0
             && links.clock.awakeNanos() - steadyAt >= PUNCTUAL_SETBACKS * timing.setbackNanos()
-            && links.silenceNanos() == timing.suspicionNanos();
-    return punctual ? timing.surpriseNanos() : links.silenceNanos();
+            && links.patience.silenceNanos() == timing.suspicionNanos();
+    return punctual ? timing.surpriseNanos() : links.patience.silenceNanos();
   }
 
   /** What is wrong with the peer at that time on the awake clock, if anything. */
@@ -165,7 +165,7 @@ final class PeerWatch {
       return Suspicion.Reason.DEAD;
     } else if (awake >= complaintDueAt()) {
       return link.dialler.wasRefused() ? Suspicion.Reason.DEAD : Suspicion.Reason.SILENT;
-    } else if (link.isUp() && link.health() == Health.DISK_STOPPED) {
+    } else if (link.isUp() && link.news.health() == Health.DISK_STOPPED) {
       return Suspicion.Reason.DISK_STOPPED;
     } else if (link.isUp() && (isUnheard(awake) || link.isTooSlow(awake))) {
       return Suspicion.Reason.STALLED;
@@ -175,7 +175,7 @@ final class PeerWatch {
 
   /** Whether the peer speaks, but does not hear this node. */
   private boolean isUnheard(long awake) {
-    return (link.health() == Health.DEAF && !links.doubtsItself())
+    return (link.news.health() == Health.DEAF && !links.patience.doubtsItself())
         || awake - answeredAt
             >= ECHO_PATIENCES * Math.max(patienceNanos(), links.timing.setbackNanos());
   }
@@ -183,7 +183,7 @@ final class PeerWatch {
   /** What the next heartbeat says of this node. */
   Health ownHealth() {
     boolean silent = spokeNanos == 0 && links.clock.awakeNanos() - heardAt >= silenceNanos();
-    return silent && isSettled() && links.doubtsItself() ? Health.DEAF : links.health;
+    return silent && isSettled() && links.patience.doubtsItself() ? Health.DEAF : links.health;
   }
 
   /** Whether the peer has been silent for longer than a hiccup explains. */

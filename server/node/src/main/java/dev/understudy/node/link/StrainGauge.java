@@ -143,7 +143,7 @@ public final class StrainGauge {
 
   /** Their median falls only gradually: when all have been slow, one is the last to recover. */
   private void followPeers(List<Link> peers, long elapsedNanos) {
-    LongStream delays = peers.stream().mapToLong(link -> delayOf(link.disk()));
+    LongStream delays = peers.stream().mapToLong(link -> delayOf(link.news.disk()));
     long medianNanos = rank(delays.filter(nanos -> nanos > 0), 0.5);
     lastMedianNanos = medianNanos > 0 ? medianNanos : lastMedianNanos;
     double fadeNanos =

@@ -1,10 +1,10 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.protocol.Entries;
-import dev.understudy.protocol.Entry;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;

@@ -1,0 +1,46 @@
+package dev.understudy.node.link;
+
+import dev.understudy.node.link.PeerMessage.DiskNews;
+import dev.understudy.node.link.PeerMessage.Health;
+import dev.understudy.node.link.PeerMessage.Heartbeat;
+
+/** What a peer's heartbeats last said of its health, its disk and its clock. */
+final class PeerNews {
+  private Health health = Health.WELL;
+  private DiskNews disk = DiskNews.NONE;
+  private long wallOffsetMillis;
+
+  /** On the awake clock. */
+  private long syncedAt;
+
+  void onOpen() {
+    health = Health.WELL;
+    disk = DiskNews.NONE;
+  }
+
+  void onHeartbeat(Heartbeat beat, long nowNanos, long awake) {
+    health = beat.health();
+    wallOffsetMillis = NodeClock.offsetOf(beat.sentWallMillis(), nowNanos);
+    if (beat.disk().timings() != disk.timings() && disk.timings() != 0) {
+      syncedAt = awake;
+    }
+    disk = beat.disk();
+  }
+
+  Health health() {
+    return health;
+  }
+
+  DiskNews disk() {
+    return disk;
+  }
+
+  /** Whether the peer has told of a new sync since that time on the awake clock. */
+  boolean hasSyncedSince(long awake) {
+    return syncedAt >= awake;
+  }
+
+  long wallOffsetMillis() {
+    return wallOffsetMillis;
+  }
+}
