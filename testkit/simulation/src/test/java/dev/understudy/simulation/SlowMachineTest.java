@@ -30,6 +30,17 @@ class SlowMachineTest {
   }
 
   @Test
+  void oneWhoseWritesAreSlowToRunIsRelievedThoughItHasNoQueue() {
+    try (BusyFleet fleet = new BusyFleet(1, 6)) {
+      fleet.story.node(0).slowWorkers(60_000_000);
+      assertWaitsUnder(1000, fleet, 4);
+
+      assertWaitsUnder(100, fleet, 3);
+      assertEquals(0, fleet.shortOfAMember());
+    }
+  }
+
+  @Test
   void oneThatFailsItsTryIsReplacedAndNoWriteWaitsForThat() {
     try (BusyFleet fleet = new BusyFleet(1, 6)) {
       fleet.story.node(0).scaleProcessorTime(500);

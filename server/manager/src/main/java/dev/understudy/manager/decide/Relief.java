@@ -23,7 +23,7 @@ final class Relief {
   /** As many as a batch of reviews, which a leader decides well within an election's time-out. */
   private static final int MOST_IN_A_ROUND = 2_000;
 
-  /** A partition with one in so many of the node's requests would take the trouble along. */
+  /** A partition with one in so many of a node's requests would take the trouble along. */
   private static final int HOT_SHARE = 4;
 
   private final Facts facts;
@@ -35,6 +35,8 @@ final class Relief {
 
   /** How busy each receiver will be after this round's handovers, in percent. */
   private final Map<Integer, Double> filled = new HashMap<>();
+
+  private long usualRequests;
 
   Relief(Facts facts, Handovers handovers) {
     this.facts = facts;
@@ -49,6 +51,9 @@ final class Relief {
     int room = MOST_IN_A_ROUND;
     for (NodeView view : fleet.strains().takeOverloaded()) {
       if (room > 0 && view.record().isAccepting() && view.report() != null) {
+        usualRequests =
+            (long)
+                fleet.views().stream().mapToLong(NodeView::requestsPerSecond).average().orElse(0);
         room -= relieve(view, room, round, started);
       }
     }
@@ -59,12 +64,15 @@ final class Relief {
         Arrays.stream(view.entry().partitions())
             .filter(partition -> facts.state.config(partition).primary().equals(view.life()))
             .toArray();
+    int evenShare = Math.max(1, view.entry().partitionCount() / facts.replicas());
     // A backup does about half of a primary's work already.
-    double shareEach = 0.5 / Math.max(1, view.entry().partitionCount() / facts.replicas());
+    double shareEach = 0.5 / evenShare;
+    // Half of a share may be enough, and the peers need their room for the next slow node.
+    int wanted = (int) Math.min(room, Math.ceil(0.5 * evenShare));
     int count = 0;
     // Neighbours share their members, so striding over them spreads the work.
     for (int first = 0; first < STRIDE; first++) {
-      for (int i = first; i < led.length && count < room; i += STRIDE) {
+      for (int i = first; i < led.length && count < wanted; i += STRIDE) {
         if (isMovable(led[i], view, round) && tryMove(led[i], view, shareEach, round, started)) {
           count++;
         }
@@ -87,7 +95,8 @@ final class Relief {
             .noneMatch(
                 load ->
                     load.partition() == partition
-                        && load.requestsPerSecond() * HOT_SHARE > from.requestsPerSecond());
+                        && load.requestsPerSecond() * HOT_SHARE
+                            > Math.max(usualRequests, from.requestsPerSecond()));
   }
 
   private boolean tryMove(

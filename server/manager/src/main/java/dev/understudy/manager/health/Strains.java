@@ -47,6 +47,9 @@ public final class Strains {
   /** Holding up each write for this long counts as once the harm. */
   private static final double MILD_MILLIS = 50;
 
+  /** A change to one in so many of its partitions at once may put a healthy node behind. */
+  private static final int UPHEAVAL_SHARE = 8;
+
   private static final long SETTLING_NANOS = 2 * SECOND_NANOS;
   private static final long LONGEST_EXCUSE_NANOS = 30 * SECOND_NANOS;
 
@@ -84,6 +87,8 @@ public final class Strains {
     private long reportedNanos;
     private long reconfiguredNanos;
     private long heldNanos;
+    private long countedChanges;
+    private long countedNanos;
 
     /** When its sums were last empty. */
     private long soundNanos;
@@ -134,9 +139,7 @@ public final class Strains {
     account.reportedNanos = now;
     double weight = before == null ? 1 : Math.min(1, (double) elapsedNanos / SMOOTHING_NANOS);
     account.usualPercent += weight * (view.strain().busyPercent() - account.usualPercent);
-    if (before == null || before.syncedVersion() < view.entry.lastChange()) {
-      account.reconfiguredNanos = now;
-    }
+    noteChanges(view, before == null);
     if (before == null || view.strain().holdingMillis() > before.strain().holdingMillis()) {
       account.heldNanos = now;
     }
@@ -152,6 +155,20 @@ public final class Strains {
     } else {
       account.onTrial &= !view.entry.isCompleteEverywhere();
       judge(view, before.strain(), (double) elapsedNanos / SECOND_NANOS);
+    }
+  }
+
+  /** Evening out never quite ends in a large fleet, and must not excuse a node for good. */
+  private void noteChanges(NodeView view, boolean first) {
+    Account account = view.account;
+    long changes = view.entry.changes() - account.countedChanges;
+    boolean many = first || changes * UPHEAVAL_SHARE > view.entry.partitionCount();
+    if (many) {
+      account.reconfiguredNanos = agenda.now();
+    }
+    if (many || agenda.now() - account.countedNanos >= SECOND_NANOS / 2) {
+      account.countedChanges = view.entry.changes();
+      account.countedNanos = agenda.now();
     }
   }
 

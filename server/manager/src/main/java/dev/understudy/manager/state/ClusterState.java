@@ -300,6 +300,7 @@ public final class ClusterState {
     for (int i = 0; i < change.nodes().length; i++) {
       NodeEntry entry = entry(change.nodes()[i]);
       entry.lastChange = version;
+      entry.changes++;
       entry.lesserRoles += change.lesser[i];
       if (change.named[i] > 0) {
         entry.add(partition);

@@ -11,6 +11,7 @@ public final class NodeEntry {
 
   int primaries;
   int lesserRoles;
+  long changes;
   private int[] partitions = {};
   private int count;
 
@@ -35,6 +36,11 @@ public final class NodeEntry {
   /** The latest term in which it was made a primary. */
   public long lastAppointment() {
     return lastAppointment;
+  }
+
+  /** How many configurations this manager has seen change for it. */
+  public long changes() {
+    return changes;
   }
 
   public int primaries() {

@@ -41,6 +41,8 @@ public final class StrainGauge {
   private static final double LONGEST_FADE_NANOS = 4000e6;
   private static final long REPORT_EVERY_NANOS = 200_000_000L;
 
+  public final RunTimes runs = new RunTimes();
+
   private final Environment env;
   private final NodeClock clock;
   private final NodeLog log;
@@ -97,7 +99,9 @@ public final class StrainGauge {
     measureWork(elapsedNanos);
     followPeers(peers, elapsedNanos);
 
-    long queuedNanos = Math.max(callWaitNanos, full ? FULL_QUEUE_NANOS : 0);
+    long queuedNanos =
+        Math.max(
+            Math.max(callWaitNanos, runs.medianAfter(elapsedNanos)), full ? FULL_QUEUE_NANOS : 0);
     // The syncs' average trails turns that grow ever longer.
     long steadyNanos =
         Math.max(log.syncNanos() + unreadNanos(peers), WRITE_PASSES * clock.laggingNanos());

@@ -2,6 +2,7 @@ package dev.understudy.node.replica;
 
 import dev.understudy.env.Slots;
 import dev.understudy.node.link.NodeClock;
+import dev.understudy.node.link.RunTimes;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Effect;
@@ -56,6 +57,11 @@ final class Writes {
 
   private final PartitionState.Completed onCompleted = new OwnEntries();
   private long lastLoggedIndex;
+
+  /** The write whose run is being timed, or 0. */
+  private long timedIndex;
+
+  private long timedNanos;
 
   /** Writes that have run, and whose outcome the entry that carries them will bring. */
   private final ArrayDeque<Taken> awaitingCarrier = new ArrayDeque<>(0);
@@ -243,6 +249,10 @@ final class Writes {
     long elapsedMillis = nowMillis - lastNumberedMillis;
     lastNumberedMillis = nowMillis;
     mayHoldIds = true;
+    if (timedIndex == 0 && clock.turnNanos() - timedNanos >= RunTimes.SAMPLE_EVERY_NANOS) {
+      timedIndex = lastNumberedIndex + 1;
+      timedNanos = clock.turnNanos();
+    }
     replica.state.run(
         new Entry(primary.term, ++lastNumberedIndex, clock.wallMillis(), elapsedMillis, write),
         then);
@@ -301,6 +311,10 @@ final class Writes {
       }
       lastLoggedIndex = first + count - 1;
       primary.append(new Entries(primary.term, first, count, out.toBytes()));
+    }
+    if (timedIndex != 0 && timedIndex <= lastLoggedIndex) {
+      timedIndex = 0;
+      replica.node.gauge().runs.add(replica.node.parts.clock().turnNanos() - timedNanos);
     }
   }
 
