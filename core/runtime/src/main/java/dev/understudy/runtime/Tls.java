@@ -40,10 +40,7 @@ public final class Tls {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
   private static final Duration REMIND_EVERY = Duration.ofHours(1);
 
-  /**
-   * Checking and making signatures is two thirds of a handshake. A loop that did it for thousands
-   * of connections would answer nobody for seconds.
-   */
+  /** A loop that signed for thousands of new connections would answer nobody for seconds. */
   private static final Executor SIGNATURES =
       OwnThreads.onDemand(
           "tls-handshakes", Math.min(4, Runtime.getRuntime().availableProcessors()));
