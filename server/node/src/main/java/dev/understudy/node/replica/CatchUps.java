@@ -50,20 +50,20 @@ final class CatchUps {
 
   /** Returns whether a learner that no write waits for may be asked to follow now. */
   boolean tryOpen(Follower learner) {
-    Set<Follower> opening = peerOf(learner).opening;
+    Set<Follower> opening = peerAt(learner.link).opening;
     return opening.size() < MOST_OPENING_PER_PEER && opening.add(learner);
   }
 
   void onOpeningEnded(Follower follower) {
     Peer peer = peers.get(follower.link.peer());
     if (peer != null && peer.opening.remove(follower)) {
-      forgetIfDone(follower, peer);
+      forgetIfDone(follower.link, peer);
     }
   }
 
   /** A learner goes on from the log that it has. */
   void onReturning(Follower learner) {
-    Peer peer = peerOf(learner);
+    Peer peer = peerAt(learner.link);
     peer.returning.add(learner);
     if (peer.returning.size() > Math.max(peer.mostReturning, ReadTurns.CROWD)) {
       peer.mostReturning = peer.returning.size();
@@ -76,7 +76,7 @@ final class CatchUps {
     Peer peer = peers.get(follower.link.peer());
     if (peer != null && peer.returning.remove(follower)) {
       peer.joins.forget(follower);
-      forgetIfDone(follower, peer);
+      forgetIfDone(follower.link, peer);
     }
   }
 
@@ -93,21 +93,18 @@ final class CatchUps {
       return true;
     }
     // The peer has about as many replicas as this node, and all their primaries admit it at once.
-    long spanNanos = Stagger.RETURN.spanNanos(learner.replica().node.assignments.replicas().size());
+    long spanNanos = Stagger.RETURN.spanNanos(learner.primary.replica.node.assignments.replicas().size());
     return peer.joins.isTurnOf(learner, spanNanos / peer.mostReturning);
   }
 
   /** Has it wait for its turn to be sent the entries from that place in the log on. */
   void join(Sender sender, long place) {
-    peerOf(sender).turns.join(sender, place);
+    peerAt(sender.link()).turns.join(sender, place);
   }
 
-  /** Moves a waiting follower ahead, if writers have come to wait for it. */
-  void reconsider(Follower follower) {
-    Peer peer = peers.get(follower.link.peer());
-    if (peer != null && follower.holdsCallsUp()) {
-      peer.turns.hurry(follower);
-    }
+  /** Moves a waiting sender ahead of those for which no write waits. */
+  void hurry(Sender sender) {
+    peerAt(sender.link()).turns.hurry(sender);
   }
 
   /** Notes the size of a batch that was read back from the disk. */
@@ -123,17 +120,17 @@ final class CatchUps {
     Peer peer = peers.get(sender.link().peer());
     if (peer != null) {
       peer.turns.leave(sender);
-      forgetIfDone(sender, peer);
+      forgetIfDone(sender.link(), peer);
     }
   }
 
-  private void forgetIfDone(Sender sender, Peer peer) {
+  private void forgetIfDone(Link link, Peer peer) {
     if (peer.opening.isEmpty() && peer.returning.isEmpty() && peer.turns.isIdle()) {
-      peers.remove(sender.link().peer());
+      peers.remove(link.peer());
     }
   }
 
-  private Peer peerOf(Sender sender) {
-    return peers.computeIfAbsent(sender.link().peer(), unused -> new Peer());
+  private Peer peerAt(Link link) {
+    return peers.computeIfAbsent(link.peer(), unused -> new Peer());
   }
 }

@@ -1,12 +1,12 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.log.PartitionLog;
-import dev.understudy.log.Stretch;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Alignment;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Opened;
+import dev.understudy.node.replica.Alignments.Choice;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.EntryId;
@@ -18,7 +18,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's side of its attachment to one other replica: how far it is, and what to send it. */
-final class Follower implements CatchUps.Sender {
+final class Follower {
   /** A learner that falls this far behind is fed in batches, so that it holds up nobody. */
   private static final long MAX_UNACKED_ENTRIES = 16_384;
 
@@ -75,16 +75,15 @@ final class Follower implements CatchUps.Sender {
   private long liveAtIndex;
   private long sentCommitIndex;
   private boolean commitNoticeDue;
-  private long cacheAfterIndex = Long.MAX_VALUE;
-  private boolean reading;
-  private boolean queued;
   private long alignedAt;
 
   /** Whether it is to go on from the commit point, and has yet to acknowledge that. */
   private boolean skipsBacklog;
 
-  private @Nullable BackfillSource backfill;
+  /** Set while it is catching up. */
+  private @Nullable CatchUp catchUp;
 
+  private @Nullable BackfillSource backfill;
   private long progressAt;
   private long progressNanos;
 
@@ -171,7 +170,7 @@ final class Follower implements CatchUps.Sender {
 
   /** Has a learner shelve its state and log new writes at once, as if this log were trimmed. */
   void skipBacklog() {
-    if (!mayHoldSecondCopy(replica.config())) {
+    if (!Alignments.mayHoldSecondCopy(this)) {
       replica.node.parts.env().reached("a stand-in skips its backlog");
       skipsBacklog = true;
       primary.onDetached(this);
@@ -180,22 +179,25 @@ final class Follower implements CatchUps.Sender {
 
   /** Starts it anew, if writes have come to wait for it while it is far back. */
   void skipLongBacklog() {
-    if (stage == Stage.CATCHING_UP && shouldSkipFrom(nextIndex)) {
+    if (stage == Stage.CATCHING_UP && Alignments.shouldSkip(this, nextIndex)) {
       primary.onDetached(this);
     }
   }
 
-  /** Whether new writes go ahead of the committed entries from that index on. */
-  private boolean shouldSkipFrom(long index) {
-    if (isRequired() || !isAwaited() || index > replica.commitIndex()) {
-      return false;
+  boolean skipsBacklog() {
+    return skipsBacklog;
+  }
+
+  /** Moves its next batch ahead of other partitions', if writers have come to wait for it. */
+  void hurryIfAwaited() {
+    if (catchUp != null) {
+      catchUp.hurryIfAwaited();
     }
-    Config config = replica.config();
-    return skipsBacklog
-        || (log.isFarBack(index)
-            && isOnAnotherMachine()
-            && !config.alone()
-            && !mayHoldSecondCopy(config));
+  }
+
+  /** The first entry that it has not been sent. */
+  long nextIndex() {
+    return nextIndex;
   }
 
   Fitness fitness() {
@@ -208,7 +210,7 @@ final class Follower implements CatchUps.Sender {
   }
 
   long cacheAfterIndex() {
-    return cacheAfterIndex;
+    return catchUp == null ? Long.MAX_VALUE : catchUp.cacheAfterIndex();
   }
 
   /** What it said when it was fenced. */
@@ -218,6 +220,7 @@ final class Follower implements CatchUps.Sender {
 
   /** For how long it has owed an answer, on the awake clock, to what has had time to arrive. */
   long overdueNanos() {
+    boolean queued = catchUp != null && catchUp.isQueued();
     boolean owes = !isFenced() || (primary.isLeading() && ackedIndex < log.lastIndex() && !queued);
     long awake = replica.node.parts.clock().awakeNanos();
     if (!owes) {
@@ -263,12 +266,9 @@ final class Follower implements CatchUps.Sender {
     congestion.onDetached();
     fitness = Fitness.DAMAGED;
     commitNoticeDue = false;
-    cacheAfterIndex = Long.MAX_VALUE;
-    reading = false;
-    queued = false;
     replica.node.catchUps.onOpeningEnded(this);
     replica.node.catchUps.onReturnEnded(this);
-    replica.node.catchUps.leave(this);
+    endCatchUp();
     if (backfill != null) {
       backfill.close();
       backfill = null;
@@ -323,54 +323,18 @@ final class Follower implements CatchUps.Sender {
       goLive();
       return;
     }
-    Config config = replica.config();
-    long common = log.summary().commonIndex(theirs.log());
-    boolean conflicts =
-        theirs.commitIndex() > Math.max(common, 0) && theirs.commitIndex() >= log.baseIndex();
-    if ((conflicts && config.forcedAt() <= theirs.log().lastTerm())
-        || config.hasForgotten(member.node(), theirs.log().lastTerm())
-        || config.hasLostWritesOf(theirs.log(), theirs.commitIndex())) {
-      stage = Stage.UNUSABLE;
-      sendAlign(Alignment.CONFLICT, log.baseIndex());
-    } else if (!conflicts
-        && common >= 0
-        && !shouldSkipFrom(common + 1)
-        && (theirs.log().lastIndex() > 0 || hasBeenMember() || replica.commitIndex() == 0)) {
-      behindCommits = common < replica.commitIndex();
-      sendAlign(Alignment.CONTINUE, common);
-      if (role == Role.LEARNER) {
-        replica.node.catchUps.onReturning(this);
-      }
-      startAfter(common);
-    } else if (role == Role.MEMBER) {
-      // It lacks committed entries, so it is lost. It returns as a learner.
-      stage = Stage.UNUSABLE;
-    } else if (mayHoldSecondCopy(config) && config.dismissed().isEmpty()) {
-      replica.node.parts.env().reached("a former keeps its state until a second member has one");
+    Choice choice = Alignments.choose(this, theirs);
+    if (choice instanceof Choice.Waits) {
       return;
+    } else if (choice instanceof Choice.Follows follows) {
+      startAfter(follows.how(), follows.index());
     } else {
-      // Every member, also one that is about to be replaced, has the log up to this base.
-      long base = replica.commitIndex();
-      sendAlign(conflicts || common < 0 ? Alignment.RESET : Alignment.SKIP, base);
-      startAfter(base);
+      stage = Stage.UNUSABLE;
+      if (choice instanceof Choice.Conflicts) {
+        sendAlign(Alignment.CONFLICT, log.baseIndex());
+      }
     }
     opened = null;
-  }
-
-  /**
-   * While the other members are still copying, formers hold the only other copies of older writes
-   * (rule 7).
-   */
-  private boolean mayHoldSecondCopy(Config config) {
-    Member former = config.former(member.node());
-    return config.completeMembers() < 2
-        && config.members().size() > 1
-        && former != null
-        && !former.isLost();
-  }
-
-  private boolean hasBeenMember() {
-    return role == Role.MEMBER || replica.config().formers().stream().anyMatch(member::sameDisk);
   }
 
   private void sendAlign(Alignment how, long index) {
@@ -378,14 +342,22 @@ final class Follower implements CatchUps.Sender {
         new PeerMessage.Align(replica.partition, how, index, log.termAt(index), log.lastIndex()));
   }
 
-  private void startAfter(long index) {
+  private void startAfter(Alignment how, long index) {
+    sendAlign(how, index);
+    if (how == Alignment.CONTINUE) {
+      behindCommits = index < replica.commitIndex();
+      if (role == Role.LEARNER) {
+        replica.node.catchUps.onReturning(this);
+      }
+    }
     stage = Stage.CATCHING_UP;
     alignedAt = replica.node.parts.clock().awakeNanos();
     nextIndex = index + 1;
     sentCommitIndex = -1;
     noteProgress();
     if (!sendCachedTail()) {
-      joinQueue();
+      catchUp = new CatchUp(this);
+      catchUp.queue();
     }
   }
 
@@ -394,8 +366,8 @@ final class Follower implements CatchUps.Sender {
     if (stage != Stage.LIVE) {
       if (presumedEnd != null) {
         send(entries);
-      } else if (queued) {
-        replica.node.catchUps.reconsider(this);
+      } else {
+        hurryIfAwaited();
       }
       return;
     }
@@ -406,6 +378,7 @@ final class Follower implements CatchUps.Sender {
             || link.backlogBytes() > MAX_BACKLOG_BYTES)) {
       replica.node.parts.env().reached("learner falls behind");
       stage = Stage.CATCHING_UP;
+      catchUp = new CatchUp(this);
       return;
     }
     send(entries);
@@ -423,64 +396,20 @@ final class Follower implements CatchUps.Sender {
       fitness = ack.fitness();
     }
     behindCommits = behindCommits && ackedIndex < replica.commitIndex();
-    if (stage == Stage.CATCHING_UP && ackedIndex == nextIndex - 1 && !reading && !queued) {
-      joinQueue();
+    if (catchUp != null && ackedIndex == nextIndex - 1) {
+      catchUp.queue();
     }
   }
 
-  private void joinQueue() {
-    queued = true;
-    replica.node.catchUps.join(this, log.placeOf(nextIndex));
-    replica.node.catchUps.reconsider(this);
-  }
-
-  @Override
-  public Link link() {
-    return link;
-  }
-
-  @Override
-  public Replica replica() {
-    return replica;
-  }
-
-  /** Sends the next batch of missed entries, when it is this follower's turn on the link. */
-  @Override
-  public void readBatch(int maxBytes, @Nullable Stretch stretch) {
-    queued = false;
-    noteProgress();
-    if (nextIndex <= log.baseIndex()) {
-      replica.node.parts.env().reached("log trimmed during catch-up");
-      primary.onDetached(this);
-    } else if (!sendCachedTail()) {
-      // What is appended during the read stays in memory, or a busy log could never be overtaken.
-      if (stretch == null || stretch.endPlace() >= log.endPlace()) {
-        cacheAfterIndex = log.lastIndex();
-      }
-      reading = true;
-      long readFor = ticket;
-      int bytes = replica.node.parts.env().rarely("tiny catch-up batch") ? 1 : maxBytes;
-      log.readRuns(nextIndex, bytes, stretch, runs -> onRead(readFor, runs));
+  private void endCatchUp() {
+    if (catchUp != null) {
+      catchUp.close();
+      catchUp = null;
     }
-  }
-
-  private void onRead(long readFor, List<Entries> runs) {
-    if (!holds(readFor)) {
-      return;
-    }
-    reading = false;
-    if (runs.isEmpty()) {
-      primary.onDetached(this);
-      return;
-    }
-    replica.node.catchUps.onRead(this, runs);
-    runs.forEach(this::send);
-    sendCachedTail();
-    cacheAfterIndex = Long.MAX_VALUE;
   }
 
   /** Goes live if all that the follower lacks is in memory. */
-  private boolean sendCachedTail() {
+  boolean sendCachedTail() {
     List<Entries> tail = new ArrayList<>();
     long bytes = 0;
     for (long index = nextIndex; index <= log.lastIndex(); ) {
@@ -493,7 +422,7 @@ final class Follower implements CatchUps.Sender {
       index = run.lastIndex() + 1;
     }
     tail.forEach(this::send);
-    replica.node.catchUps.leave(this);
+    endCatchUp();
     goLive();
     return true;
   }
@@ -504,7 +433,7 @@ final class Follower implements CatchUps.Sender {
     onCommitted();
   }
 
-  private void send(Entries entries) {
+  void send(Entries entries) {
     sentCommitIndex = replica.commitIndex();
     nextIndex = entries.lastIndex() + 1;
     link.send(new PeerMessage.Prepare(replica.partition, sentCommitIndex, entries));

@@ -79,7 +79,7 @@ final class Followers implements Iterable<Follower> {
     for (Follower follower : all) {
       follower.skipLongBacklog();
       follower.open();
-      primary.replica.node.catchUps.reconsider(follower);
+      follower.hurryIfAwaited();
     }
   }
 

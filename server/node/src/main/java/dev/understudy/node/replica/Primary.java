@@ -34,7 +34,7 @@ final class Primary implements Role {
     RESIGNED
   }
 
-  /** So long a write waits for a stand-in's backlog, since the other way takes a full copy. */
+  /** A stand-in skips even a backlog that seemed short once a write has waited so long. */
   private static final long BACKLOG_NANOS = 6_000_000_000L;
 
   final Replica replica;

@@ -1,0 +1,84 @@
+package dev.understudy.node.replica;
+
+import dev.understudy.log.PartitionLog;
+import dev.understudy.node.link.PeerMessage.Alignment;
+import dev.understudy.node.link.PeerMessage.Opened;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
+
+/** The rules for where a follower's log goes on from. Its {@link Aligner} carries them out. */
+final class Alignments {
+  /** What to do with a replica that has answered the fence. */
+  sealed interface Choice {
+    /** It gets the entries after that index. */
+    record Follows(Alignment how, long index) implements Choice {}
+
+    /** It holds committed writes that this history lacks. */
+    record Conflicts() implements Choice {}
+
+    /** It is a member that lacks committed entries, so it is lost. It returns as a learner. */
+    record Lost() implements Choice {}
+
+    /** It may not set its state aside yet. */
+    record Waits() implements Choice {}
+  }
+
+  private Alignments() {}
+
+  static Choice choose(Follower follower, Opened theirs) {
+    Replica replica = follower.primary.replica;
+    PartitionLog log = replica.log;
+    Config config = replica.config();
+    long common = log.summary().commonIndex(theirs.log());
+    boolean conflicts =
+        theirs.commitIndex() > Math.max(common, 0) && theirs.commitIndex() >= log.baseIndex();
+    boolean connects = !conflicts && common >= 0;
+    if ((conflicts && config.forcedAt() <= theirs.log().lastTerm())
+        || config.hasForgotten(follower.member.node(), theirs.log().lastTerm())
+        || config.hasLostWritesOf(theirs.log(), theirs.commitIndex())) {
+      return new Choice.Conflicts();
+    } else if (connects
+        && !shouldSkip(follower, common + 1)
+        && (theirs.log().lastIndex() > 0 || hasBeenMember(follower) || replica.commitIndex() == 0)) {
+      return new Choice.Follows(Alignment.CONTINUE, common);
+    } else if (follower.role == Follower.Role.MEMBER) {
+      return new Choice.Lost();
+    } else if (mayHoldSecondCopy(follower) && config.dismissed().isEmpty()) {
+      replica.node.parts.env().reached("a former keeps its state until a second member has one");
+      return new Choice.Waits();
+    }
+    // Every member, also one that is about to be replaced, has the log up to this base.
+    return new Choice.Follows(connects ? Alignment.SKIP : Alignment.RESET, replica.commitIndex());
+  }
+
+  /** Whether new writes go ahead of the committed entries from that index on (rule 6). */
+  static boolean shouldSkip(Follower follower, long index) {
+    Replica replica = follower.primary.replica;
+    if (follower.isRequired() || !follower.isAwaited() || index > replica.commitIndex()) {
+      return false;
+    }
+    return follower.skipsBacklog()
+        || (follower.isOnAnotherMachine()
+            && !replica.config().alone()
+            && !mayHoldSecondCopy(follower)
+            && replica.log.isFarBack(index));
+  }
+
+  /**
+   * While the other members are still copying, formers hold the only other copies of older writes
+   * (rule 7).
+   */
+  static boolean mayHoldSecondCopy(Follower follower) {
+    Config config = follower.primary.replica.config();
+    Member former = config.former(follower.member.node());
+    return config.completeMembers() < 2
+        && config.members().size() > 1
+        && former != null
+        && !former.isLost();
+  }
+
+  private static boolean hasBeenMember(Follower follower) {
+    return follower.role == Follower.Role.MEMBER
+        || follower.primary.replica.config().formers().stream().anyMatch(follower.member::sameDisk);
+  }
+}
