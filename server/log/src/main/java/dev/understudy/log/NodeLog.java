@@ -45,7 +45,8 @@ public interface NodeLog {
 
   /**
    * Puts a shelved log in front of the partition's, whose base it must hold. All of it must be
-   * durable, as must that base. No entry is copied, and a crash keeps both changes or neither.
+   * durable, as must that base. No entry is copied, and a crash keeps both changes or neither. As
+   * after a reset, there is no durable index until they are stored.
    */
   void joinShelved(int partition);
 

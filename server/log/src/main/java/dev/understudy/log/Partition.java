@@ -380,6 +380,8 @@ final class Partition implements PartitionLog {
     earlier.sections = null;
     log.trimmer.onHandover();
     checkpointedIndex = earlier.checkpointedIndex;
+    // A crash would still bring the gap back, so nothing may vouch for the whole log yet.
+    resetWaiting = true;
     reshape();
   }
 

@@ -91,6 +91,23 @@ class ShelvedLogTest {
   }
 
   @Test
+  void aJoinedLogIsNotDurableUntilTheJoinIs() {
+    Host host = new Host(1, LogSettings.TINY).open();
+    host.append(0, 3);
+    host.sync();
+    long term = host.partition(0).summary().lastTerm();
+    host.log().shelve(0, 4, term);
+    Objects.requireNonNull(host.log().shelved(0)).append(Host.entry(0, 4, term));
+    host.sync();
+
+    host.log().joinShelved(0);
+
+    assertEquals(-1, host.partition(0).durableIndex());
+    host.sync();
+    assertEquals(4, host.partition(0).durableIndex());
+  }
+
+  @Test
   void entriesThatAShelfHasYetToSyncDoNotComeBackWithIt() {
     Host host = new Host(1, LogSettings.TINY).open();
     host.append(0, 5);

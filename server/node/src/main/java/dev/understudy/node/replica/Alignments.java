@@ -39,7 +39,9 @@ final class Alignments {
       return new Choice.Conflicts();
     } else if (connects
         && !shouldSkip(follower, common + 1)
-        && (theirs.log().lastIndex() > 0 || hasBeenMember(follower) || replica.commitIndex() == 0)) {
+        && (theirs.log().lastIndex() > 0
+            || hasBeenMember(follower)
+            || replica.commitIndex() == 0)) {
       return new Choice.Follows(Alignment.CONTINUE, common);
     } else if (follower.role == Follower.Role.MEMBER) {
       return new Choice.Lost();
@@ -61,7 +63,8 @@ final class Alignments {
         || (follower.isOnAnotherMachine()
             && !replica.config().alone()
             && !mayHoldSecondCopy(follower)
-            && replica.log.isFarBack(index));
+            && (replica.log.isFarBack(index)
+                || replica.node.parts.env().rarely("a stand-in skips a short backlog")));
   }
 
   /**

@@ -93,7 +93,8 @@ final class CatchUps {
       return true;
     }
     // The peer has about as many replicas as this node, and all their primaries admit it at once.
-    long spanNanos = Stagger.RETURN.spanNanos(learner.primary.replica.node.assignments.replicas().size());
+    long spanNanos =
+        Stagger.RETURN.spanNanos(learner.primary.replica.node.assignments.replicas().size());
     return peer.joins.isTurnOf(learner, spanNanos / peer.mostReturning);
   }
 
