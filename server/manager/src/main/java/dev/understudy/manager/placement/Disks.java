@@ -21,6 +21,9 @@ final class Disks {
 
   static final double FULL = 1;
 
+  /** A peak is forgotten over about a thousand reports. */
+  private static final double PEAK_KEPT = 0.999;
+
   private long reportedBytes;
   private long reportedStates;
 
@@ -28,9 +31,19 @@ final class Disks {
   long growthBytes;
 
   void onReport(Holder node, @Nullable DiskUse use) {
+    node.shrunkBytes = shrunkBytes(node, use);
     count(node.disk, -1);
     node.disk = use;
     count(use, 1);
+  }
+
+  private long shrunkBytes(Holder node, @Nullable DiskUse use) {
+    DiskUse before = node.disk;
+    if (before == null || use == null) {
+      return 0;
+    }
+    long expectedBytes = before.stateBytes() + (use.states() - before.states()) * usualBytes();
+    return Math.max(0, (long) (PEAK_KEPT * (double) node.shrunkBytes) + expectedBytes - use.stateBytes());
   }
 
   private void count(@Nullable DiskUse use, long sign) {

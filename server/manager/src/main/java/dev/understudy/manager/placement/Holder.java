@@ -45,6 +45,9 @@ final class Holder {
   /** From its last report, if that told its space. */
   @Nullable DiskUse disk;
 
+  /** How much more its replicas have lately taken, and will again before the next merge. */
+  long shrunkBytes;
+
   int sortedReplicas;
   boolean unsorted;
 

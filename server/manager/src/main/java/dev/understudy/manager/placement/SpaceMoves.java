@@ -65,9 +65,10 @@ final class SpaceMoves {
     }
     long bytes = disks.bytesOf(partition, copyset.holders);
     double most = Math.max(Disks.ROOMY, Math.min(Disks.FULL, disks.fill(from, -bytes) - MARGIN));
+    // Merges swell and shrink equal disks in turn, so a receiver is judged by its peak.
     Predicate<Holder> allowed =
         node ->
-            !copyset.holders.contains(node) && disks.fits(node, bytes, most) && plan.takes(node);
+            !copyset.holders.contains(node) && disks.fits(node, bytes + node.shrunkBytes, most) && plan.takes(node);
     List<Holder> staying = copyset.without(from);
     Holder to = choice.choose(staying, from.mostCrowdingInItsPlace(staying), bytes, allowed);
     if (to != null) {

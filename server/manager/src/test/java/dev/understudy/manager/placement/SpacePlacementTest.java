@@ -67,6 +67,27 @@ class SpacePlacementTest {
   }
 
   @Test
+  void equalDisksThatMergesSwellInTurnSoonMoveNothing() {
+    swellInTurn(2);
+    int copies = fleet.copies;
+
+    swellInTurn(10);
+    assertEquals(copies, fleet.copies);
+  }
+
+  /** Each disk goes from 70 to 83% and back once in a round. */
+  private void swellInTurn(int rounds) {
+    for (int step = 0; step < rounds * NODES; step++) {
+      for (int node = 0; node < NODES; node++) {
+        long bytes = (700 + 12L * ((step + node) % NODES)) * held(node);
+        fleet.placement.setDisk(
+            node, new DiskUse(Room.ENOUGH, bytes, 0, 0, 90_000, bytes, held(node), List.of()));
+      }
+      fleet.settle();
+    }
+  }
+
+  @Test
   void aLargePartitionGoesOnlyWhereItFits() {
     int[] staying = Arrays.copyOf(fleet.members[7], 2);
     int roomy =
