@@ -22,6 +22,8 @@ So for that long, no measure of busyness tells a healthy machine from one that i
 
 ## The rule
 
+[A later rule](slow-machines.md) has replaced these two measures.
+
 A node loses work only for doing much worse than most of its peers, and the greater the harm, the sooner.
 
 **Primaries** go by a sum. A node's demand is its busy share, divided by the share of time in which its queues had room. Each second at over 90% adds its ratio to the peers' median, less 1.1, and any other second takes 1.1 away.

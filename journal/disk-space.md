@@ -45,7 +45,10 @@ On a busy machine, with RocksDB on small ext4 volumes:
 | Three of six nodes are old, and one of those is drained | The tables stay | 0, 201 and 200 MB of tables, from 373 each, within 30 s. The drained node's directory keeps 264 MB, mostly log. |
 | One of four disks has 600 MB, and 7 MB/s are written | | It gives 111 of 225 replicas away, but 9.5% of the writes are refused meanwhile. |
 
-In the last row the fifth of the room that is left at 80% lasts about 8 s, which is less than a flush and a compaction lag by. Counting the next minute's growth would mend that. It was not built, since a disk that takes an hour or more to fill has the time.
+In the last row the fifth of the room that is left at 80% lasts about 8 s, which is less than a flush and a compaction lag by. We first left that, since a disk that takes an hour or more to fill has the time.
+
+Exploration kept meeting it, so disks are now judged as they will be in a minute (`Growth`). The rate is the lesser of two samples in a row, since files that are being rewritten count twice for a moment. It applies only while some disk has room.
+A former whose replicas have outgrown its disk is not recalled, and stand-ins with no room for their copies no longer keep the copy slots. `DiskSpaceTest` guards these; their gains were not measured apart.
 
 ## The log
 

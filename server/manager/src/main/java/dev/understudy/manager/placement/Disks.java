@@ -43,7 +43,8 @@ final class Disks {
       return 0;
     }
     long expectedBytes = before.stateBytes() + (use.states() - before.states()) * usualBytes();
-    return Math.max(0, (long) (PEAK_KEPT * (double) node.shrunkBytes) + expectedBytes - use.stateBytes());
+    return Math.max(
+        0, (long) (PEAK_KEPT * (double) node.shrunkBytes) + expectedBytes - use.stateBytes());
   }
 
   private void count(@Nullable DiskUse use, long sign) {

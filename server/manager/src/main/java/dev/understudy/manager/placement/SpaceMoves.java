@@ -68,7 +68,9 @@ final class SpaceMoves {
     // Merges swell and shrink equal disks in turn, so a receiver is judged by its peak.
     Predicate<Holder> allowed =
         node ->
-            !copyset.holders.contains(node) && disks.fits(node, bytes + node.shrunkBytes, most) && plan.takes(node);
+            !copyset.holders.contains(node)
+                && disks.fits(node, bytes + node.shrunkBytes, most)
+                && plan.takes(node);
     List<Holder> staying = copyset.without(from);
     Holder to = choice.choose(staying, from.mostCrowdingInItsPlace(staying), bytes, allowed);
     if (to != null) {
