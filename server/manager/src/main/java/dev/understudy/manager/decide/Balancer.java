@@ -39,6 +39,10 @@ final class Balancer {
     relief = new Relief(facts, handovers);
     loads = new Loads(facts);
     facts.agenda.every(BUSY_PERIOD_NANOS, facts.agenda::wake);
+    if (facts.state.isLaidOut()) {
+      // A new leader knows no node to be calm yet, and may have a failure to deal with.
+      putOff();
+    }
   }
 
   /** After a large change, evening out would compete with the writes that it has held up. */
