@@ -172,6 +172,18 @@ class ClientTest {
   }
 
   @Test
+  void relayingWaitsForTheFailoverOnceAPeerComplains() {
+    Client client = warmClient();
+    world.cut(List.of(cluster.clientMachine), List.of(primary.machine));
+    client.write("k", COMMAND, record);
+    world.runFor(ofMillis(350));
+    cluster.nodes.get(1).complainOf(primary.id);
+    world.runFor(ofMillis(550));
+    assertEquals(0, cluster.nodes.get(1).relayed);
+    expect(ofMillis(500), Outcome.OK);
+  }
+
+  @Test
   void aRelayedCallIsSentAgainWhenItsRelayBecomesThePrimary() {
     Client client = warmClient();
     cluster.afterLostRelay = null;

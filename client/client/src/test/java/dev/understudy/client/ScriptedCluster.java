@@ -151,6 +151,7 @@ final class ScriptedCluster {
     int relayed;
     int locates;
     int connections;
+    private final List<Channel<CallMessage>> clients = new ArrayList<>();
     private final List<Runnable> held = new ArrayList<>();
 
     Node(int id) {
@@ -165,6 +166,10 @@ final class ScriptedCluster {
           .accept(Hello.Purpose.CALLS, CallMessage.CODEC, () -> this);
     }
 
+    void complainOf(int node) {
+      env.schedule(0, () -> clients.forEach(each -> each.send(new CallMessage.Suspected(node))));
+    }
+
     void answerHeld() {
       if (machine.isRunning()) {
         List.copyOf(held).forEach(answer -> env.schedule(0, answer));
@@ -175,6 +180,7 @@ final class ScriptedCluster {
     @Override
     public void onOpen(Channel<CallMessage> channel, Hello hello) {
       connections++;
+      clients.add(channel);
     }
 
     @Override
