@@ -61,7 +61,8 @@ final class Navigator {
     if (primary == null || !primary.connect(now) || unreachable > 0 || primary.isSuspected()) {
       lane.doubtsRoute = true;
     }
-    // Once its peers complain a failover is under way, and every relayed call would add to its work.
+    // Once its peers complain a failover is under way, and every relayed call would add to its
+    // work.
     boolean cutOff = primary != null && primary.isCutOff() && !primary.isSuspected();
     if (unreachable >= (cutOff ? RELAY_AROUND_CUT_AFTER_NANOS : RELAY_AFTER_NANOS)) {
       chosen = relay(lane, now);
@@ -141,7 +142,8 @@ final class Navigator {
             && !lane.doubtsRoute
             && primary.unreachableNanos(now) == 0
             && primary.wasHeardSince(lane.waitingSinceNanos())
-            && now - lane.waitingSinceNanos() < links.pace.beyondUsual(links.pace.stretch(TRUST_PRIMARY_NANOS));
+            && now - lane.waitingSinceNanos()
+                < links.pace.beyondUsual(links.pace.stretch(TRUST_PRIMARY_NANOS));
     if (merelySlow) {
       return route.backups().size() + 1;
     }

@@ -62,8 +62,9 @@ public record Openings(List<EntryId> doubted, List<EntryId> restarted, long forg
 
   /** Whether the history is known to have gone on without that entry. */
   public boolean exclude(EntryId entry) {
-    return Stream.concat(doubted.stream(), restarted.stream())
-        .anyMatch(opening -> opening.index() <= entry.index() && opening.term() > entry.term());
+    return !(doubted.isEmpty() && restarted.isEmpty())
+        && Stream.concat(doubted.stream(), restarted.stream())
+            .anyMatch(opening -> opening.index() <= entry.index() && opening.term() > entry.term());
   }
 
   /** Whether it may have, also in a term that is forgotten. */

@@ -186,7 +186,8 @@ public final class Switchboard {
     }
   }
 
-  private void flushAll() {
+  /** Sends what is queued on every channel now, as the end of the turn would. */
+  public void flushAll() {
     for (Channel<?> next = unflushed.poll(); next != null; next = unflushed.poll()) {
       next.flush();
     }

@@ -5,6 +5,7 @@ import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import org.agrona.collections.Int2ObjectHashMap;
@@ -29,6 +30,8 @@ final class PushedConfigs {
   private static final int LEISURELY_SLICE = 32;
 
   private static final long LEISURELY_STEP_NANOS = 5_000_000L;
+
+  private static final int WARMED_TOGETHER = 64;
 
   private final Environment env;
   private final Replicas node;
@@ -75,21 +78,58 @@ final class PushedConfigs {
     boolean queues =
         configs.size() > AT_ONCE
             || (configs.size() > 1 && env.rarely("a delta is taken in pieces"));
-    if (queues) {
-      node.arrears.begin();
+    if (!queues) {
+      configs.forEach(config -> add(config, false));
+      return;
     }
+    node.arrears.begin();
+    List<Config> appointments = new ArrayList<>();
+    List<Config> rest = new ArrayList<>(configs.size());
     for (Config config : configs) {
-      Config known = latest(config.partition());
-      if (config.version() <= (known == null ? registeredVersion : known.version())) {
-        take(config.partition());
-        node.assignments.onPushed(config, 0);
-      } else if (queues) {
-        queue(config, known);
-      } else {
-        pending.put(config.partition(), config);
-        take(config.partition());
+      boolean isNewTerm = config.term() == config.version();
+      (isNewTerm && appointsThisNode(config) ? appointments : rest).add(config);
+    }
+    queueAll(appointments);
+    // The clients bring their oldest calls while the rest is being sorted.
+    node.parts.switchboard().flushAll();
+    queueAll(rest);
+  }
+
+  private void queueAll(List<Config> configs) {
+    for (int from = 0; from < configs.size(); from += WARMED_TOGETHER) {
+      queueWarm(configs.subList(from, Math.min(configs.size(), from + WARMED_TOGETHER)));
+    }
+  }
+
+  private void queueWarm(List<Config> configs) {
+    int[] ledHere = new int[configs.size()];
+    int count = 0;
+    for (Config config : configs) {
+      if (appointsThisNode(config)) {
+        ledHere[count++] = config.partition();
       }
     }
+    node.readAhead.expect(ledHere, count);
+    for (Config config : configs) {
+      add(config, true);
+    }
+  }
+
+  private void add(Config config, boolean queues) {
+    Config known = latest(config.partition());
+    if (config.version() <= (known == null ? registeredVersion : known.version())) {
+      take(config.partition());
+      node.assignments.onPushed(config, 0);
+    } else if (queues) {
+      queue(config, known);
+    } else {
+      pending.put(config.partition(), config);
+      take(config.partition());
+    }
+  }
+
+  boolean has(int partition) {
+    return !pending.isEmpty() && pending.containsKey(partition);
   }
 
   /** Returns false unless a peer's news is waiting here already, and so can await its turn. */
@@ -163,7 +203,8 @@ final class PushedConfigs {
       }
       (takesOver ? takeovers : others).addInt(partition);
     }
-    if (known != null && config.term() != known.term()) {
+    // Clients ask every backup. The others answer when they take it, and so after the oldest calls.
+    if (known != null && config.term() != known.term() && appointsThisNode(config)) {
       onRouteChanged.accept(partition);
     }
   }

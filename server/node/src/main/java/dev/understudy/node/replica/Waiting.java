@@ -36,7 +36,9 @@ final class Waiting {
       primary.watched = false;
       if (primary.needsTick) {
         visits++;
-        if (primary.onTick(nowNanos)) {
+        // What it waits for has come, and awaits its turn.
+        Replica replica = primary.replica;
+        if (replica.node.pushedConfigs.has(replica.partition) || primary.onTick(nowNanos)) {
           add(primary);
         }
       }
