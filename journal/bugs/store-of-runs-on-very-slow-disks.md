@@ -9,8 +9,19 @@ They were chosen because they fail now, which favours the old build.
 | 3100028169 | 8 | 15 |
 | 3100025769 | 7 | 36, and 26 without rare branches, against 11 |
 
-**Cause.** In the first, the store of the only whole copy waits 4.5 s, so its disk counts as stopped and it loses its roles. That takes a rare branch, probably the flush in steps of 512 bytes. The others are not traced.
+**Cause.** Flushes shared the disk's lane for bulk work, which runs in order. So each step of a flush waited behind the three syncs of a new list of runs, and those of merges and of the log's next segment: 3 to 4.7 s a step in the trace of the third scenario.
+The store stayed full meanwhile, its disk counted as stopped after 4.5 s, and the only whole copy lost its roles. RocksDB had flushed on a thread of its own.
 
-**Wrong guess.** That a flush rests while writes wait for it. Forbidding that changed no seed's outcome, so it was not kept. The 26 were counted with it.
+**Fix.** Flushes have their own lane (`Disk.Lane.FLUSH`). Before that, 0e28f45c had stopped a partition from freezing a third memtable while two wait, since each takes a copy of the request ids. What that gained alone was not recorded.
 
-**Not fixed.** `SlowHardwareTest` and `OpenScenariosTest` have marked cases of such disks.
+| The third scenario | Failing seeds of 40 |
+|---|---|
+| 757b2252, which has 0e28f45c | 19 |
+| With the lane | 1 |
+| 757b2252 with the memory store | 0 |
+
+All three pass with their own seeds. In the one that is left, no store counts as stopped: a stand-in joins on a disk of 800 ms, which is [a known issue](../../docs/known-issues.md#slow-disks-and-bad-links).
+
+**Wrong guesses.** That a flush rests while writes wait for it; forbidding that changed no seed's outcome. And that the rare branch with steps of 512 bytes was the cause. It only multiplies the waits: a flush of one step took 4.7 s too.
+
+**Test.** `SpaceTest.aFlushThatWritesWaitForPassesOtherBulkWork`.

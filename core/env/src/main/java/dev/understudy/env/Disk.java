@@ -55,6 +55,8 @@ public interface Disk {
     LOG,
     /** For reading the log back. Nothing here syncs. */
     READ,
-    BULK
+    BULK,
+    /** For what frees the disk store's memory, since writes wait once that is full. */
+    FLUSH
   }
 }

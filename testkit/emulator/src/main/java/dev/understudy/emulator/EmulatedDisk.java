@@ -19,6 +19,7 @@ final class EmulatedDisk implements Disk {
   private final DiskLane log;
   private final DiskLane reads;
   private final DiskLane bulk;
+  private final DiskLane flushes;
 
   EmulatedDisk(EmulatedProcess process) {
     this.process = process;
@@ -28,6 +29,7 @@ final class EmulatedDisk implements Disk {
     log = new DiskLane(process);
     reads = new DiskLane(process);
     bulk = new DiskLane(process);
+    flushes = new DiskLane(process);
   }
 
   @Override
@@ -138,6 +140,7 @@ final class EmulatedDisk implements Disk {
       case LOG -> log;
       case READ -> reads;
       case BULK -> bulk;
+      case FLUSH -> flushes;
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Environment;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -32,7 +33,7 @@ final class Flusher {
   Flusher(RunEngine engine) {
     this.engine = engine;
     env = engine.host.env();
-    scribe = new Scribe(env, engine.catalog, () -> isAtEase);
+    scribe = new Scribe(env, engine.catalog, Lane.FLUSH, () -> isAtEase);
   }
 
   void add(List<Freeze> frozen) {

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
 import java.io.IOException;
@@ -23,21 +24,21 @@ final class Merger {
 
   private final RunEngine engine;
   private final Environment env;
-  private final Lane small;
-  private final Lane large;
+  private final Line small;
+  private final Line large;
 
   Merger(RunEngine engine) {
     this.engine = engine;
     env = engine.host.env();
-    small = new Lane();
-    large = new Lane();
+    small = new Line();
+    large = new Line();
   }
 
   /** Comes whenever a merge may have become due for a state. */
   void consider(RunState state) {
     List<Run> due = dueOf(state);
     if (!due.isEmpty()) {
-      laneOf(due).add(state);
+      lineOf(due).add(state);
     }
   }
 
@@ -48,13 +49,13 @@ final class Merger {
         : runs.subList(0, MergeRule.due(state.partition, runs, engine.sweeper.conditions()));
   }
 
-  private Lane laneOf(List<Run> runs) {
+  private Line lineOf(List<Run> runs) {
     return Run.bytesOf(runs) >= LARGE_BYTES ? large : small;
   }
 
-  private final class Lane {
+  private final class Line {
     private final Set<RunState> waiting = new LinkedHashSet<>();
-    private final Scribe scribe = new Scribe(env, engine.catalog, () -> !engine.hasManyRuns());
+    private final Scribe scribe = new Scribe(env, engine.catalog, Lane.BULK, () -> !engine.hasManyRuns());
     private boolean due;
 
     void add(RunState state) {
@@ -82,8 +83,8 @@ final class Merger {
         RunState state = next.next();
         next.remove();
         List<Run> runs = List.copyOf(dueOf(state));
-        if (!runs.isEmpty() && laneOf(runs) != this) {
-          laneOf(runs).add(state);
+        if (!runs.isEmpty() && lineOf(runs) != this) {
+          lineOf(runs).add(state);
         } else if (!runs.isEmpty()) {
           boolean isLowest = runs.size() == state.stored().runs().size();
           rewrites.add(new Rewrite(state, List.of(), runs, isLowest, engine.hour()));

@@ -3,6 +3,7 @@ package dev.understudy.state.runs;
 import static dev.understudy.env.Completion.orFail;
 
 import dev.understudy.env.Completion;
+import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -53,7 +54,7 @@ final class RunImport implements Snapshots.Import {
     this.built = built;
     env = engine.host.env();
     reader = new SnapshotReader(engine.host.identity(partition, position));
-    output = new RunOutput(env, engine.catalog, new Encoder(0));
+    output = new RunOutput(env, engine.catalog, Lane.BULK, new Encoder(0));
     rows = new OrderedRows(output.builder);
   }
 

@@ -17,14 +17,16 @@ final class RunOutput {
   final RunBuilder builder;
   private final Environment env;
   private final Catalog catalog;
+  private final Lane lane;
   private final RunFile file;
   private @Nullable DiskFile opened;
   private long syncedLength;
   private boolean closed;
 
-  RunOutput(Environment env, Catalog catalog, Encoder buffer) {
+  RunOutput(Environment env, Catalog catalog, Lane lane, Encoder buffer) {
     this.env = env;
     this.catalog = catalog;
+    this.lane = lane;
     file = catalog.newFile();
     builder = new RunBuilder(file, buffer);
   }
@@ -42,7 +44,7 @@ final class RunOutput {
     if (closed) {
       return;
     }
-    DiskFile target = opened == null ? env.disk().open(file.name, Lane.BULK) : opened;
+    DiskFile target = opened == null ? env.disk().open(file.name, lane) : opened;
     opened = target;
     Encoder out = builder.output();
     Completion written =

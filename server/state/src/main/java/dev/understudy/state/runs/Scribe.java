@@ -2,6 +2,7 @@ package dev.understudy.state.runs;
 
 import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Completion;
+import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
@@ -21,6 +22,7 @@ final class Scribe {
 
   private final Environment env;
   private final Catalog catalog;
+  private final Lane lane;
   private final BlockingReads reads;
   private final BooleanSupplier mayRest;
   private final Encoder buffer = new Encoder(0);
@@ -30,9 +32,10 @@ final class Scribe {
    * While it may rest, it takes about a quarter of a core, and syncs in pieces too small to hold up
    * the log.
    */
-  Scribe(Environment env, Catalog catalog, BooleanSupplier mayRest) {
+  Scribe(Environment env, Catalog catalog, Lane lane, BooleanSupplier mayRest) {
     this.env = env;
     this.catalog = catalog;
+    this.lane = lane;
     this.mayRest = mayRest;
     reads = env.disk().blockingReads();
   }
@@ -48,7 +51,7 @@ final class Scribe {
   }
 
   private final class Job {
-    private final RunOutput output = new RunOutput(env, catalog, buffer);
+    private final RunOutput output = new RunOutput(env, catalog, lane, buffer);
     private final int stepBytes = env.rarely("the store writes in tiny steps") ? 512 : STEP_BYTES;
     private final List<Rewrite> rewrites;
     private final Completion done;

@@ -11,6 +11,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.api.Rows;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
+import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.Work;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -68,6 +69,22 @@ class SpaceTest implements Host.Events {
 
   private long storedBytes() {
     return machine.drive().list().values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  @Test
+  void aFlushThatWritesWaitForPassesOtherBulkWork() {
+    fill();
+    machine.drive().slow(ofMillis(800));
+    for (int sync = 0; sync < 20; sync++) {
+      engine.host.env().disk().syncDirectory(Lane.BULK, failure -> {});
+    }
+    for (int row = 0; row < ROWS && !engine.isSaturated(); row++) {
+      byte[] key = Rows.key(row);
+      change(row % PARTITIONS, changes -> changes.put(GROUP, key, new byte[20_000]));
+    }
+    assertTrue(engine.isSaturated());
+    world.runFor(ofSeconds(3));
+    assertFalse(engine.isSaturated());
   }
 
   @Test
