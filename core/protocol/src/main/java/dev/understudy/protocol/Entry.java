@@ -33,6 +33,7 @@ public record Entry(
   private static final int HAS_EFFECT = 2;
   private static final int HAS_NOTE = 4;
   private static final int HAS_CARRIED = 8;
+  private static final int HAS_ID_RULES = 16;
   private static final byte[] NO_BYTES = {};
 
   public Entry(long term, long index, long wallMillis, long elapsedMillis, @Nullable Write write) {
@@ -88,12 +89,15 @@ public record Entry(
     out.putLong(term)
         .putVar(index)
         .putLong(wallMillis)
-        .putVar(idRules == null ? elapsedMillis : idRules.encode());
+        .putVar(elapsedMillis);
     out.putByte(
         (write == null ? 0 : HAS_WRITE)
             | (effect == null ? 0 : HAS_EFFECT)
             | (note.length == 0 ? 0 : HAS_NOTE)
-            | (carried.isEmpty() ? 0 : HAS_CARRIED));
+            | (carried.isEmpty() ? 0 : HAS_CARRIED) | (idRules == null ? 0 : HAS_ID_RULES));
+    if (idRules != null) {
+      idRules.encode(out);
+    }
     if (write != null) {
       write.encode(out);
     }
@@ -120,7 +124,7 @@ public record Entry(
     long term = in.getLong();
     long index = in.getVar();
     long wallMillis = in.getLong();
-    long elapsedOrRules = in.getVar();
+    long elapsedMillis = in.getVar();
     int parts = readParts(in);
     if (isCarried && parts != (HAS_WRITE | HAS_EFFECT)) {
       throw new MalformedException("an entry carries something other than a write");
@@ -129,12 +133,19 @@ public record Entry(
         term,
         index,
         wallMillis,
-        Math.max(0, elapsedOrRules),
-        (parts & HAS_WRITE) == 0 ? IdRules.decode(elapsedOrRules) : null,
+        Math.max(0, elapsedMillis),
+        viewIdRules(in, parts, elapsedMillis),
         (parts & HAS_WRITE) == 0 ? null : Write.view(in),
         (parts & HAS_EFFECT) == 0 ? null : Effect.view(in),
         (parts & HAS_NOTE) == 0 ? NO_BYTES : in.getBytes(),
         (parts & HAS_CARRIED) == 0 ? List.of() : viewCarried(in));
+  }
+
+  private static @Nullable IdRules viewIdRules(Decoder in, int parts, long elapsedMillis) {
+    if ((parts & HAS_ID_RULES) != 0) {
+      return IdRules.decode(in);
+    }
+    return (parts & HAS_WRITE) == 0 ? ReleasedFormats.idRules(elapsedMillis) : null;
   }
 
   private static List<Entry> viewCarried(Decoder in) {
@@ -157,6 +168,9 @@ public record Entry(
     in.skip(Long.BYTES);
     in.getVar();
     int parts = readParts(in);
+    if ((parts & HAS_ID_RULES) != 0) {
+      IdRules.decode(in);
+    }
     if ((parts & HAS_WRITE) != 0) {
       Write.skip(in);
     }
@@ -173,7 +187,7 @@ public record Entry(
 
   private static int readParts(Decoder in) {
     int parts = in.getByte();
-    if (parts >= HAS_CARRIED && parts != (HAS_CARRIED | HAS_EFFECT)) {
+    if (parts >= 2 * HAS_ID_RULES || ((parts & HAS_CARRIED) != 0 && parts != (HAS_CARRIED | HAS_EFFECT))) {
       throw new MalformedException("an entry has unknown parts");
     }
     return parts;

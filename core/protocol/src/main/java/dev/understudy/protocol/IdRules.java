@@ -1,6 +1,7 @@
 package dev.understudy.protocol;
 
-import org.jspecify.annotations.Nullable;
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 
 /**
  * How a partition remembers request ids from some entry on.
@@ -8,15 +9,11 @@ import org.jspecify.annotations.Nullable;
  * @param areSecond false only in logs from before 31de97cf, whose ids follow the first rules
  */
 public record IdRules(int windowMillis, boolean areSecond) {
-  private static final long SECOND = 1L << Integer.SIZE;
-
-  /** It is negative, and is stored in place of the entry's elapsed time. */
-  long encode() {
-    return -((areSecond ? SECOND : 0) + windowMillis);
+  void encode(Encoder out) {
+    out.putInt(windowMillis).putBoolean(areSecond);
   }
 
-  /** Null if that is an elapsed time. */
-  static @Nullable IdRules decode(long stored) {
-    return stored < 0 ? new IdRules((int) -stored, stored <= -SECOND) : null;
+  static IdRules decode(Decoder in) {
+    return new IdRules(in.getInt(), in.getBoolean());
   }
 }

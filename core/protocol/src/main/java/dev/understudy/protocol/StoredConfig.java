@@ -15,45 +15,6 @@ public record StoredConfig(Config config) {
   private static final Codec<EntryId> OPENINGS = Records.codec(EntryId.class);
   private static final Codec<Config.Gap> GAPS = Records.codec(Config.Gap.class);
 
-  private record FirstEvidence(
-      EntryId floor, List<Integer> vouchers, List<EntryId> doubtedOpenings) {}
-
-  private record FirstFormat(
-      int partition,
-      long version,
-      long term,
-      Member primary,
-      List<Member> members,
-      List<Config.Learner> learners,
-      List<Member> formers,
-      List<Integer> filling,
-      List<Integer> dismissed,
-      FirstEvidence evidence,
-      boolean released,
-      int successor,
-      Config.Solo solo,
-      long forcedAt) {
-    static final Codec<FirstFormat> CODEC = Records.codec(FirstFormat.class);
-
-    Config upgraded() {
-      return new Config(
-          partition,
-          version,
-          term,
-          primary,
-          members,
-          learners,
-          formers,
-          filling,
-          dismissed,
-          new Config.Evidence(evidence.floor, evidence.vouchers, evidence.doubtedOpenings),
-          released,
-          successor,
-          solo,
-          forcedAt);
-    }
-  }
-
   /**
    * Writes what {@link #BODY} reads, without its reflection: writes wait for thousands of these.
    */
@@ -106,7 +67,7 @@ public record StoredConfig(Config config) {
     Decoder in = new Decoder(bytes);
     int format = in.getByte();
     if (format == 1) {
-      return new StoredConfig(FirstFormat.CODEC.decode(in).upgraded());
+      return new StoredConfig(ReleasedFormats.firstConfig(in));
     } else if (format != FORMAT) {
       throw new MalformedException(
           "a stored configuration has format " + format + ", and this build reads 1 to " + FORMAT);

@@ -31,15 +31,6 @@ record IdentityFile(int node, long cluster, long salt, int newestSegment, long e
   private static final String KIND = "Understudy node";
   private static final Codec<IdentityFile> BODY = Records.codec(IdentityFile.class);
 
-  /** The body of formats 1 to 3. */
-  private record WithoutEpoch(int node, long cluster, long salt, int newestSegment) {
-    static final Codec<WithoutEpoch> BODY = Records.codec(WithoutEpoch.class);
-
-    IdentityFile inFirstEpoch() {
-      return new IdentityFile(node, cluster, salt, newestSegment, 0);
-    }
-  }
-
   /** An intact file that this build must leave alone. */
   static final class Foreign extends Exception {
     private static final long serialVersionUID = 1;
@@ -71,7 +62,7 @@ record IdentityFile(int node, long cluster, long salt, int newestSegment, long e
       if (format < 1 || format > FORMAT) {
         throw new Foreign("it has log format " + format + ", and this build reads 1 to " + FORMAT);
       }
-      return format < 4 ? WithoutEpoch.BODY.decode(in).inFirstEpoch() : BODY.decode(in);
+      return format < 4 ? ReleasedFormats.identityWithoutEpoch(in) : BODY.decode(in);
     } catch (MalformedException damaged) {
       return null;
     }

@@ -14,9 +14,6 @@ import org.jspecify.annotations.Nullable;
 final class Frame {
   static final int FORMAT_VERSION = 3;
 
-  /** Format 1 ends before the {@link LogOrigin}, and this many zeros encode an empty one. */
-  private static final int LINEAGE_BYTES = 3;
-
   private static final int MAGIC = 0x54465255;
   private static final int CHECKSUM_AT = 4;
   private static final int LENGTH_AT = 8;
@@ -58,7 +55,7 @@ final class Frame {
               .formatted(version, FORMAT_VERSION));
     }
     byte[] body = Arrays.copyOfRange(bytes, offset + HEADER_BYTES, offset + length);
-    body = version == 1 ? Arrays.copyOf(body, body.length + LINEAGE_BYTES) : body;
+    body = version == 1 ? ReleasedFormats.firstRecord(body) : body;
     return new Found<>(codec.decode(new Decoder(body)), length);
   }
 

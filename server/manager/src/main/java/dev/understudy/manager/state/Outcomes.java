@@ -178,8 +178,8 @@ public final class Outcomes {
   public static Outcomes decode(byte[] bytes) {
     Decoder in = new Decoder(bytes);
     int format = in.getByte();
-    if (format == FirstFormat.NUMBER) {
-      return FirstFormat.decode(in);
+    if (format == 1) {
+      return ReleasedFormats.firstOutcomes(in);
     } else if (format != 2 && format != FORMAT) {
       throw new MalformedException(
           "the managers' log has format " + format + ", and this build reads 1 to " + FORMAT);

@@ -18,17 +18,7 @@ final class CharterFile {
   private final SealedFile file;
   private Contents contents = new Contents(null, List.of());
 
-  private record Contents(@Nullable Charter charter, List<Long> promised) {}
-
-  private record FirstCharter(byte[] plan, List<Charter.Run> roster) {}
-
-  private record FirstContents(@Nullable FirstCharter charter, List<Long> promised) {
-    Contents upgraded() {
-      return new Contents(
-          charter == null ? null : new Charter(charter.plan, charter.roster, new byte[0], 0),
-          promised);
-    }
-  }
+  record Contents(@Nullable Charter charter, List<Long> promised) {}
 
   CharterFile(Environment env) {
     file = new SealedFile(env, "charter", FORMAT);
@@ -39,7 +29,7 @@ final class CharterFile {
         (in, format) ->
             contents =
                 format == 1
-                    ? Records.codec(FirstContents.class).decode(in).upgraded()
+                    ? ReleasedFormats.firstCharter(in)
                     : CODEC.decode(in),
         then);
   }

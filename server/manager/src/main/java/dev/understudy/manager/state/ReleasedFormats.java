@@ -19,9 +19,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a batch of format 1, whose configurations had stand-ins and heirs, and no floor. */
-final class FirstFormat {
-  static final int NUMBER = 1;
-
+final class ReleasedFormats {
   private static final int RELEASED = 1;
   private static final int ALONE = 2;
   private static final int UNUSUAL = 4;
@@ -57,9 +55,9 @@ final class FirstFormat {
       long versionFloor,
       Outcomes.@Nullable Totals totals) {}
 
-  private FirstFormat() {}
+  private ReleasedFormats() {}
 
-  static Outcomes decode(Decoder in) {
+  static Outcomes firstOutcomes(Decoder in) {
     Body old = BODY.decode(in);
     Map<Integer, List<Integer>> heirs = new HashMap<>();
     old.notes.forEach(note -> heirs.put(note.partition, note.heirs));

@@ -1,4 +1,4 @@
-package dev.understudy.state.memory;
+package dev.understudy.state.released;
 
 import dev.understudy.state.machine.Position;
 import java.util.regex.Matcher;
@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record CheckpointName(int partition, Position position) {
   /** Begins the name of a checkpoint whose writing did not end. */
-  static final String UNFINISHED = "unfinished-";
+  public static final String UNFINISHED = "unfinished-";
 
   private static final Pattern NAME =
       Pattern.compile("checkpoint-([0-9]{1,9})-([0-9]{1,18})-([0-9a-f]{1,16})");
