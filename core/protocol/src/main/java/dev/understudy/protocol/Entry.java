@@ -86,15 +86,13 @@ public record Entry(
   }
 
   public void encode(Encoder out) {
-    out.putLong(term)
-        .putVar(index)
-        .putLong(wallMillis)
-        .putVar(elapsedMillis);
+    out.putLong(term).putVar(index).putLong(wallMillis).putVar(elapsedMillis);
     out.putByte(
         (write == null ? 0 : HAS_WRITE)
             | (effect == null ? 0 : HAS_EFFECT)
             | (note.length == 0 ? 0 : HAS_NOTE)
-            | (carried.isEmpty() ? 0 : HAS_CARRIED) | (idRules == null ? 0 : HAS_ID_RULES));
+            | (carried.isEmpty() ? 0 : HAS_CARRIED)
+            | (idRules == null ? 0 : HAS_ID_RULES));
     if (idRules != null) {
       idRules.encode(out);
     }
@@ -187,7 +185,8 @@ public record Entry(
 
   private static int readParts(Decoder in) {
     int parts = in.getByte();
-    if (parts >= 2 * HAS_ID_RULES || ((parts & HAS_CARRIED) != 0 && parts != (HAS_CARRIED | HAS_EFFECT))) {
+    if (parts >= 2 * HAS_ID_RULES
+        || ((parts & HAS_CARRIED) != 0 && parts != (HAS_CARRIED | HAS_EFFECT))) {
       throw new MalformedException("an entry has unknown parts");
     }
     return parts;

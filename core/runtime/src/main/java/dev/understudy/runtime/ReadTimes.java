@@ -1,8 +1,8 @@
 package dev.understudy.runtime;
 
 /**
- * Says whether a thread should hand its next read to another. Its call must then run again, so it
- * pays only if the thread would do little but wait.
+ * Says whether a thread should hand its next read to others, which make many side by side. Its call
+ * must then run again, so that pays only while some reads go to the device (journal/cold-reads.md).
  */
 final class ReadTimes {
   /** A read from the page cache takes a few microseconds, and one from a fast disk this long. */
@@ -17,10 +17,13 @@ final class ReadTimes {
   /** Longer reads are slow on any device. */
   private static final int JUDGED_BYTES = 16 << 10;
 
-  /** A thread may wait for this share of its time, as a divisor, and for so long at a stretch. */
-  private static final int WAITING_SHARE = 2;
+  /** A thread may wait for this share of its time, as a divisor, and may be so far in debt. */
+  private static final int WAITING_SHARE = 32;
 
-  private static final long STRETCH_NANOS = 4_000_000;
+  private static final long FREE_DEBT_NANOS = 4_000_000;
+
+  /** A read from the page cache also takes long if its thread loses the core meanwhile. */
+  private static final long LONGEST_DEBT_NANOS = 4 * FREE_DEBT_NANOS;
 
   /** When each thread's waits will have been made up for. */
   private final ThreadLocal<long[]> evenAtNanos =
@@ -36,7 +39,8 @@ final class ReadTimes {
       return;
     }
     long[] evenAt = evenAtNanos.get();
-    evenAt[0] = Math.max(evenAt[0], startNanos) + WAITING_SHARE * nanos;
+    long dueNanos = Math.max(evenAt[0], startNanos) + WAITING_SHARE * nanos;
+    evenAt[0] = Math.min(dueNanos, endNanos + LONGEST_DEBT_NANOS);
     if (bytes <= JUDGED_BYTES) {
       long usual = usualNanos;
       // A pause of the process in the middle of one read says nothing of the device.
@@ -46,7 +50,7 @@ final class ReadTimes {
   }
 
   boolean areSlow(long nowNanos) {
-    return evenAtNanos.get()[0] > nowNanos + STRETCH_NANOS || isDeviceSlow(nowNanos);
+    return evenAtNanos.get()[0] > nowNanos + FREE_DEBT_NANOS || isDeviceSlow(nowNanos);
   }
 
   boolean isDeviceSlow(long nowNanos) {

@@ -26,13 +26,19 @@ class ReadTimesTest {
   }
 
   @Test
-  void aThreadMakesAThousandQuickReadsASecondItself() {
-    assertEquals(400, waitedMillis(400_000, 600_000));
+  void aThreadMakesAFewQuickReadsItself() {
+    assertEquals(25, waitedMillis(100_000, 3_900_000));
   }
 
   @Test
-  void itWaitsForHalfOfItsTimeAtMost() {
-    assertEquals(500, (double) waitedMillis(400_000, 10_000), 5);
+  void itWaitsForAThirtySecondOfItsTimeAtMost() {
+    assertEquals(31, (double) waitedMillis(400_000, 10_000), 1);
+  }
+
+  @Test
+  void aPauseInOneReadIsSoonForgotten() {
+    times.onRead(0, 5000 * MILLI, 4096);
+    assertFalse(times.areSlow(5020 * MILLI));
   }
 
   @Test

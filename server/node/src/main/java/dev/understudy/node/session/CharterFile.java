@@ -27,10 +27,7 @@ final class CharterFile {
   void read(Runnable then) {
     file.read(
         (in, format) ->
-            contents =
-                format == 1
-                    ? ReleasedFormats.firstCharter(in)
-                    : CODEC.decode(in),
+            contents = format == 1 ? ReleasedFormats.firstCharter(in) : CODEC.decode(in),
         then);
   }
 

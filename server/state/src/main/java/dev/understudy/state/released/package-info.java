@@ -7,7 +7,8 @@
  * a full copy. Nothing old is given up before that is durable, so an interruption only means
  * starting over. {@link dev.understudy.state.released.Unconverted} is the place to start reading.
  *
- * <p>{@link dev.understudy.state.released.CheckpointName} finds the checkpoints of the first format.
+ * <p>{@link dev.understudy.state.released.CheckpointName} finds the checkpoints of the first
+ * format.
  */
 @NullMarked
 package dev.understudy.state.released;

@@ -55,7 +55,8 @@ final class Merger {
 
   private final class Line {
     private final Set<RunState> waiting = new LinkedHashSet<>();
-    private final Scribe scribe = new Scribe(env, engine.catalog, Lane.BULK, () -> !engine.hasManyRuns());
+    private final Scribe scribe =
+        new Scribe(env, engine.catalog, Lane.BULK, () -> !engine.hasManyRuns());
     private boolean due;
 
     void add(RunState state) {
