@@ -27,3 +27,6 @@ No check was dropped. On few cores the jobs run in turn, as before.
 - Test services had switches in static fields, which reached other tests. They are gone, or their tests run alone.
 - `TlsTest` made keys that last 5 s as its JVM's first use of TLS, which on a busy machine took longer. It now makes its other keys first, with the same limits.
 - Marked tests that replayed one seed began to pass at any change of timing. They now search up to 600 seeds, and end at the first failure.
+
+**A second pass,** after the tests had grown. Long searches share out their seeds, the emulator's tests skip the optimizing compiler, and the longest tests on real processes start first. No figure was kept for each change by itself.
+Together, `.ci/run` took 840 s and 781 s, of which the tests took 801 s and 738 s. Both runs shared the 32 cores with other work, at load averages of 65 to 125. There is no figure for a quiet machine.
