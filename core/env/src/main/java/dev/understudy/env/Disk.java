@@ -57,6 +57,8 @@ public interface Disk {
     READ,
     BULK,
     /** For what frees the disk store's memory, since writes wait once that is full. */
-    FLUSH
+    FLUSH,
+    /** For the disk store's list of files, whose five steps would each wait their turn elsewhere. */
+    MANIFEST
   }
 }

@@ -6,6 +6,9 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Space;
 import java.io.IOException;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -16,20 +19,16 @@ final class EmulatedDisk implements Disk {
   private final Machine machine;
   private final Drive drive;
   private final TreeMap<String, Long> filesAtStart;
-  private final DiskLane log;
-  private final DiskLane reads;
-  private final DiskLane bulk;
-  private final DiskLane flushes;
+  private final Map<Lane, DiskLane> lanes = new EnumMap<>(Lane.class);
 
   EmulatedDisk(EmulatedProcess process) {
     this.process = process;
     machine = process.machine;
     drive = machine.drive();
     filesAtStart = drive.list();
-    log = new DiskLane(process);
-    reads = new DiskLane(process);
-    bulk = new DiskLane(process);
-    flushes = new DiskLane(process);
+    for (Lane lane : Lane.values()) {
+      lanes.put(lane, new DiskLane(process));
+    }
   }
 
   @Override
@@ -127,7 +126,7 @@ final class EmulatedDisk implements Disk {
 
   @Override
   public void moveBallast(long bytes, Completion done) {
-    bulk.submit(new DiskLane.Operation(bytes, false, done) {});
+    lane(Lane.BULK).submit(new DiskLane.Operation(bytes, false, done) {});
   }
 
   @Override
@@ -136,12 +135,7 @@ final class EmulatedDisk implements Disk {
   }
 
   private DiskLane lane(Lane lane) {
-    return switch (lane) {
-      case LOG -> log;
-      case READ -> reads;
-      case BULK -> bulk;
-      case FLUSH -> flushes;
-    };
+    return Objects.requireNonNull(lanes.get(lane));
   }
 
   private final class Handle implements DiskFile {

@@ -201,16 +201,16 @@ final class Catalog {
   /** The first sync of the directory is for new files of runs, whose names must not come later. */
   private void replace(byte[] bytes, Completion done) {
     Disk disk = env.disk();
-    Runnable syncName = () -> disk.syncDirectory(Lane.BULK, done);
-    Runnable rename = () -> disk.rename(DRAFT, Manifest.NAME, Lane.BULK, orFail(syncName, done));
-    Runnable syncOthers = () -> disk.syncDirectory(Lane.BULK, orFail(rename, done));
+    Runnable syncName = () -> disk.syncDirectory(Lane.MANIFEST, done);
+    Runnable rename = () -> disk.rename(DRAFT, Manifest.NAME, Lane.MANIFEST, orFail(syncName, done));
+    Runnable syncOthers = () -> disk.syncDirectory(Lane.MANIFEST, orFail(rename, done));
     Runnable write =
         () -> {
-          DiskFile draft = disk.open(DRAFT, Lane.BULK);
+          DiskFile draft = disk.open(DRAFT, Lane.MANIFEST);
           draft.writeAndSync(0, bytes, bytes.length, orFail(syncOthers, done));
           draft.close();
         };
-    disk.delete(DRAFT, Lane.BULK, orFail(write, done));
+    disk.delete(DRAFT, Lane.MANIFEST, orFail(write, done));
   }
 
   private void onSaved(
