@@ -47,6 +47,11 @@ class OpenSeedsTest {
     assertHoldsWithOtherTimingsToo(3_100_030_907L);
   }
 
+  @Test
+  void aStandInAfterARecoverySoonHasItsErasuresStoredOnSlowDisks() {
+    assertHoldsWithOtherTimingsToo(4_300_008_288L);
+  }
+
   private static void assertHold(long... seeds) {
     LongStream.of(seeds).forEach(seed -> assertHolds(seed, seed));
   }

@@ -63,6 +63,25 @@ class SlowHardwareTest {
   }
 
   @Test
+  void theOnlyMemberLeadsOnItsReturnThoughItsLastBootOwedAnAnswer() {
+    try (Story story = new Story(1)) {
+      int member = story.primary();
+      List<Integer> formers = story.backups();
+      formers.forEach(former -> story.stop(former, Machine::kill));
+      story.client.append("alone");
+      story.stop(member, Machine::kill);
+      formers.forEach(story::start);
+      story.managers().forEach(manager -> manager.drive().slow(ofMillis(400)));
+      story.run(ofSeconds(10));
+
+      long term = story.config().term();
+      story.start(member);
+      story.await(() -> story.config().term() > term && story.primary() >= 0);
+      assertEquals(member, story.primary());
+    }
+  }
+
+  @Test
   void aShortStallOfItsDiskCostsAPrimaryNothing() {
     assertPrimaryOutlastsAStallOf(ofMillis(300));
   }

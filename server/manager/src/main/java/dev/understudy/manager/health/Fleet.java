@@ -154,6 +154,7 @@ public final class Fleet {
   public void onRegistered(NodeView view) {
     view.changedNanos = agenda.now();
     onHeard(view);
+    view.registeredNanos = agenda.now();
   }
 
   /** Whether its new life is decided but not committed, so that its silence means nothing. */
@@ -299,9 +300,10 @@ public final class Fleet {
     return view.askedNanos + ANSWER_NANOS;
   }
 
-  /** When a node that owes an answer will count as mute. */
+  /** When a node that owes an answer will count as mute. A new life gets its time anew. */
   public long muteAtNanos(NodeView view) {
-    return Math.max(view.askedNanos + MUTE_NANOS, lenientUntilNanos);
+    long ableNanos = isRegistering(view) ? agenda.now() : view.registeredNanos;
+    return Math.max(Math.max(view.askedNanos, ableNanos) + MUTE_NANOS, lenientUntilNanos);
   }
 
   /** Whether its reports and answers arrive as they should. */

@@ -23,6 +23,9 @@ public final class NodeView {
   /** When it was first sent something that it has not answered; 0 if it owes nothing. */
   long askedNanos;
 
+  /** When this leader committed its life, or 0. */
+  long registeredNanos;
+
   /** Since when it has been in touch without a gap. */
   long steadyNanos;
 
