@@ -58,7 +58,9 @@ public interface Disk {
     BULK,
     /** For what frees the disk store's memory, since writes wait once that is full. */
     FLUSH,
-    /** For the disk store's list of files, whose five steps would each wait their turn elsewhere. */
+    /**
+     * For the disk store's list of files, whose five steps would each wait their turn elsewhere.
+     */
     MANIFEST
   }
 }

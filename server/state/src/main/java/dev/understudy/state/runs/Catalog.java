@@ -202,7 +202,8 @@ final class Catalog {
   private void replace(byte[] bytes, Completion done) {
     Disk disk = env.disk();
     Runnable syncName = () -> disk.syncDirectory(Lane.MANIFEST, done);
-    Runnable rename = () -> disk.rename(DRAFT, Manifest.NAME, Lane.MANIFEST, orFail(syncName, done));
+    Runnable rename =
+        () -> disk.rename(DRAFT, Manifest.NAME, Lane.MANIFEST, orFail(syncName, done));
     Runnable syncOthers = () -> disk.syncDirectory(Lane.MANIFEST, orFail(rename, done));
     Runnable write =
         () -> {
