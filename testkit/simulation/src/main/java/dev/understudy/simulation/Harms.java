@@ -52,6 +52,8 @@ final class Harms {
     managers.onHarm(id, harm);
     if (managers.areAllImages()) {
       checkers.onManagersRestored();
+    } else if (managers.areAllHarmed()) {
+      checkers.onNoManagerLeft();
     }
   }
 

@@ -145,6 +145,10 @@ public final class Checkers {
     accepted.get(partition).onAccepted(keptIndex);
   }
 
+  public void onNoManagerLeft() {
+    retention.onNoManagerLeft();
+  }
+
   /** Every manager has been put back to an image. */
   public void onManagersRestored() {
     retention.onManagersRestored();

@@ -30,6 +30,7 @@ final class Retention {
   private final Disks disks;
   private final int replicas;
   private final Verdicts verdicts;
+  private boolean lostEveryManager;
 
   Retention(
       Configurations configurations, Copies copies, Disks disks, int replicas, Verdicts verdicts) {
@@ -38,6 +39,10 @@ final class Retention {
     this.disks = disks;
     this.replicas = replicas;
     this.verdicts = verdicts;
+  }
+
+  void onNoManagerLeft() {
+    lostEveryManager = true;
   }
 
   void onManagersRestored() {
@@ -133,7 +138,8 @@ final class Retention {
 
   /** It has never logged an entry, and a rebuild has left the partition to an operator anyway. */
   private boolean losesNothing(Member voter, Config config) {
-    return config.members().isEmpty()
+    return lostEveryManager
+        && config.members().isEmpty()
         && RebuiltState.isUnledSinceRebuild(config)
         && !copies.of(config.partition(), voter.node()).hasEverSynced(1, 0);
   }
