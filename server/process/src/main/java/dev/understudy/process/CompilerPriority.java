@@ -11,10 +11,10 @@ import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has the JVM's optimizing compiler give way to the node's own threads from the first failure on. It
- * would take a third of a core for code that is no longer needed by the time it is compiled. A
- * process cannot raise a priority again, so this waits until there is a failure, and until the usual
- * paths have had time to be compiled. See journal/compiler-priority.md.
+ * Has the JVM's optimizing compiler give way to the node's own threads from the first failure on.
+ * It would take a third of a core for code that is no longer needed by the time it is compiled. A
+ * process cannot raise a priority again, so this waits until there is a failure, and until the
+ * usual paths have had time to be compiled. See journal/compiler-priority.md.
  */
 final class CompilerPriority {
   /** Set by bin/failover.options. With 0 nothing changes. */

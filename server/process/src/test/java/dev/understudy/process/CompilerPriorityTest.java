@@ -58,7 +58,8 @@ class CompilerPriorityTest {
       for (Path thread : threads.toList()) {
         String stat = Files.readString(thread.resolve("stat"));
         int end = stat.lastIndexOf(')');
-        found.put(stat.substring(stat.indexOf('(') + 1, end), stat.substring(end).split(" ", -1)[17]);
+        found.put(
+            stat.substring(stat.indexOf('(') + 1, end), stat.substring(end).split(" ", -1)[17]);
       }
     }
     return found;

@@ -1,0 +1,39 @@
+# The compiler gives way after the first failure
+
+## The problem
+
+Even with [the options that keep compiled code](compiled-code-in-a-failover.md), a survivor's optimizing compiler took 30 to 60% of a core for the second after a verdict. Its log showed only 2 methods thrown away, and about 40 new ones.
+They were small helpers that a backlog's calls, or thousands of configurations, had carried over the threshold. Higher thresholds only choose other ones.
+
+On two cores the loop, the worker and the compiler then share. The longest wait was that of a write due 60 to 160 ms *after* the fault, so the survivors were falling further behind while they worked off the backlog.
+
+## Options
+
+| Option | |
+|---|---|
+| A low priority from the start | [Rejected before](compiled-code-in-a-failover.md#options): a busy node that is cold stays cold. That would hit every return. |
+| A low priority for a few seconds | A process without privileges cannot raise it again. |
+| Excluding a failover's methods from that compiler | The list would go stale, and many are the JDK's. Not built. |
+| Keeping the compiler off the loop's core | That can be undone, but on two cores it then halves the worker. Not built. |
+| The idle scheduling class | A compiler that holds a lock, or has yet to reach a safepoint, could stop the node for as long as any other process runs. Not built. |
+| **Niceness 12 from the node's first complaint on** | Nothing changes without a failure, and a node that returns is a new process. |
+
+A node's first 15 s are left out. So are nodes that `cluster up` starts on shared cores. Java 17 cannot make the call, so the node runs `renice` once, while the managers are still deciding.
+
+## What it gave
+
+Drills of `checks/bench/failovers many-users` on 7d456bfd at 80,000 requests/s, on a virtual machine of 32 cores, with every answer checked. A script lowered the priority a second before the fault. One run each; longest write wait, in ms:
+
+| | Before | With it |
+|---|---|---|
+| Kill, side by side | 358 | 271 |
+| Power loss, side by side; the first with a profiler | 522 | 449 |
+| The same on tmpfs, beside a third cluster at its peak; the load's compiler lowered too | 660 | 644 |
+| Power loss with the leader | 923 | 463 |
+| Pause | 933 | 622 |
+| Hung disk | 1,010 | 739 |
+
+The last three rows overstate the gain. Their runs without it were the machine's first, and were slower before the fault too. The first three suggest about an eighth.
+Two pairs on a busy machine, with nodes of one core, gave 757 against 468 and 568 against 792, which says nothing.
+
+The price is that a node which has seen a failure, and then has no idle time, compiles new hot code more slowly. That was not measured.
