@@ -35,9 +35,6 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the managers let no leaving node stand in",
-      withExceptions = AssertionError.class)
   void aPartitionDoesNotGoOnAloneBesideANodeThatWaitsToStop() {
     assertHoldsWithOtherTimingsToo(3_100_043_178L);
   }

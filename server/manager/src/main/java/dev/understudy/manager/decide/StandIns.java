@@ -129,10 +129,11 @@ final class StandIns {
     return NodeIds.machine(node) != NodeIds.machine(draft.primary().node());
   }
 
-  /** When the primary is leaving too, as when a whole cluster stops, any second disk will do. */
+  /** Any second disk will do if there is no other, or if the primary is leaving too. */
   private boolean leavesFirst(NodeView view, Draft draft) {
     return view.health() == Health.LEAVING
-        && facts.view(draft.primary()).health() != Health.LEAVING;
+        && facts.view(draft.primary()).health() != Health.LEAVING
+        && facts.hasThirdMachine(draft, view);
   }
 
   private void name(Draft draft) {
