@@ -90,6 +90,33 @@ class SlowMachineTest {
     }
   }
 
+  @Test
+  void itIsAlsoRelievedWhileAZoneIsOut() {
+    try (BusyFleet fleet = new BusyFleet(1, 9)) {
+      fleet.story.nodes().forEach(node -> node.scaleProcessorTime(60));
+      fleet.loseZone(1);
+      fleet.story.run(ofSeconds(4));
+
+      fleet.story.node(0).slowWorkers(60_000_000);
+      assertWaitsUnder(1000, fleet, 5);
+      assertEquals(0, fleet.led(0));
+      assertWaitsUnder(100, fleet, 3);
+    }
+  }
+
+  @Test
+  void aFailoverDoesNotUndoItsRelief() {
+    try (BusyFleet fleet = new BusyFleet(1, 9)) {
+      fleet.story.node(0).slowWorkers(60_000_000);
+      fleet.story.await(() -> fleet.led(0) == 0);
+      assertEquals(0, fleet.shortOfAMember());
+
+      fleet.loseZone(1);
+      assertWaitsUnder(1000, fleet, 1);
+      assertEquals(0, fleet.led(0));
+    }
+  }
+
   private static void assertWaitsUnder(long millis, BusyFleet fleet, int seconds) {
     long waited = fleet.longestWaitMillis(seconds);
     assertTrue(waited < millis, "a write waited " + waited + " ms");

@@ -207,6 +207,7 @@ final class Facts {
     List<Member> best = prefer(candidates, each -> !fleet.isMute(view(each)));
     best = prefer(best, this::takesConnections);
     best = prefer(best, each -> !cuts.isDoubted(each.node(), draft.members()));
+    best = prefer(best, each -> !fleet.strains().isRelieved(view(each)));
     int[] nodes = new int[best.size()];
     for (int i = 0; i < nodes.length; i++) {
       nodes[i] = best.get(i).node();

@@ -88,7 +88,7 @@ final class Relief {
   }
 
   private boolean isMovable(int partition, NodeView from, Round round) {
-    return facts.state.isSettled(partition)
+    return facts.state.isAtRest(partition)
         && !round.drafts.containsKey(partition)
         && !moved.isActive(partition)
         && Objects.requireNonNull(from.report()).busiest().stream()

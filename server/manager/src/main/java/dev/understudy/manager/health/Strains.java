@@ -346,6 +346,13 @@ public final class Strains {
     return failedNanos != 0 && agenda.now() - failedNanos < LONGEST_DOUBT_NANOS;
   }
 
+  /** Whether it is doubted and leads at most half its share, which is no sign of room. */
+  public boolean isRelieved(NodeView view) {
+    return isDoubted(view)
+        && 2 * view.entry.primaries() * fleet.state.plan().replicas()
+            <= view.entry.partitionCount();
+  }
+
   /** Whether it keeps up and is no busier than the fleet, at a load that would show otherwise. */
   public boolean showsRoom(NodeView view, double fleetPercent) {
     Account account = view.account;

@@ -196,6 +196,11 @@ public final class ClusterState {
     return shortfalls.isSettled(partition);
   }
 
+  /** Whether its members are up and no change is under way, though it may be short of one. */
+  public boolean isAtRest(int partition) {
+    return shortfalls.isAtRest(config(partition));
+  }
+
   public int underReplicated() {
     return shortfalls.underReplicated();
   }

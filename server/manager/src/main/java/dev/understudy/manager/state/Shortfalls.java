@@ -28,20 +28,25 @@ final class Shortfalls {
     if (underReplicated.set(partition, config.completeMembers() < state.plan().replicas())) {
       shortSinceNanos[partition] = clock.getAsLong();
     }
-    boolean settled =
-        config.members().size() == state.plan().replicas()
+    boolean whole =
+        config.members().size() == state.plan().replicas() && config.formers().isEmpty();
+    unsettled.set(partition, !(whole && isAtRest(config)));
+  }
+
+  boolean isAtRest(Config config) {
+    boolean atRest =
+        config.members().size() <= state.plan().replicas()
             && config.members().contains(config.primary())
             && config.learners().isEmpty()
-            && config.formers().isEmpty()
             && config.filling().isEmpty()
             && config.dismissed().isEmpty()
             && config.successor() == NodeIds.NONE;
-    for (int i = 0; settled && i < config.members().size(); i++) {
+    for (int i = 0; atRest && i < config.members().size(); i++) {
       Member member = config.members().get(i);
       NodeRecord record = state.entry(member.node()).record;
-      settled = record.life().equals(member) && record.isAccepting();
+      atRest = record.life().equals(member) && record.isAccepting();
     }
-    unsettled.set(partition, !settled);
+    return atRest;
   }
 
   /**
