@@ -13,10 +13,10 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries work to the worker in batches, at the latest at the end of each turn. Tasks run in order, except that
- * those of a {@link Track} wait while one of its calls runs aside, or while it has its share of
- * calls at the worker. The loop never waits for the worker: when that falls behind, the queue says
- * that it is full.
+ * Carries work to the worker in batches, at the latest at the end of each turn. Tasks run in order,
+ * except that those of a {@link Track} wait while one of its calls runs aside, or while it has its
+ * share of calls at the worker. The loop never waits for the worker: when that falls behind, the
+ * queue says that it is full.
  */
 public final class WorkQueue {
   private static final int BATCHES_AT_ONCE = 3;
