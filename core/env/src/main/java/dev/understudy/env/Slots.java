@@ -1,6 +1,7 @@
 package dev.understudy.env;
 
 import java.util.Arrays;
+import java.util.function.Predicate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -81,6 +82,15 @@ public final class Slots<T> {
 
     public T newest() {
       return get(last);
+    }
+
+    public boolean anyMatch(Predicate<T> wanted) {
+      for (int at = first; at != NONE; at = links[at]) {
+        if (wanted.test(get(at))) {
+          return true;
+        }
+      }
+      return false;
     }
 
     public T removeOldest() {

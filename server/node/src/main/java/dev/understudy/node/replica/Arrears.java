@@ -7,7 +7,6 @@ import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Config;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -17,6 +16,9 @@ import java.util.PriorityQueue;
  * clients bring from the failed node. It is done oldest first, and new calls queue behind it until
  * it is gone. So no call waits much longer than the outage itself, however many partitions have to
  * change.
+ *
+ * <p>Under overload, clients that had a backlog before the failure would always bring older calls.
+ * So the work then goes by {@link Rank}. See journal/death-under-overload.md.
  */
 final class Arrears {
   /**
@@ -40,13 +42,11 @@ final class Arrears {
   /** So many go after each pause in any case, and small arrears hold up nothing. */
   private static final int UNRIPE_CALLS = 24;
 
-  /**
-   * Under overload a client with a backlog always brings older calls. So work that has been here
-   * for this long gets a part of each turn, in the order in which it came.
-   */
-  private static final long PASSED_OVER_NANOS = 200_000_000;
+  /** A call that is this much older than the failure was already waiting in its client. */
+  private static final long BACKLOG_NANOS = 100_000_000;
 
-  private static final int PASSED_OVER_SHARE = 4;
+  /** So many of those show an overload. A few may be repeats of old ids. */
+  private static final int BACKLOG_CALLS = 256;
 
   private static final long PAUSE_NANOS = 1_000_000;
   private static final int CALLS_PER_CONFIG = 4;
@@ -61,12 +61,6 @@ final class Arrears {
   private final Environment env;
   private final Replicas node;
   private final PriorityQueue<Item> items = new PriorityQueue<>();
-
-  /**
-   * The same items. One that has been taken from either queue stays in the other, but not first.
-   */
-  private final ArrayDeque<Item> arrivals = new ArrayDeque<>();
-
   private final Runnable workOff = this::workOff;
   private long serial;
   private long bytes;
@@ -78,11 +72,26 @@ final class Arrears {
   /** When the last write was made, by its id. Clients send in order, so a read is about as old. */
   private long madeNanos;
 
+  /** The date of the oldest write that the failure has kept from committing. */
+  private long failedNanos;
+
+  private int backlogCalls;
   private int turnCalls = FIRST_TURN_CALLS;
   private boolean isDue;
 
+  private enum Rank {
+    /** A light caller waits for it. */
+    LIGHT,
+    CONFIG,
+    BY_AGE
+  }
+
   private interface Job {
     int partition();
+
+    default Rank rank(Replicas node) {
+      return Rank.BY_AGE;
+    }
 
     /** Counted in calls. */
     int cost();
@@ -90,22 +99,12 @@ final class Arrears {
     void run(Replicas node);
   }
 
-  private static final class Item implements Comparable<Item> {
-    final long sinceNanos;
-    final long cameNanos;
-    final long serial;
-    final Job job;
-    boolean isTaken;
-
-    Item(long sinceNanos, long cameNanos, long serial, Job job) {
-      this.sinceNanos = sinceNanos;
-      this.cameNanos = cameNanos;
-      this.serial = serial;
-      this.job = job;
-    }
-
+  private record Item(Rank rank, long sinceNanos, long serial, Job job) implements Comparable<Item> {
     @Override
     public int compareTo(Item other) {
+      if (rank != other.rank) {
+        return rank.compareTo(other.rank);
+      }
       return sinceNanos == other.sinceNanos
           ? Long.compare(serial, other.serial)
           : Long.compare(sinceNanos, other.sinceNanos);
@@ -134,7 +133,9 @@ final class Arrears {
       turnCalls = FIRST_TURN_CALLS;
       beganNanos = node.parts.clock().turnNanos();
       madeNanos = beganNanos;
+      failedNanos = beganNanos;
       lagNanos = 0;
+      backlogCalls = 0;
     }
   }
 
@@ -166,12 +167,25 @@ final class Arrears {
 
   private void add(long sinceNanos, Job job) {
     lagNanos = Math.max(lagNanos, Math.min(LONGEST_LAG_NANOS, beganNanos - sinceNanos));
-    Item item = new Item(sinceNanos, node.parts.clock().turnNanos(), serial++, job);
-    items.add(item);
-    arrivals.add(item);
+    if (!(job instanceof Call)) {
+      failedNanos = Math.min(failedNanos, sinceNanos);
+    } else if (sinceNanos < failedNanos - BACKLOG_NANOS && ++backlogCalls == BACKLOG_CALLS) {
+      rankAll();
+    }
+    Rank rank = backlogCalls < BACKLOG_CALLS ? Rank.BY_AGE : job.rank(node);
+    items.add(new Item(rank, sinceNanos, serial++, job));
     if (!isDue) {
       isDue = true;
       env.atEndOfTurn(workOff);
+    }
+  }
+
+  private void rankAll() {
+    env.reached("arrears meet an overload");
+    List<Item> unranked = List.copyOf(items);
+    items.clear();
+    for (Item item : unranked) {
+      items.add(new Item(item.job.rank(node), item.sinceNanos, item.serial, item.job));
     }
   }
 
@@ -193,7 +207,7 @@ final class Arrears {
     add(madeNanos, new Call(caller, request));
     bytes += weightOf(request);
     while (bytes > MOST_BYTES) {
-      take(items.element()).run(node);
+      removeOldest().run(node);
     }
     return true;
   }
@@ -204,16 +218,9 @@ final class Arrears {
     long ripeNanos = now - lagNanos + passedNanos * passedNanos / GAINING_NANOS;
     int done = 0;
     List<Job> jobs = new ArrayList<>();
-    while (!arrivals.isEmpty()
-        && now - arrivals.element().cameNanos > PASSED_OVER_NANOS
-        && done < turnCalls / PASSED_OVER_SHARE) {
-      Job job = take(arrivals.element());
-      jobs.add(job);
-      done += job.cost();
-    }
     while (!items.isEmpty()
         && done < (items.element().sinceNanos <= ripeNanos ? turnCalls : UNRIPE_CALLS)) {
-      Job job = take(items.element());
+      Job job = removeOldest();
       jobs.add(job);
       done += job.cost();
     }
@@ -229,15 +236,8 @@ final class Arrears {
     node.pushedConfigs.announceIfEmpty();
   }
 
-  private Job take(Item item) {
-    item.isTaken = true;
-    while (!items.isEmpty() && items.element().isTaken) {
-      items.remove();
-    }
-    while (!arrivals.isEmpty() && arrivals.element().isTaken) {
-      arrivals.remove();
-    }
-    Job job = item.job;
+  private Job removeOldest() {
+    Job job = items.remove().job;
     bytes -= job instanceof Call call ? weightOf(call.request) : 0;
     return job;
   }
@@ -255,6 +255,12 @@ final class Arrears {
   }
 
   private record TakeConfig(int partition) implements Job {
+    @Override
+    public Rank rank(Replicas node) {
+      Primary primary = node.pushedConfigs.primaryOf(partition);
+      return primary != null && primary.hasLightCaller() ? Rank.LIGHT : Rank.CONFIG;
+    }
+
     @Override
     public int cost() {
       return CALLS_PER_CONFIG;
@@ -288,6 +294,11 @@ final class Arrears {
     @Override
     public int partition() {
       return request.partition();
+    }
+
+    @Override
+    public Rank rank(Replicas node) {
+      return caller.isLight() ? Rank.LIGHT : Rank.BY_AGE;
     }
 
     @Override

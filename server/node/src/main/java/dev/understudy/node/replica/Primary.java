@@ -145,6 +145,10 @@ final class Primary implements Role {
         || replica.commitIndex() < replica.log.lastIndex();
   }
 
+  boolean hasLightCaller() {
+    return writes.hasLightCaller() || reads.hasLightCaller();
+  }
+
   boolean isAllowedToCommit() {
     return allowedToCommit;
   }

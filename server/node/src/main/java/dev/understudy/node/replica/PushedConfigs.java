@@ -227,7 +227,7 @@ final class PushedConfigs {
     return config.primary().node() == node.self.node();
   }
 
-  private @Nullable Primary primaryOf(int partition) {
+  @Nullable Primary primaryOf(int partition) {
     Replica replica = node.assignments.replica(partition);
     return replica == null ? null : replica.primary();
   }

@@ -43,6 +43,10 @@ final class Reads {
     return waiting.isEmpty();
   }
 
+  boolean hasLightCaller() {
+    return waiting.anyMatch(read -> read.caller.isLight());
+  }
+
   void take(Caller caller, ReadRequest request) {
     int weight = Admission.weightOf(request.command());
     if (Admission.meetsBacklog(caller, replica.state, replica.node.parts.clock().turnNanos())

@@ -332,6 +332,10 @@ final class Writes {
     return open.isEmpty() || open.oldest().index == 0 ? 0 : open.oldest().takenNanos;
   }
 
+  boolean hasLightCaller() {
+    return open.anyMatch(write -> write.caller.isLight());
+  }
+
   /** Answers the writes, as far as the state has been given. */
   void onApplied(long index) {
     while (!open.isEmpty() && open.oldest().result != null && open.oldest().index <= index) {
