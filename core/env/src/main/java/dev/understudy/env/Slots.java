@@ -1,8 +1,8 @@
 package dev.understudy.env;
 
 import java.util.Arrays;
-import java.util.function.Predicate;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -17,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DeathUnderOverloadTest {
   /** Nearly twice what these nodes take. */
   private static final int CALLS_EACH_MILLI = 100;
+
   private static final int DEATH_MILLIS = 2500;
 
   private final Random random = new Random(1);
@@ -29,9 +30,14 @@ class DeathUnderOverloadTest {
   void aLightClientIsServedAgainWithinASecond(boolean losesPower) {
     try (Story story =
         new Story(
-            1, "fleet.partitions", 7200, "settings.cpu_percent", 300, "settings.cpu_role", "20us")) {
-      List<StoryClient> heavy =
-          Stream.generate(() -> new StoryClient(story)).limit(4).toList();
+            1,
+            "fleet.partitions",
+            7200,
+            "settings.cpu_percent",
+            300,
+            "settings.cpu_role",
+            "20us")) {
+      List<StoryClient> heavy = Stream.generate(() -> new StoryClient(story)).limit(4).toList();
       for (int milli = 0; milli < DEATH_MILLIS + 1000; milli++) {
         if (milli == DEATH_MILLIS) {
           story.stop(1, losesPower ? Machine::powerLoss : Machine::kill);

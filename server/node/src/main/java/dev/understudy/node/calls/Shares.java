@@ -79,7 +79,7 @@ final class Shares {
 
   /** Whether so many open calls are under half of what the average call's connection has. */
   boolean isLight(int own) {
-    return 2 * own * open < squares;
+    return 2L * own * open < squares;
   }
 
   void makeLeast() {

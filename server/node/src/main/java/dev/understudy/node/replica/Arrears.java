@@ -99,7 +99,8 @@ final class Arrears {
     void run(Replicas node);
   }
 
-  private record Item(Rank rank, long sinceNanos, long serial, Job job) implements Comparable<Item> {
+  private record Item(Rank rank, long sinceNanos, long serial, Job job)
+      implements Comparable<Item> {
     @Override
     public int compareTo(Item other) {
       if (rank != other.rank) {
