@@ -59,6 +59,7 @@ class Cluster:
         os.environ["AUDIT_DIRECTORY"] = str(self.root.parent.resolve())
         self.keys = directory / "keys"
         self.edition = 0
+        self.is_closed = False  # As a standby is, and its source after a promotion.
         self.launcher = LAUNCHER
         self.nodes = [f"node:{n}" for n in range(nodes)]
         self.managers = [f"manager:{n}" for n in range(3)]
@@ -82,7 +83,8 @@ class Cluster:
 
     def create(self, options, launcher):
         self.launcher = launcher
-        understudy("keys", self.keys, launcher=launcher)
+        if not self.keys.exists():
+            understudy("keys", self.keys, launcher=launcher)
         self.address = understudy(
             "cluster", "up", "--dir", self.root, "--nodes", len(self.nodes), "--racks", self.rack_count,
             "--tls", self.keys, "--loops", self.loops, "--faults", "--small", f"--jvm={QUICK_COMPILER}",
@@ -221,7 +223,7 @@ class Cluster:
                 seen.update(self.status())
                 return (
                     seen["manager_leader"]
-                    and seen["serving"] == seen["partitions"]
+                    and seen["restoring" if self.is_closed else "serving"] == seen["partitions"]
                     and seen["under_replicated"] == 0
                     and seen["nodes_up"] == len(self.nodes) * self.loops
                     and all(seat["voter"] and seat["reachable"] for seat in seen["managers"])

@@ -35,13 +35,21 @@ def _jars(launcher):
     return ":".join(map(str, sorted(lib.resolve().glob("*.jar"))))
 
 
-def compile_classes(classes, launcher, with_post=False):
-    sources = (HOME / "checks/audit").glob("**/*.java" if with_post else "*.java")
+def compile_classes(classes, launcher):
+    """Those in subdirectories need more than earlier releases have."""
+    sources = (HOME / "checks/audit").glob("**/*.java" if launcher == LAUNCHER else "*.java")
     javac = [_jdk("javac"), "-proc:none", "-parameters", "-cp", _jars(launcher)]
     subprocess.run([*javac, "-d", classes, *sources], check=True)
     (classes / "edition").write_text("0")
     if launcher != LAUNCHER:
         (classes / "steady").touch()
+
+
+def service_options(classes, store, moody=False):
+    """For `cluster up`. The heap needs Moody.java."""
+    if store == "heap":
+        return ["--service", "Moody$OnHeap", "--classpath", classes]
+    return ["--store", store] + ["--service", "Moody$OnStore", "--classpath", classes] * moody
 
 
 def start_recorder(classes, address, keys, file, options, seconds, gateway_ports=()):

@@ -2,13 +2,13 @@
 
 import time
 
-from lasting import Lasting
 from promises import LASTING_SECONDS
+from rejoins import Rejoins
 
 CALL_TIME_SECONDS = 5
 
 
-class Services(Lasting):
+class Services(Rejoins):
     OWN = [
         "behaviour_changes", "half_an_upgrade", "bad_calls", "slow_calls", "nagging_reader", "bad_call_and_crash",
         "overloaded_node",

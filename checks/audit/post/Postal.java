@@ -1,4 +1,5 @@
 import dev.understudy.api.Events;
+import dev.understudy.api.GroupsAreKeys;
 import dev.understudy.api.Outbox;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
@@ -14,6 +15,7 @@ import java.util.List;
  * it, and obeys it: {@code send N USER...}, {@code set N TIMER MILLIS} or {@code cancel N TIMER}. So
  * such an inbox is the whole story of its key.
  */
+@GroupsAreKeys
 public final class Postal implements Inbox {
   private final Inbox plain;
   private final Inbox lasting;
