@@ -94,7 +94,15 @@ class MessagesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"disk, memory", "memory, disk"})
+  // Only some backups end in the middle of a delivery, so there are several.
+  @CsvSource({
+    "disk, memory",
+    "memory, disk",
+    "disk, disk",
+    "memory, memory",
+    "disk, memory",
+    "memory, disk"
+  })
   void aRestoreNeitherLosesNorDoublesOne(String from, String to) throws Exception {
     Path classes = Run.compile(scratch, SOURCE);
     Path backup = scratch.resolve("backup");
