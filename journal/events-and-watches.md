@@ -81,6 +81,18 @@ So the reader never returns to the pushes, and 8% of all events take as long as 
 
 A story shows that such a reader makes no read. **The gain has not been timed:** two runs on an overloaded machine said nothing, and the one with the change was the slower. The longest waits are not explained by this.
 
+## The gateway's collector
+
+460212fb with the disk store, two clusters on 32 cores, and 20,000 posts a second for 10 s. The other options ran beside the default, with their data in memory.
+
+| Collector | p99 from the answer to the watcher, ms | Longest |
+|---|---|---|
+| **G1 with 48 MB young, the default** | 9.0, 7.8, 7.8, 7.9, 7.8, 7.7 | 20 to 30 |
+| G1 with 24 MB | 9.8, 9.3, 9.6 | 18 to 39 |
+| Shenandoah | 2.8, 75, 40 | 20 to 482 |
+
+A pause is still mostly the scan of dirty cards, about 18 for each event, and it is shared among the gateway's cores. Here the gateway and the load had ten, so fewer cores will give a longer tail.
+
 ## What went wrong
 
 - Expiry stopped after 512 events of one millisecond. The due item kept its time, and a primary looks again only for an item that is put. A test with 2,000 events in one write found it.

@@ -43,6 +43,15 @@ The starred rows are from a noisier machine.
 **The aim of three times was met only with one core a node.** The prototype's 3.4 came from two cores for everything. With more, the rest of the write path is the
 limit: the old release's wallet on a `Store` gave 227, 239 and 313. One partition of 4 MB gave 1,200 writes/s and a median of 0.94 s on a busy core, which is only a lead.
 
+Measured again on 757b2252, with two clusters on one disk, in the order run. The host was quiet only in the first round and in the last run of the new build.
+
+| Open writes | 31de97cf | `KeyState` | Ratio in the quiet round |
+|---|---|---|---|
+| 1,024 | 116, 42, 69 | 236, 120, 252 | 2.0 |
+| 4,096 | 306, 136, 183 | 399, 231, 413 | 1.3 |
+
+The medians give 3.4 times, but only because the host slowed the old release. A profile of a node is flat, and 400,000 writes/s is also the peak of plain appends to the memory store. So `KeyState` has little of its own left to save.
+
 ## What large states lose
 
 Two saves, a load and the chunks took 103 ms for 100,000 accounts in a loop on a busy machine, and 562 ms for 400,000. Most was the sorting of a `HashMap`, which

@@ -58,3 +58,17 @@ Busy machine, one run each, `checks/bench/standby`: three nodes of two cores in 
 In the second, 6 of 451 Java samples of a source's node were in the code that serves readers. That leaves out the kernel and the collector.
 
 Later, on a quiet machine at 100,000 writes/s, three switches to twice the partitions cost 1,256, 1,300 and 1,148 ms, and the lag's p99 was 283, 291 and 289 ms.
+
+## The cost to the source
+
+Peaks in thousands of writes/s, alone and followed in turn.
+
+| The standby's files | Alone | Followed | Cost |
+|---|---|---|---|
+| On the source's disk (757b2252) | 383, 203, 233 | 225, 180, 221 | 41% in the only quiet round |
+| In memory (460212fb) | 307, 406, 395 | 273, 342, 340 | 11, 16 and 14% |
+
+The first row measured the shared disk, so the benchmark now keeps the standby off it. The first run of the second row had a busy host, which flatters its 11%.
+
+Serving readers has about 3% of a source node's samples, and the whole collector 2%. Of the 3, 1.4 is the search for each run in `EntryCache`, whose runs have left the processor's cache by then. A walk along the ring would save that, and was not tried.
+The rest is not explained. The standby and the relays share the machine's caches and memory with the source, which two real regions would not.
