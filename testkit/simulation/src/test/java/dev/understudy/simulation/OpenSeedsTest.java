@@ -49,6 +49,11 @@ class OpenSeedsTest {
     assertHoldsWithOtherTimingsToo(4_300_008_288L);
   }
 
+  @Test
+  void aBurstOfSlowCallsOnOneKeyMovesNoRole() {
+    assertHold(4_200_300_697L, 4_200_300_698L);
+  }
+
   private static void assertHold(long... seeds) {
     LongStream.of(seeds).forEach(seed -> assertHolds(seed, seed));
   }

@@ -50,6 +50,9 @@ public final class Strains {
   /** A change to one in so many of its partitions at once may put a healthy node behind. */
   private static final int UPHEAVAL_SHARE = 8;
 
+  /** With fewer a second, chance may give one partition most of a report's requests. */
+  private static final long LEAST_HOT_REQUESTS = 100;
+
   private static final long SETTLING_NANOS = 2 * SECOND_NANOS;
   private static final long LONGEST_EXCUSE_NANOS = 30 * SECOND_NANOS;
 
@@ -87,6 +90,7 @@ public final class Strains {
     private long reportedNanos;
     private long reconfiguredNanos;
     private long heldNanos;
+    private long hotNanos;
     private long countedChanges;
     private long countedNanos;
 
@@ -143,6 +147,9 @@ public final class Strains {
     if (before == null || view.strain().holdingMillis() > before.strain().holdingMillis()) {
       account.heldNanos = now;
     }
+    if (hasHotPartition(view)) {
+      account.hotNanos = now;
+    }
     overloaded.remove(view);
     if (before == null || view.health() != Health.UP) {
       account.behindSeconds = 0;
@@ -156,6 +163,13 @@ public final class Strains {
       account.onTrial &= !view.entry.isCompleteEverywhere();
       judge(view, before.strain(), (double) elapsedNanos / SECOND_NANOS);
     }
+  }
+
+  /** Whether one partition brings most of its requests. */
+  private static boolean hasHotPartition(NodeView view) {
+    long most = Math.max(LEAST_HOT_REQUESTS, view.requestsPerSecond() / 2);
+    return Objects.requireNonNull(view.report).busiest().stream()
+        .anyMatch(load -> load.requestsPerSecond() > most);
   }
 
   /** Evening out never quite ends in a large fleet, and must not excuse a node for good. */
@@ -207,6 +221,9 @@ public final class Strains {
       account.holdingSeconds = 0;
     } else if (holding > 0 && account.holdingSeconds >= HOLDING_SECONDS && mayGo(view, spare)) {
       setAside(view);
+    } else if (agenda.now() - account.hotNanos < SETTLING_NANOS) {
+      // Any machine would be behind. Balancing by load acts if that lasts.
+      account.behindSeconds = 0;
     } else if (behind > 0
         && account.behindSeconds * roomOfPeers(view) >= patience.reliefSum
         && !(isBeyondRelief(strain) && mayGo(view, spare))) {
