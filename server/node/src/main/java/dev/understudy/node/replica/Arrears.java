@@ -140,6 +140,11 @@ final class Arrears {
     }
   }
 
+  /** How long ago the work began. On an overloaded node it never ends. */
+  long ageNanos() {
+    return node.parts.clock().turnNanos() - beganNanos;
+  }
+
   /** Has the partition's configuration taken in the turn of a call that was made at that time. */
   void addConfig(int partition, long sinceNanos) {
     add(sinceNanos, new TakeConfig(partition));

@@ -44,6 +44,9 @@ final class ReadTurns {
   /** After this, a crowd goes on without those that have not finished their stretch. */
   private static final long STRAGGLING_NANOS = 2_000_000_000L;
 
+  /** Arrears that last longer are an overload, which must not keep old writes on one disk. */
+  private static final long FAILOVER_NANOS = 2_000_000_000L;
+
   /** One partition's reading. It has its turn until it leaves or joins again. */
   interface Reader {
     Replica replica();
@@ -155,11 +158,12 @@ final class ReadTurns {
     }
   }
 
-  /** It gives way to a failure's changes, and for a while to writes that are behind. */
+  /** It gives way to a failure's changes and to writes that are behind, but only for a while. */
   private boolean mayRest() {
     Replica any = waiting.keySet().iterator().next().replica();
-    return !any.node.arrears.isEmpty()
-        || !any.node.pushedConfigs.isEmpty()
+    Arrears arrears = any.node.arrears;
+    boolean isChanging = arrears.isEmpty() ? !any.node.pushedConfigs.isEmpty() : arrears.ageNanos() < FAILOVER_NANOS;
+    return isChanging
         || (any.node.writeDelay.isLong()
             && env.nanos() - lastReadNanos < 2 * STRETCH_NANOS
             && any.log.endPlace() < restsUntilPlace);
