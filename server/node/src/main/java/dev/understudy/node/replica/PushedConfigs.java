@@ -193,7 +193,8 @@ final class PushedConfigs {
       node.arrears.addConfig(partition, tailNanos);
     } else if (primary == null
         ? takesOver && known == null
-        : primary.term != config.term() || primary.isAwaited()) {
+        : primary.term != config.term()
+            || (primary.isAwaited() && !onlyAdds(primary.replica.config(), config))) {
       long oldestNanos = primary == null ? 0 : primary.writes.oldestNanos();
       node.arrears.addConfig(
           partition, oldestNanos == 0 ? node.parts.clock().turnNanos() : oldestNanos);
@@ -221,6 +222,16 @@ final class PushedConfigs {
     long index = replica.commitIndex() + 1;
     Entries run = replica.log.cached(index);
     return run == null ? 0 : node.arrears.nanosOf(Entry.view(run.at(index)).wallMillis());
+  }
+
+  /** Commits go on without such a change, so a node's return must not hold calls back. */
+  private static boolean onlyAdds(Config taken, Config next) {
+    return taken.allowsCommits()
+        && taken.dismissed().isEmpty()
+        && next.dismissed().isEmpty()
+        && next.members().containsAll(taken.members())
+        && (next.members().size() > taken.members().size()
+            || next.learners().size() > taken.learners().size());
   }
 
   private boolean appointsThisNode(Config config) {

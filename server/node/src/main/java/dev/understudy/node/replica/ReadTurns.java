@@ -162,7 +162,8 @@ final class ReadTurns {
   private boolean mayRest() {
     Replica any = waiting.keySet().iterator().next().replica();
     Arrears arrears = any.node.arrears;
-    boolean isChanging = arrears.isEmpty() ? !any.node.pushedConfigs.isEmpty() : arrears.ageNanos() < FAILOVER_NANOS;
+    boolean isChanging =
+        arrears.isEmpty() ? !any.node.pushedConfigs.isEmpty() : arrears.ageNanos() < FAILOVER_NANOS;
     return isChanging
         || (any.node.writeDelay.isLong()
             && env.nanos() - lastReadNanos < 2 * STRETCH_NANOS
