@@ -1,5 +1,6 @@
 package dev.understudy.cli;
 
+import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.cli.cluster.Cores;
 import dev.understudy.cli.load.ClusterWatch;
 import dev.understudy.cli.load.LoadRun;
@@ -71,7 +72,7 @@ final class LoadCommand implements Callable<Integer> {
     Cores.keepOffNodesOf(cluster.bareAddress().toString());
     try (Operations operations = cluster.operations()) {
       operations.status();
-      operations.await("every partition serves", Operations::isServing, SERVING_LIMIT, () -> {});
+      operations.await("the partitions serve", LoadCommand::isUsable, SERVING_LIMIT, () -> {});
       try (ClusterWatch watch = new ClusterWatch(operations);
           LoadRun load =
               new LoadRun(
@@ -102,6 +103,12 @@ final class LoadCommand implements Callable<Integer> {
         return output.print(named(load.finish(watch, history), share));
       }
     }
+  }
+
+  /** In a large fleet, a few partitions are changing their primary at any moment. */
+  private static boolean isUsable(Status status) {
+    return status.partitions() > 0
+ && status.partitions() - status.serving() <= status.partitions() / 100;
   }
 
   private static void follow(Path file, LoadRun load, ClusterWatch watch, Part share)
