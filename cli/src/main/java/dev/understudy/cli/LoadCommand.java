@@ -1,6 +1,5 @@
 package dev.understudy.cli;
 
-import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.cli.cluster.Cores;
 import dev.understudy.cli.load.ClusterWatch;
 import dev.understudy.cli.load.LoadRun;
@@ -13,6 +12,7 @@ import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Rights;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.options.TuningOptions;
+import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.workload.load.Part;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
@@ -108,7 +108,7 @@ final class LoadCommand implements Callable<Integer> {
   /** In a large fleet, a few partitions are changing their primary at any moment. */
   private static boolean isUsable(Status status) {
     return status.partitions() > 0
- && status.partitions() - status.serving() <= status.partitions() / 100;
+        && status.partitions() - status.serving() <= status.partitions() / 100;
   }
 
   private static void follow(Path file, LoadRun load, ClusterWatch watch, Part share)

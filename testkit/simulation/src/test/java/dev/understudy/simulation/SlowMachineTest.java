@@ -1,10 +1,12 @@
 package dev.understudy.simulation;
 
 import static dev.understudy.simulation.BusyFleet.EVEN_SHARE;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.protocol.operations.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,6 +116,19 @@ class SlowMachineTest {
       fleet.loseZone(1);
       assertWaitsUnder(1000, fleet, 1);
       assertEquals(0, fleet.led(0));
+    }
+  }
+
+  @Test
+  void oneThatNobodyHasCalledKeepsItsPrimaries() {
+    try (Story story = new Story(1, "fleet.nodes", 6, "fleet.racks", 6, "fleet.partitions", 120)) {
+      for (int burst = 0; burst < 60; burst++) {
+        story.node(0).pause();
+        story.run(ofMillis(150));
+        story.node(0).resume();
+        story.run(ofMillis(50));
+      }
+      assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SATURATED)));
     }
   }
 

@@ -50,13 +50,18 @@ final class Relief {
     filled.clear();
     int room = MOST_IN_A_ROUND;
     for (NodeView view : fleet.strains().takeOverloaded()) {
-      if (room > 0 && view.record().isAccepting() && view.report() != null) {
+      if (room > 0 && view.record().isAccepting() && hasBeenCalled(view)) {
         usualRequests =
             (long)
                 fleet.views().stream().mapToLong(NodeView::requestsPerSecond).average().orElse(0);
         room -= relieve(view, room, round, started);
       }
     }
+  }
+
+  /** A new cluster's nodes are behind while they open its partitions, and a relief adds to that. */
+  private static boolean hasBeenCalled(NodeView view) {
+    return view.report() != null && view.report().requests() > 0;
   }
 
   private int relieve(NodeView view, int room, Round round, Consumer<Draft> started) {
