@@ -54,6 +54,11 @@ class OpenSeedsTest {
     assertHold(4_200_300_697L, 4_200_300_698L);
   }
 
+  @Test
+  void noPartitionWaitsForANodeWhoseDiskHasStoppedForBeingFull() {
+    assertHoldsWithOtherTimingsToo(4_200_404_292L);
+  }
+
   private static void assertHold(long... seeds) {
     LongStream.of(seeds).forEach(seed -> assertHolds(seed, seed));
   }

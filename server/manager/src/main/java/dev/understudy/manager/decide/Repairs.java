@@ -202,7 +202,7 @@ final class Repairs {
           || view.record().draining()
           || (view.health() == Health.SLOW
               && facts.hasPassed(fleet.strains().replacedAtNanos(view), draft))
-          || (view.health() == Health.UP && isTight(view, draft))
+          || ((view.health() == Health.UP || fleet.isHeard(view)) && isTight(view, draft))
           || Siblings.isBesideABetterLoop(view.node(), draft)
           || missing == 0) {
         continue;
