@@ -21,6 +21,12 @@ final class WorkerSide {
   /** So many keep the disk busy, so that a wrong guess would only take the place of a read. */
   private static final int ENOUGH_MISSES = 4;
 
+  /**
+   * On a full machine a wait for reads takes milliseconds, so they must hold up this share of a
+   * batch, as a divisor.
+   */
+  private static final int SHARE_WORTH_A_WAIT = 4;
+
   private final Environment env;
   private final Warmer warmer = new Warmer();
   private final WorkQueue.Batches batches;
@@ -68,7 +74,7 @@ final class WorkerSide {
     tasks.addAll(batch);
     List<Running> delayed = List.of();
     int calls = 0;
-    for (int warmed = next; next < tasks.size() || fetchMissed(); ) {
+    for (int warmed = next; next < tasks.size() || fetchMissed(batch.size()); ) {
       // An engine looks ahead too, through the partitions' objects.
       while (warmed < Math.min(tasks.size(), next + WARMED_TOGETHER)) {
         int from = warmed;
@@ -116,8 +122,13 @@ final class WorkerSide {
    * Returns whether the tracks that missed can go on at once. A fetch through the loop takes two of
    * its turns, which would limit a partition to some dozens a second.
    */
-  private boolean fetchMissed() {
-    if (missed.isEmpty()) {
+  private boolean fetchMissed(int given) {
+    // Those that have been unparked are listed twice.
+    int heldUp = tasks.size() - given;
+    for (int i = 0; i < missed.size(); i++) {
+      heldUp += Objects.requireNonNull(missed.get(i).track.parked).size();
+    }
+    if (missed.isEmpty() || heldUp * SHARE_WORTH_A_WAIT < given) {
       return false;
     } else if (missed.size() < ENOUGH_MISSES) {
       guessAhead();

@@ -32,7 +32,9 @@ class GroupRootsTest {
 
   private List<Long> scan(byte[] group) {
     List<Long> rows = new ArrayList<>();
-    layers.rows(group).ascend(Rows.key(0), Rows.key(99), (key, value) -> rows.add(Rows.number(key)));
+    layers
+        .rows(group)
+        .ascend(Rows.key(0), Rows.key(99), (key, value) -> rows.add(Rows.number(key)));
     assertTrue(layers.hasNotes);
     return rows;
   }
