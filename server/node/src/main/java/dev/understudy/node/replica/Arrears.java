@@ -140,7 +140,7 @@ final class Arrears {
     }
   }
 
-  /** How long ago the work began. On an overloaded node it never ends. */
+  /** How long ago the work began. On an overloaded node it can last for seconds. */
   long ageNanos() {
     return node.parts.clock().turnNanos() - beganNanos;
   }

@@ -2,6 +2,7 @@ package dev.understudy.node.replica;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
@@ -10,6 +11,7 @@ import dev.understudy.log.LogSettings;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.log.SharedLog;
+import dev.understudy.log.Stretch;
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
@@ -92,6 +94,37 @@ class ReplicaTest {
 
     assertTrue(copy.exists, "a copy of committed writes was discarded");
     assertEquals(TERM + 1, replica.log.termAt(replica.commitIndex()));
+  }
+
+  @Test
+  void oldEntriesWaitForAFailoverButNotForArrearsThatLast() {
+    Replica replica = learner();
+    Arrears arrears = replica.node.arrears;
+    arrears.begin();
+    // Work that is never ripe goes at a few thousand a second.
+    for (int partition = 0; partition < 30_000; partition++) {
+      arrears.addConfig(partition, env.nanos() + ofSeconds(100).toNanos());
+    }
+    ReadTurns turns = new ReadTurns(env, 1);
+    List<Integer> served = new ArrayList<>();
+    for (int number = 0; number < ReadTurns.CROWD; number++) {
+      turns.join(new NotingReader(replica, number, served::add), 0);
+    }
+
+    world.runFor(ofSeconds(1));
+    assertEquals(List.of(), served);
+    world.runFor(ofSeconds(2));
+
+    assertFalse(arrears.isEmpty());
+    assertEquals(ReadTurns.CROWD, served.size());
+  }
+
+  private record NotingReader(Replica replica, int number, Consumer<Integer> onTurn)
+      implements ReadTurns.Reader {
+    @Override
+    public void readBatch(int maxBytes, @Nullable Stretch stretch) {
+      onTurn.accept(number);
+    }
   }
 
   /** A state that is absent until the test lets a copy arrive. */
