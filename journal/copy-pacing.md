@@ -163,6 +163,17 @@ They went in together. Three nodes of two cores on one quiet machine and one dis
 So most of the gain over RocksDB's 110 is the store's, and the rest is paid for in the tail. Only two runs had settled before the wipe, at a p99 of 11 to 12 ms; both then had 13.
 `rebuild-a-rack.toml` gave 4.19 ms and 156 s, before the last of these changes.
 
+## At size, with checked answers
+
+`checks/bench/stores/kept copy` wipes one of three nodes under a checked load. Afterwards it kills the other two, and reads every twentieth inbox whole from the rebuilt one. Rates count from the start of its process until all partitions are whole.
+
+| One run each | Copied, GB | MB/s | The median second's p99 before and during, ms | The worst second's |
+|---|---|---|---|---|
+| da9c46ad, 2,000 writes/s | 13.1 | 412 | 4.2, 10.3 | 26 |
+| da9c46ad, 16,084 writes/s | 13.1 | 149 | 18.0, 26.5 | 66 |
+
+The 16,084 were meant as half of the peak. But that peak was taken just after 4.5 GB had been added, and the host was busy for part of these runs. The rate is now given.
+
 ## Limits
 
 - Only a primary measures latency. A node that leads nothing, such as one that was just wiped, is paced by its senders and its windows.

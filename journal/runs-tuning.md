@@ -39,7 +39,7 @@ The fleet then held its 1.5 million writes/s with as little page cache, but at a
 
 ## Long inboxes, beside 31de97cf
 
-**The aim of twice its rate is missed here.** Runs of 15 s, alternately, with every answer checked:
+**The aim of twice its rate is missed here.** [A later entry](cold-reads.md) has the full size. Runs of 15 s, alternately, with every answer checked:
 
 | Thousand writes/s (p99, ms) | 31de97cf | 44b341fe | us a write |
 |---|---|---|---|
