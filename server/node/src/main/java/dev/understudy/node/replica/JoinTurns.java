@@ -12,7 +12,12 @@ import java.util.Set;
 final class JoinTurns {
   private static final long STEP_NANOS = 5_000_000;
 
-  /** The pace falls by this while writes here are behind, and no further. */
+  /**
+   * Each turn ends a time with one copy less, so the pace rises by this while writes are prompt.
+   */
+  private static final int FASTER_WHEN_PROMPT = 2;
+
+  /** It falls by this while writes here are behind, and no further. */
   private static final int SLOWER_WHEN_BEHIND = 4;
 
   private final Environment env;
@@ -29,7 +34,7 @@ final class JoinTurns {
     this.delay = delay;
   }
 
-  /** If not, its primary advances when it is. Turns come that far apart. */
+  /** If not, its primary advances when it is. Turns come about that far apart. */
   boolean isTurnOf(Follower learner, long newGapNanos) {
     if (newGapNanos == 0 || called.contains(learner)) {
       return true;
@@ -57,7 +62,8 @@ final class JoinTurns {
     stepDue = false;
     // A loop that is late has no time to make up for that.
     long passedNanos = Math.min(env.nanos() - steppedNanos, 2 * STEP_NANOS);
-    earnedNanos += delay.isLong() ? passedNanos / SLOWER_WHEN_BEHIND : passedNanos;
+    earnedNanos +=
+        delay.isLong() ? passedNanos / SLOWER_WHEN_BEHIND : passedNanos * FASTER_WHEN_PROMPT;
     for (; earnedNanos >= gapNanos && !waiting.isEmpty(); earnedNanos -= gapNanos) {
       Follower next = waiting.iterator().next();
       waiting.remove(next);
