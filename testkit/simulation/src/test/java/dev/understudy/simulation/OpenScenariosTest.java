@@ -63,6 +63,14 @@ class OpenScenariosTest {
     assertHolds("last-member-with-a-slow-disk", 1345, 30);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a restart and syncs of 200 ms come on top of the wait to go on alone",
+      withExceptions = AssertionError.class)
+  void aRestartedMemberBesideTwoHungDisksGoesOnInTime() {
+    assertHolds("restarted-beside-hung-disks", 4_100_004_022L, 30);
+  }
+
   @TestFactory
   Stream<DynamicTest> aNodeThatIsCutFromAllOthersAfterRebootsHoldsNothingUp() {
     return holdsInEach("cut-from-all-after-reboots", 1, 100);
