@@ -42,7 +42,15 @@ One worker gave 102,496 writes/s and two 98,990, in single runs.
 
 Work is handed over early. The limit of three batches stays, so a backlog forms the same large ones as before. At a steady 73,000 writes/s the mean wait was 5% shorter, with an error of 9.
 
-Small batches gain about as much, and were left out. A worker fetches one batch's misses side by side, and the refusals under overload are reckoned from the time that batches take. We did not measure what they would cost there.
+On other shapes it neither gains nor costs, as far as these runs can tell:
+
+| With 225 partitions | More writes, % | Error |
+|---|---|---|
+| 3,000 queues | -0.2 | 2.4 |
+| 500,000 counters | 2.4 | 2.7 |
+| Appends to the memory store | -3.4; 1.8 | 3.0; 1.5 |
+
+With many users, small batches gain about as much as that, and were left out. A worker fetches one batch's misses side by side, and the refusals under overload are reckoned from the time that batches take. We did not measure what they would cost there.
 Pinning gains most, but Java 17 has no call for it.
 
 On a quiet machine 4c793c4e used 1.68 to 1.75 cores. Its gain in the rate is too small to show between runs.

@@ -17,6 +17,7 @@ With `many-users.toml` on nodes of two cores, b8c1dca1 had pauses of up to 15 to
 
 **No figure for any one of them was kept.** Together, at 757b2252 on a quiet machine, three runs had median pauses of 3.1 to 3.2 ms, and the longest were 9.6, 7.4 and 9.0.
 They took 102,000 to 107,000 writes/s. Earlier commits had given 90,000 to 121,000 at other times, so **no gain in the rate is shown**.
+The best of those were of 8bcf2d4a: 120,675, 121,077 and 110,866. In turn with it on an overloaded machine, 8f5c2a3e took 47,000, 51,000 and 52,000 against its 48,000, 58,000 and 51,000. The two were not compared on a quiet one, so a loss of a tenth is not ruled out.
 
 ## What did not work
 
