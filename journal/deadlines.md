@@ -50,7 +50,7 @@ In that last one a failover hid the backlog for 200 ms, so the client took the o
 
 ## What was not deleted
 
-We meant one rule to replace the crowd's share of a socket, `Pace` and the windows. None went. A call that waits in a socket is seen by no other rule until its deadline, `Pace` is about failures and not load, and the window is what keeps the queue in the client.
+We meant one rule to replace the crowd's share of a socket, `RetryPace` and the windows. None went. A call that waits in a socket is seen by no other rule until its deadline, `RetryPace` is about failures and not load, and the window is what keeps the queue in the client.
 The window's least fell from 16 to 4, which [had a price](bugs/refusing-partitions-starve-a-link.md).
 
 ## The result

@@ -15,7 +15,7 @@ Nothing in that load needs refusing. But [refusing](overload.md) was a node's on
 | **The node computes the share** | The calls being served, and 100 ms of its answers, divided among the connections that have many open. A slow sync makes the first part larger. |
 
 This replaced the crowd's share of a socket in bytes, reading a socket out to refuse it, the refusal for a worker's queue in `Primary`, and the window's crowded mode.
-The client still shrinks its window when answers endanger its time-out, since no node sees a narrow link. A partition still refuses for its own backlog, or one hot key would shrink everyone's share. `Pace` is about failures, and stayed.
+The client still shrinks its window when answers endanger its time-out, since no node sees a narrow link. A partition still refuses for its own backlog, or one hot key would shrink everyone's share. `RetryPace` is about failures, and stayed.
 
 ## Shares alone gained nothing
 

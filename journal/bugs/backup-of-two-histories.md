@@ -8,7 +8,7 @@
 
 - `Predecessor` asks that of the old backup's last entries, and keeps the old backup otherwise.
 - `Saver` asks it of the planned position and of each copy, also when resuming. It asks the node, so the managers need not be up when a backup ends.
-- `Lineage` compares the archive's terms with each saved position, before the backup is published and as entries arrive later. An archive that breaks off before that is decided is left out, and the command exits with 1.
+- `ArchivedTerms` compares the archive's terms with each saved position, before the backup is published and as entries arrive later. An archive that breaks off before that is decided is left out, and the command exits with 1.
 - A backup that was already spliced is restored without the other history's entries, and `restore` exits with 1 and names the partitions.
 
 **Cost.** After a recovery that lost entries, backups into the old directory fail until the operator moves it. A backup first reads the old archive, and asks each primary three or four more questions.

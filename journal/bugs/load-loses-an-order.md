@@ -6,7 +6,7 @@
 
 **Cause.** The saved state does not hold all that the fields do, and nothing tells whether an answer shows the rest.
 
-**Fix.** Nobody need know. A checkpoint or copy also holds a `Layout`: the order within each collection that the fields lead to, its kind, and a digest of all fields. After `load`, the collections get those orders back, and a tree that stands where a linked or hashed table stood is replaced. If the fields then have the digest, the instance equals the one that was saved. If not, it is used as `load` made it.
+**Fix.** Nobody need know. A checkpoint or copy also holds a `CollectionOrder`: the order within each collection that the fields lead to, its kind, and a digest of all fields. After `load`, the collections get those orders back, and a tree that stands where a linked or hashed table stood is replaced. If the fields then have the digest, the instance equals the one that was saved. If not, it is used as `load` made it.
 
 | Option | Verdict |
 |---|---|

@@ -4,7 +4,7 @@
 
 **Cause.** A synchronous library writes its whole pipeline before it reads. The gateway stopped reading once the socket took no more replies.
 
-**Fix.** `ReadAhead`. While a client takes no replies, the gateway goes on reading its commands, without starting them, into half of its room for commands. If that is full and the client takes no byte for 2 minutes, the rest is dropped, and the connection ends once the client has read the replies of what ran.
+**Fix.** `PipelineReader`. While a client takes no replies, the gateway goes on reading its commands, without starting them, into half of its room for commands. If that is full and the client takes no byte for 2 minutes, the rest is dropped, and the connection ends once the client has read the replies of what ran.
 Holding the commands costs less than running them and holding their results, whose size is unknown.
 
 **What failed first.** A second tester broke the first version twice. It reset a client that read slowly but steadily, losing the replies of 14,000 writes, because it judged by Netty's writability and waited only 20 s. And a connection that had found no room never asked again.

@@ -4,7 +4,7 @@
 
 **Cause.** The cut was before the first *entry* after the time. A node that has heard too few peers puts its own time on the entries that open its terms.
 
-**Fix.** `Cut` counts only writes that ran. A write can have a wrong time too, so it reads on, and refuses a time across which the writes step back by over a second. A smaller step shows in the time that `restore` prints. A partition's last write has no later one to contradict it, so the archive now records when each block arrived, and a time is refused if the two clocks put a write on different sides of it and differ by over a minute.
+**Fix.** `ArchiveCut` counts only writes that ran. A write can have a wrong time too, so it reads on, and refuses a time across which the writes step back by over a second. A smaller step shows in the time that `restore` prints. A partition's last write has no later one to contradict it, so the archive now records when each block arrived, and a time is refused if the two clocks put a write on different sides of it and differ by over a minute.
 
 Going by the archive's clock alone was rejected: nothing tells which clock was wrong.
 
