@@ -57,6 +57,12 @@ One file for each design decision: the problem, the options tried with their num
 - [A node tells each client its share](shares.md)
 - [Working off a failure oldest first](oldest-first.md)
 - [The thresholds behind the rules](thresholds.md)
+- [Where the time after detection goes](after-detection.md)
+- [The compiler gives way after the first failure](compiler-priority.md)
+- [A stand-in logs new writes before its backlog](backfill.md)
+- [The pace of a return](pace-of-a-return.md)
+- [A node's death under overload](death-under-overload.md)
+- [A machine that stays too slow](slow-machines.md)
 
 ## Services and stores
 
@@ -87,6 +93,7 @@ One file for each design decision: the problem, the options tried with their num
 - [A disk store of our own](store-of-runs.md)
 - [A write for every key](for-each.md)
 - [Readers of the log](log-readers.md)
+- [Reads from the disk](cold-reads.md)
 
 ## The cost of a write
 
@@ -110,6 +117,9 @@ One file for each design decision: the problem, the options tried with their num
 - [The store of runs at size: merging, misses and space](runs-tuning.md)
 - [What makes slow writes slow](tail-of-writes.md)
 - [What the fixes of 31de97cf cost](cost-of-fixes.md)
+- [Reading ahead for each step, and less that survives](steps-of-a-write.md)
+- [Why a node is idle at its peak](idle-at-the-peak.md)
+- [A client's tick looks only at the lanes that are due](due-lanes.md)
 
 ## Scale
 
@@ -127,6 +137,9 @@ One file for each design decision: the problem, the options tried with their num
 - [More partitions](more-partitions.md)
 - [A standby cluster](standby.md)
 - [Two fleets on real machines](two-fleets.md)
+- [Where a fleet's tail comes from](fleet-tail.md)
+- [Four changes for a fleet of thousands](large-fleet-patience.md)
+- [The two fleets again](two-fleets-again.md)
 
 ## Testing
 
