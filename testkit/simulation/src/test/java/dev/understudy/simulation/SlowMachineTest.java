@@ -10,6 +10,7 @@ import dev.understudy.protocol.operations.Event;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that cannot carry its share gets only what it has shown that it can. */
 class SlowMachineTest {
@@ -129,6 +130,17 @@ class SlowMachineTest {
         story.run(ofMillis(50));
       }
       assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SATURATED)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "its queue grows for as long as it takes to tell it from a passing stall",
+      withExceptions = AssertionError.class)
+  void oneThatTurnsSlowCostsNoMoreThanOneThatDies() {
+    try (BusyFleet fleet = new BusyFleet(1, 9)) {
+      fleet.story.node(0).scaleProcessorTime(350);
+      assertWaitsUnder(600, fleet, 5);
     }
   }
 
