@@ -25,3 +25,8 @@ Each phase had 20 s at 562,000 writes/s, and all answers passed the check.
 - **Pacing is not the cause.** Without it even the median is worse, since the packets take the time that the workers need. Its default stays.
 - **Priorities did not show a gain.** The first such phase looked like one, until the default did as well on equally quiet machines. A loop waits for a core for a fifth of its time, though a third of the machine is idle.
 - **The long waits come from one machine at a time.** In the three such phases that we traced, one machine's host took 8, 20 and 42% of its time, averaged over 8 s. Calls then waited 0.45 to 1 s for that node's workers.
+
+A rack of two was then killed, which cost 421 ms. The longest wait after its restart was 965 ms. A round for a zone's loss missed its start.
+
+With the page cache cut to 2.9 GB, the p99 was 3.4 s while a third of each machine was idle. A worker was allowed to wait for the disk for half its time, also when it had none to spare. Now it hands reads on much sooner (da9c46ad).
+Equal disks at about 80% of their room also passed replicas back and forth without end, as merges moved their use by a few percent (677ccb12).

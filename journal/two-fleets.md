@@ -14,7 +14,7 @@ Both with default settings, the disk store, TLS and every answer checked. One ma
 
 So a slice of 12 server machines comes first, to size both fleets, and then each fleet once.
 
-[The manual](../docs/real-fleet.md) has the results. This is what each run showed.
+[The later runs](two-fleets-again.md) are compared with the results. This is what each run showed.
 
 ## The slice
 
