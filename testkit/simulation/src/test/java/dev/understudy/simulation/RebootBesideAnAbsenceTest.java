@@ -2,14 +2,16 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Where P4 gives way to P1. A rebooted machine cannot show that its disk is no old image, and the
- * absent one may hold what such an image lacks. No disk is harmed here, and a majority is up.
+ * absent one may hold what such an image lacks. A majority is up here, with intact disks.
  */
 class RebootBesideAnAbsenceTest {
   @Test
@@ -22,6 +24,23 @@ class RebootBesideAnAbsenceTest {
       List<Integer> returning = story.backups();
       story.config().nodes().forEach(node -> story.stop(node, Machine::powerLoss));
       returning.forEach(story::start);
+      assertEquals(2L, story.client.append("after"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "rebooted members wait for the copy that an image has replaced",
+      withExceptions = AssertionError.class)
+  void twoOfThreeMembersGoOnBesideAnExposedImage() {
+    try (Story story = new Story(1)) {
+      int old = story.backups().get(0);
+      Drive.Snapshot image = story.image(old);
+      story.client.append("before");
+      story.run(Duration.ofSeconds(2));
+      story.config().nodes().forEach(node -> story.stop(node, Machine::powerLoss));
+      story.rollBack(old, image);
+      story.config().nodes().forEach(story::start);
       assertEquals(2L, story.client.append("after"));
     }
   }
