@@ -16,6 +16,7 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveManager;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
@@ -44,6 +45,23 @@ class RebuildTroublesTest {
       Reply last = new Command(story, List.of(alone.address())).end(true);
       assertTrue(assertInstanceOf(Refused.class, last).reason().contains("have a leader"));
       assertEquals(1, story.count(decided(Event.Kind.LAID_OUT)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a late repeat is taken for a new order",
+      withExceptions = AssertionError.class)
+  void aCommandThatWasHeldUpHearsThatItsRebuildWorked() {
+    try (Story story = new Story(1)) {
+      story.client.append("before");
+      wipeManagers(story, 2);
+      story.run(ofSeconds(10));
+      StoryOperator operator = new StoryOperator(story);
+      RebuildManagers order = new RebuildManagers(story.cluster.managerAddresses, true);
+      operator.ask(order, Progress.class);
+      story.run(ofSeconds(10));
+      operator.finish(order);
     }
   }
 
