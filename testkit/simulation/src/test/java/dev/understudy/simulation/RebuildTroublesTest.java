@@ -59,9 +59,11 @@ class RebuildTroublesTest {
       story.run(ofSeconds(10));
       StoryOperator operator = new StoryOperator(story);
       RebuildManagers order = new RebuildManagers(story.cluster.managerAddresses, true);
-      operator.ask(order, Progress.class);
+      while (story.count(logged(Level.WARN, "were rebuilt")) == 0) {
+        operator.ask(order, Progress.class);
+      }
       story.run(ofSeconds(10));
-      operator.finish(order);
+      assertInstanceOf(Progress.class, new Command(story).end(true));
     }
   }
 
