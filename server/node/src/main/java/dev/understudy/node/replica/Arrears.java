@@ -42,12 +42,6 @@ final class Arrears {
   /** So many go after each pause in any case, and small arrears hold up nothing. */
   private static final int UNRIPE_CALLS = 24;
 
-  /** A call that is this much older than the failure was already waiting in its client. */
-  private static final long BACKLOG_NANOS = 100_000_000;
-
-  /** So many of those show an overload. A few may be repeats of old ids. */
-  private static final int BACKLOG_CALLS = 256;
-
   private static final long PAUSE_NANOS = 1_000_000;
   private static final int CALLS_PER_CONFIG = 4;
   private static final int STRETCH_ENTRIES = 16;
@@ -61,6 +55,7 @@ final class Arrears {
   private final Environment env;
   private final Replicas node;
   private final PriorityQueue<Item> items = new PriorityQueue<>();
+  private final ClientBacklogs backlogs = new ClientBacklogs();
   private final Runnable workOff = this::workOff;
   private long serial;
   private long bytes;
@@ -72,10 +67,9 @@ final class Arrears {
   /** When the last write was made, by its id. Clients send in order, so a read is about as old. */
   private long madeNanos;
 
-  /** The date of the oldest write that the failure has kept from committing. */
-  private long failedNanos;
+  /** Whether clients had backlogs already when the work began. */
+  private boolean goesByRank;
 
-  private int backlogCalls;
   private int turnCalls = FIRST_TURN_CALLS;
   private boolean isDue;
 
@@ -134,9 +128,8 @@ final class Arrears {
       turnCalls = FIRST_TURN_CALLS;
       beganNanos = node.parts.clock().turnNanos();
       madeNanos = beganNanos;
-      failedNanos = beganNanos;
       lagNanos = 0;
-      backlogCalls = 0;
+      goesByRank = backlogs.areLong();
     }
   }
 
@@ -173,12 +166,7 @@ final class Arrears {
 
   private void add(long sinceNanos, Job job) {
     lagNanos = Math.max(lagNanos, Math.min(LONGEST_LAG_NANOS, beganNanos - sinceNanos));
-    if (!(job instanceof Call)) {
-      failedNanos = Math.min(failedNanos, sinceNanos);
-    } else if (sinceNanos < failedNanos - BACKLOG_NANOS && ++backlogCalls == BACKLOG_CALLS) {
-      rankAll();
-    }
-    Rank rank = backlogCalls < BACKLOG_CALLS ? Rank.BY_AGE : job.rank(node);
+    Rank rank = goesByRank ? job.rank(node) : Rank.BY_AGE;
     items.add(new Item(rank, sinceNanos, serial++, job));
     if (!isDue) {
       isDue = true;
@@ -186,17 +174,11 @@ final class Arrears {
     }
   }
 
-  private void rankAll() {
-    env.reached("arrears meet an overload");
-    List<Item> unranked = List.copyOf(items);
-    items.clear();
-    for (Item item : unranked) {
-      items.add(new Item(item.job.rank(node), item.sinceNanos, item.serial, item.job));
-    }
-  }
-
   /** Keeps a call for its turn, unless it can begin at once or belongs elsewhere. */
   boolean keeps(Caller caller, Request request) {
+    if (items.isEmpty()) {
+      backlogs.onCall(request, node.parts.clock());
+    }
     return (!items.isEmpty() || node.pushedConfigs.hasTakeover(request.partition()))
         && keepIfLedHere(caller, request);
   }
