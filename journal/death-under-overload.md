@@ -23,11 +23,12 @@ The rows are from seed 1, on commits up to an hour apart. Between those commits 
 | If a light call waits after 200 ms: light calls, configurations, and the rest by age | 755 | 1,011 | None with equal clients |
 | The same, and configurations for which a light caller waits count as light | 754 | 1,004 | 644 to 777 beside a light client |
 | The same after 100 ms | 649 | 913 | 644 to 801 |
-| **The same once 256 calls are over 100 ms older than the failure** | 749 | 998 | None |
+| The same once 256 calls are over 100 ms older than the failure | 749 | 998 | None |
+| **The same from the start, if most recent writes had waited 100 ms in their clients** | Under 1,000 | 776 | None |
 
-With seeds 2 and 3 the last row gives 593 and 459 ms for a kill, and 791 and 852 for a power loss. Counting configurations as light gained nothing with seeds 1 and 2, and 190 to 200 ms with seed 3.
+With seeds 2 and 3 the last row but one gives 593 and 459 ms for a kill, and 791 and 852 for a power loss. Counting configurations as light gained nothing with seeds 1 and 2, and 190 to 200 ms with seed 3.
 
-Every timer made an ordinary failover slower, since there the order by age is right. So the order changes only on evidence that ages mean something else: many calls that are older than the oldest write which the failure has stalled.
+Every timer made an ordinary failover slower, since there the order by age is right. So the order changes only on evidence that ages mean something else: clients had backlogs before the failure.
 The overloaded clients gain too. Their longest wait fell from 2.3 to 3.0 s with the second row to 1.9 to 2.1 s.
 
 ## On real processes
@@ -38,6 +39,17 @@ The overloaded clients gain too. Their longest wait fell from 2.3 to 3.0 s with 
 |---|---|---|
 | 757b2252, by age alone | 1,929 | 159 to 327 |
 | The fourth row | 458; 461 | 145 to 193 |
+| 599b44e9, the last row but one, with 300,000 offered and 150,000 taken | 253; 252; **1,610** | 150 to 225 |
+
+## The first sign of an overload came too late
+
+Calls that are older than the failure arrive only once the clients' windows have room, which took 140 to 350 ms in the emulator. Unrelated changes then moved the test's wait to 1,120 ms.
+The real run of 1,610 ms has the pattern of the order by age, so the sign probably never came. One old uncommitted entry would have dated the failure too early. We kept no trace to prove that.
+
+Now a node looks at the date of one write in 32 all the time, and knows of backlogs when the failure comes. Seeds 1 to 3 give 776, 588 and 634 ms for a power loss. Letting all work be ripe at once as well gave 976 and 688 with seeds 1 and 3, and was dropped.
+Two real runs on a very busy machine, with 200,000 offered and about 100,000 taken, gave 395 and 250 ms. **It was not timed on a quiet machine.**
+
+Callers that date their own ids by a clock that is over 100 ms slow look like a backlog. By the rows above, that can lengthen a failover by about 150 ms.
 
 ## Wrong guesses
 

@@ -57,3 +57,41 @@ The host starved the first of three runs: the crowd got 24,000 writes/s with ref
 - **Beside a hot key**, only the first timed phase of appends missed. On a busy machine such slow spells came a few seconds apart and then ceased, which fits a store's first flushes and merges running cold code. The warm-up was made three times as long for that, which was not enough.
 - **The death** was timed on b4fa54cf, with 30,000 users and 400,000 requests/s offered. The peak of that shape was assumed to be half of that, not measured. The managers had decided within 0.14 s, so the rest is spent on the nodes or in the client. With 1,800 partitions, one run on a busy machine took 0.7 s.
 - **Beside hogs**, six runs with 400,000 users were stopped at a limit of 130 s on the starved host, and gave nothing. Three with 100,000 users, nodes of one core and a spinning process on each core lost no member. They had no hog of the disk, and their answers were not checked.
+
+## Held writes are a queue too
+
+While writes were held for a saturated member, the worker had no queue, so shares grew. The held writes were then sent back after 1 s, which was the crowd's slow refusal. Since 324a21ad they count as a queue.
+
+Three benchmarks ran side by side on 32 cores, the crowd with its files in memory. The second commit ran in turn with the first, and counted refusals by reason. Both later commits hold other work too.
+
+| The crowd | Store | Thousands of writes/s | Refusals | Their p99, ms | Longest wait, s |
+|---|---|---|---|---|---|
+| 757b2252 | Memory | 194 | 57,559 | 1,737 | 8.4 |
+| | Disk | 162 | 9,921 | 89 | 1.9 |
+| With held writes counted | Memory | 228 | 2,873 | 125 | 2.2 |
+| | Disk | 186 | 1,824 | 56 | 1.5 |
+| 599b44e9 | Memory | 233, 282, 293 | 5,992; 4,026; 3,207 | 77, 60, 91 | 1.9, 1.9, 2.2 |
+| | Disk | 232 | 3,532 | 41 | 1.5 |
+
+The refusals that we sampled left their node within 4 ms of being read. So the rest is spent in sockets, in pauses of up to 44 ms, and in the clients.
+One further run lost a node, and we took that for a needless failover. Repeating it showed that our counting had crashed the node, with a map that two loops shared.
+
+Two weaknesses showed only on a starved machine, and stay. A share that nobody uses grows back to the most within 3 s. And clients relay around a node whose sockets wait for over a second, which adds work.
+
+The other measures, in the same two rounds:
+
+| | 757b2252, or with held writes counted | 599b44e9 |
+|---|---|---|
+| Java goodput at twice the peak, and at nine or ten times | 114 and 117% with a time-out of 1 s; 114 and 126% with the default; normal after 0.25 to 0.28 s | 88 and 89%, where only six times could be offered |
+| The peak before that, writes/s | 114,000 | 182,000 |
+| Redis clients that fill their sockets | 90 and 80%; 97 and 113% | 88 and 97% |
+| The gateway against the Java client | 0.83, 0.85; 0.83 on the memory store | 0.84, 0.76 |
+| Failed calls of a cold closed loop with a time-out of 1 s | None in two runs | None in one |
+| Others' p99 with no hot key, and beside one, ms | 5.3 to 5.9; 5.2 to 6.9 | 2.9 to 7.3; 5.0 to 6.8 |
+
+Nothing was changed for the gateway or for hot keys, so their better figures come from the conditions or from other work. Pacing a hot key at 6 calls a millisecond and not 16 gained nothing: 5.3 to 14.6 ms.
+
+**Beside hogs**, three checked runs of `many-users.toml` shared one disk, each with its own program that wrote and synced on it. They took 15,000 to 19,000 writes/s, with no reconfiguration or copy in the measured time. In one, a disk counted as stopped for 0.55 s during the preload.
+Two more, with nodes of one core and their files in memory on a busy machine, had no verdict. Three quiet runs of 757b2252 had no reconfiguration.
+
+All 2,500 drawn overloads among the seeds from 3710000000 passed on 06bd6810. On 1de3ca10, 10 of as many others had settled too late.

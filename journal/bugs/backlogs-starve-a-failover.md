@@ -4,6 +4,6 @@
 
 **Cause.** The survivors worked oldest first, and a client with a backlog always brought older calls.
 
-**Fix.** Once such calls show an overload, light callers and configurations go first. [Another entry](../death-under-overload.md) has the options.
+**Fix.** If clients had backlogs before the failure, light callers and configurations go first. [Another entry](../death-under-overload.md) has the options.
 
 **Test.** `DeathUnderOverloadTest`.
