@@ -59,6 +59,14 @@ class OpenSeedsTest {
     assertHoldsWithOtherTimingsToo(4_200_404_292L);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "its copies never end, and no other begins",
+      withExceptions = AssertionError.class)
+  void aStandInWhoseDiskFillsGivesWayToNodesThatJoin() {
+    assertHoldsWithOtherTimingsToo(6_000_017_293L);
+  }
+
   private static void assertHold(long... seeds) {
     LongStream.of(seeds).forEach(seed -> assertHolds(seed, seed));
   }
