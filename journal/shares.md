@@ -92,6 +92,6 @@ The other measures, in the same two rounds:
 Nothing was changed for the gateway or for hot keys, so their better figures come from the conditions or from other work. Pacing a hot key at 6 calls a millisecond and not 16 gained nothing: 5.3 to 14.6 ms.
 
 **Beside hogs**, three checked runs of `many-users.toml` shared one disk, each with its own program that wrote and synced on it. They took 15,000 to 19,000 writes/s, with no reconfiguration or copy in the measured time. In one, a disk counted as stopped for 0.55 s during the preload.
-Two more, with nodes of one core and their files in memory on a busy machine, had no verdict. Three quiet runs of 757b2252 had no reconfiguration.
+Two more, with nodes of one core and their files in memory on a busy machine, had no verdict.
 
 All 2,500 drawn overloads among the seeds from 3710000000 passed on 06bd6810. On 1de3ca10, 10 of as many others had settled too late.
