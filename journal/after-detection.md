@@ -53,4 +53,6 @@ The load's JVM also got a larger young generation and smaller compilations. That
 
 ## Wrong guesses
 
-- That the leader's case had a cause of its own. A new leader was ready 250 ms after the fault, before the first complaint, and the verdict came when it does without an election. The 2,064 ms did not recur, and we do not know its cause.
+- That the leader's case had a cause of its own. A new leader was ready 250 ms after the fault, before the first complaint, and the verdict came when it does without an election. The 2,064 ms did not recur in a first fault, and we do not know its cause.
+- That a node which is a full member again is ready for the next fault. In the [final series](../docs/faults.md#dense-nodes-under-load) on three nodes, all 15 power losses and pauses that came 18 s after another node was up again cost 842 to 2,030 ms. The three that came first cost 548 to 705.
+  Planned restarts split the same way. That node had led little so far, so its code for leading was probably cold. We have no trace of those runs, and the series never had a kill in that place.

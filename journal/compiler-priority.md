@@ -37,3 +37,4 @@ The last three rows overstate the gain. Their runs without it were the machine's
 Two pairs on a busy machine, with nodes of one core, gave 757 against 468 and 568 against 792, which says nothing.
 
 The price is that a node which has seen a failure, and then has no idle time, compiles new hot code more slowly. That was not measured.
+It may add to the [long waits beside a survivor that is 18 s old](after-detection.md#wrong-guesses), which is just past the 15 s. The next thing to time is a rule that goes by the calls that a node has served, and not by its age.
