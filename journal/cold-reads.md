@@ -48,7 +48,8 @@ To imitate the fleet, each hand-over was made to sleep for 1.5 ms:
 | 2,400 partitions, a fifth of the files evicted, slow hand-overs | 28.9 (71) | 35.5 (75) | 46.2 (67) |
 | 75 partitions, an eighth of the cache, all evicted | 24.1 (94) | 21.9 (101) | 22.6 (116) |
 
-Other misses go through the loop, which costs a few calls two turns and the worker nothing (48d9d0db). **The fleet has not been run with this.**
+Other misses go through the loop, which costs a few calls two turns and the worker nothing (48d9d0db). The full cold benchmark was not run again with this.
+**The fleet still fell behind with it**, to a p99 of 18 s (00cb3743). Its hosts took up to 62% of a machine in that run, so it shows neither a gain nor the cause.
 
 | Not kept, on the 75 partitions | With it | Always waiting, in the same run |
 |---|---|---|

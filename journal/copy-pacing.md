@@ -172,7 +172,7 @@ So most of the gain over RocksDB's 110 is the store's, and the rest is paid for 
 | da9c46ad, 2,000 writes/s | 13.1 | 412 | 4.2, 10.3 | 26 |
 | da9c46ad, 16,084 writes/s | 13.1 | 149 | 18.0, 26.5 | 66 |
 
-The 16,084 were meant as half of the peak. But that peak was taken just after 4.5 GB had been added, and the host was busy for part of these runs. The rate is now given.
+The 16,084 were meant as half of the peak. But that peak was taken just after 4.5 GB had been added, and the host was busy for part of these runs. The script now takes the rate as an option and adds 7 GB, but has not been run at that size.
 
 ## Limits
 
