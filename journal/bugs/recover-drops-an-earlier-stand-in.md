@@ -8,9 +8,10 @@ The machine had several times more work than cores, so a copy outlasted the 0.4 
 
 Exploration excuses any loss that a dry run has announced, so it cannot see this.
 
-**Not fixed.** There are two ways.
+No release had this. On 31de97cf the same story keeps every write with no operator, since a takeover follows a log back through any others that match it. The [rule for witnesses](../one-rule-for-witnesses.md) sent the case to `recover`, which did not.
 
-- A recovery joins a chain of logs, those of formers too. It costs nothing until then, but the source must fetch from several nodes, and A's log must be kept as a copy is.
-- While only one member is whole, a new stand-in starts at the earlier one's base. Then one log is always enough, but writes wait for that backlog.
+**Fix.** The dry run follows the member's log back in the same way. The takeover then fetches the pieces as it always could. A new stand-in could instead start at the earlier one's base, but writes would wait for that backlog.
 
-**Test.** `StandInsInTurnTest`: one stand-in passes, and two are expected to fail.
+If the last stand-in's disk is lost too, every member's is. `recover` then goes on from the copy alone, and says so.
+
+**Test.** `StandInsInTurnTest`, with one to four stand-ins.

@@ -5,27 +5,16 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.understudy.emulator.Machine;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Only the primary's disk is lost, so every write is still on a disk that acknowledged it. */
 class StandInsInTurnTest {
-  @Test
-  void recoverKeepsWhatOneStandInHasLogged() {
-    assertAllAreKept(1);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a recovery joins only a member's log to a copy, and only one",
-      withExceptions = AssertionError.class)
-  void recoverKeepsWhatTwoHaveLoggedInTurn() {
-    assertAllAreKept(2);
-  }
-
-  private static void assertAllAreKept(int standIns) {
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 1", "2, 2", "2, 3", "3, 1", "3, 2", "4, 1"})
+  void recoverKeepsWhatTheyHaveLogged(int standIns, long seed) {
     try (Story story =
-        new Story(1, "fleet.nodes", 4, "fleet.replicas", 2, "fleet.ballast", "2GB")) {
+        new Story(seed, "fleet.nodes", 2 + standIns, "fleet.replicas", 2, "fleet.ballast", "2GB")) {
       int primary = story.primary();
       List<String> saved = new ArrayList<>(List.of("on both members"));
       story.client.append(saved.get(0));

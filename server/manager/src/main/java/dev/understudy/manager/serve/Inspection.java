@@ -95,13 +95,25 @@ final class Inspection {
         .filter(
             life ->
                 !life.equals(host) && config.member(life.node()) != null && of(life).log() != null)
-        .filter(
-            life ->
-                end.index() > 0
-                    && logOf(life).baseIndex() <= end.index()
-                    && end.index() < logOf(life).lastIndex())
-        .filter(life -> logOf(life).termAt(end.index()) == end.term())
+        .filter(life -> end.index() > 0 && end.index() < logOf(life).lastIndex())
+        .filter(life -> leadsBackTo(end, logOf(life)))
         .findFirst();
+  }
+
+  /** Also through the logs of earlier stand-ins, as the takeover will follow it. */
+  private boolean leadsBackTo(EntryId end, LogSummary log) {
+    if (log.baseIndex() <= end.index()) {
+      return log.termAt(end.index()) == end.term();
+    }
+    for (Holding held : holdings.values()) {
+      LogSummary earlier = held.log();
+      if (earlier != null
+          && earlier.baseIndex() < log.baseIndex()
+          && earlier.commonIndex(log) >= 0) {
+        return leadsBackTo(end, log.extendedBackBy(earlier));
+      }
+    }
+    return false;
   }
 
   private LogSummary logOf(Member life) {
