@@ -64,6 +64,16 @@ class SharesTest {
     assertEquals(90, shares.calls());
   }
 
+  @Test
+  void aConnectionIsLightOnlyBesideFarBusierOnes() {
+    open(100, 10);
+    assertFalse(shares.isLight(10));
+
+    open(4, 1000);
+    assertTrue(shares.isLight(10));
+    assertFalse(shares.isLight(1000));
+  }
+
   private void open(int connections, int callsEach) {
     for (int call = 0; call < connections * callsEach; call++) {
       shares.onOpened(call % callsEach + 1);
