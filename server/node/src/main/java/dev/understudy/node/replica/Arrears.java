@@ -7,8 +7,8 @@ import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Config;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 
@@ -41,12 +41,13 @@ final class Arrears {
   private static final int UNRIPE_CALLS = 24;
 
   /**
-   * Under overload a client with a backlog always brings older calls. So work that has been here
-   * for this long gets a part of each turn, in the order in which it came.
+   * Under overload a client with a backlog always brings older calls. So arrears that last beyond
+   * this, when all work is ripe, go by {@link #FAIRLY}. See journal/death-under-overload.md.
    */
-  private static final long PASSED_OVER_NANOS = 200_000_000;
+  private static final long LASTING_NANOS = 200_000_000;
 
-  private static final int PASSED_OVER_SHARE = 4;
+  private static final Comparator<Item> FAIRLY =
+      Comparator.<Item, Boolean>comparing(item -> !item.isLight).thenComparingLong(Item::serial);
 
   private static final long PAUSE_NANOS = 1_000_000;
   private static final int CALLS_PER_CONFIG = 4;
@@ -60,14 +61,8 @@ final class Arrears {
 
   private final Environment env;
   private final Replicas node;
-  private final PriorityQueue<Item> items = new PriorityQueue<>();
-
-  /**
-   * The same items. One that has been taken from either queue stays in the other, but not first.
-   */
-  private final ArrayDeque<Item> arrivals = new ArrayDeque<>();
-
   private final Runnable workOff = this::workOff;
+  private PriorityQueue<Item> items = new PriorityQueue<>();
   private long serial;
   private long bytes;
   private long beganNanos;
@@ -90,20 +85,7 @@ final class Arrears {
     void run(Replicas node);
   }
 
-  private static final class Item implements Comparable<Item> {
-    final long sinceNanos;
-    final long cameNanos;
-    final long serial;
-    final Job job;
-    boolean isTaken;
-
-    Item(long sinceNanos, long cameNanos, long serial, Job job) {
-      this.sinceNanos = sinceNanos;
-      this.cameNanos = cameNanos;
-      this.serial = serial;
-      this.job = job;
-    }
-
+  private record Item(long sinceNanos, boolean isLight, long serial, Job job) implements Comparable<Item> {
     @Override
     public int compareTo(Item other) {
       return sinceNanos == other.sinceNanos
@@ -135,6 +117,7 @@ final class Arrears {
       beganNanos = node.parts.clock().turnNanos();
       madeNanos = beganNanos;
       lagNanos = 0;
+      items = new PriorityQueue<>();
     }
   }
 
@@ -166,9 +149,8 @@ final class Arrears {
 
   private void add(long sinceNanos, Job job) {
     lagNanos = Math.max(lagNanos, Math.min(LONGEST_LAG_NANOS, beganNanos - sinceNanos));
-    Item item = new Item(sinceNanos, node.parts.clock().turnNanos(), serial++, job);
-    items.add(item);
-    arrivals.add(item);
+    boolean isLight = job instanceof Call call && call.caller.isLight();
+    items.add(new Item(sinceNanos, isLight, serial++, job));
     if (!isDue) {
       isDue = true;
       env.atEndOfTurn(workOff);
@@ -193,7 +175,7 @@ final class Arrears {
     add(madeNanos, new Call(caller, request));
     bytes += weightOf(request);
     while (bytes > MOST_BYTES) {
-      take(items.element()).run(node);
+      removeOldest().run(node);
     }
     return true;
   }
@@ -202,18 +184,16 @@ final class Arrears {
     long now = env.nanos();
     long passedNanos = Math.min(now - beganNanos, LONGEST_LAG_NANOS);
     long ripeNanos = now - lagNanos + passedNanos * passedNanos / GAINING_NANOS;
+    if (passedNanos > LASTING_NANOS && items.comparator() == null) {
+      PriorityQueue<Item> byAge = items;
+      items = new PriorityQueue<>(FAIRLY);
+      items.addAll(byAge);
+    }
     int done = 0;
     List<Job> jobs = new ArrayList<>();
-    while (!arrivals.isEmpty()
-        && now - arrivals.element().cameNanos > PASSED_OVER_NANOS
-        && done < turnCalls / PASSED_OVER_SHARE) {
-      Job job = take(arrivals.element());
-      jobs.add(job);
-      done += job.cost();
-    }
     while (!items.isEmpty()
         && done < (items.element().sinceNanos <= ripeNanos ? turnCalls : UNRIPE_CALLS)) {
-      Job job = take(items.element());
+      Job job = removeOldest();
       jobs.add(job);
       done += job.cost();
     }
@@ -229,15 +209,8 @@ final class Arrears {
     node.pushedConfigs.announceIfEmpty();
   }
 
-  private Job take(Item item) {
-    item.isTaken = true;
-    while (!items.isEmpty() && items.element().isTaken) {
-      items.remove();
-    }
-    while (!arrivals.isEmpty() && arrivals.element().isTaken) {
-      arrivals.remove();
-    }
-    Job job = item.job;
+  private Job removeOldest() {
+    Job job = items.remove().job;
     bytes -= job instanceof Call call ? weightOf(call.request) : 0;
     return job;
   }
