@@ -193,6 +193,11 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     }
 
     @Override
+    public boolean isLight() {
+      return calls.shares.isLight(openCalls);
+    }
+
+    @Override
     public long deadlineNanos() {
       return deadlineNanos;
     }

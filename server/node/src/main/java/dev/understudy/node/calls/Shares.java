@@ -77,6 +77,11 @@ final class Shares {
     return own > calls && waitNanos > 4 * QUEUE_NANOS;
   }
 
+  /** Whether so many open calls are under half of what the average call's connection has. */
+  boolean isLight(int own) {
+    return 2 * own * open < squares;
+  }
+
   void makeLeast() {
     calls = Share.LEAST_CALLS;
   }

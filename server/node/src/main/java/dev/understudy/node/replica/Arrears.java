@@ -7,7 +7,6 @@ import dev.understudy.protocol.CallMessage.Request;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Config;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.PriorityQueue;
@@ -41,12 +40,13 @@ final class Arrears {
   private static final int UNRIPE_CALLS = 24;
 
   /**
-   * Under overload a client with a backlog always brings older calls. So work that has been here
-   * for this long gets a part of each turn, in the order in which it came.
+   * Under overload a client with a backlog always brings older calls. So once arrears have lasted
+   * this long, a part of each turn goes by {@link #fairOrder}. See journal/death-under-overload.md.
    */
-  private static final long PASSED_OVER_NANOS = 200_000_000;
+  private static final long LASTING_NANOS = 200_000_000;
 
-  private static final int PASSED_OVER_SHARE = 4;
+  /** As a divisor. */
+  private static final int FAIR_SHARE = 2;
 
   private static final long PAUSE_NANOS = 1_000_000;
   private static final int CALLS_PER_CONFIG = 4;
@@ -63,9 +63,10 @@ final class Arrears {
   private final PriorityQueue<Item> items = new PriorityQueue<>();
 
   /**
-   * The same items. One that has been taken from either queue stays in the other, but not first.
+   * The same items as they came, but those of light callers first. One that has been taken from
+   * either queue stays in the other, though not at its head.
    */
-  private final ArrayDeque<Item> arrivals = new ArrayDeque<>();
+  private final PriorityQueue<Item> fairOrder = new PriorityQueue<>(Item::compareFairly);
 
   private final Runnable workOff = this::workOff;
   private long serial;
@@ -92,16 +93,22 @@ final class Arrears {
 
   private static final class Item implements Comparable<Item> {
     final long sinceNanos;
-    final long cameNanos;
+    final boolean isLight;
     final long serial;
     final Job job;
     boolean isTaken;
 
-    Item(long sinceNanos, long cameNanos, long serial, Job job) {
+    Item(long sinceNanos, boolean isLight, long serial, Job job) {
       this.sinceNanos = sinceNanos;
-      this.cameNanos = cameNanos;
+      this.isLight = isLight;
       this.serial = serial;
       this.job = job;
+    }
+
+    int compareFairly(Item other) {
+      return isLight == other.isLight
+          ? Long.compare(serial, other.serial)
+          : Boolean.compare(other.isLight, isLight);
     }
 
     @Override
@@ -166,9 +173,10 @@ final class Arrears {
 
   private void add(long sinceNanos, Job job) {
     lagNanos = Math.max(lagNanos, Math.min(LONGEST_LAG_NANOS, beganNanos - sinceNanos));
-    Item item = new Item(sinceNanos, node.parts.clock().turnNanos(), serial++, job);
+    boolean isLight = job instanceof Call call && call.caller.isLight();
+    Item item = new Item(sinceNanos, isLight, serial++, job);
     items.add(item);
-    arrivals.add(item);
+    fairOrder.add(item);
     if (!isDue) {
       isDue = true;
       env.atEndOfTurn(workOff);
@@ -204,10 +212,8 @@ final class Arrears {
     long ripeNanos = now - lagNanos + passedNanos * passedNanos / GAINING_NANOS;
     int done = 0;
     List<Job> jobs = new ArrayList<>();
-    while (!arrivals.isEmpty()
-        && now - arrivals.element().cameNanos > PASSED_OVER_NANOS
-        && done < turnCalls / PASSED_OVER_SHARE) {
-      Job job = take(arrivals.element());
+    while (!items.isEmpty() && passedNanos > LASTING_NANOS && done < turnCalls / FAIR_SHARE) {
+      Job job = take(fairOrder.element());
       jobs.add(job);
       done += job.cost();
     }
@@ -234,8 +240,8 @@ final class Arrears {
     while (!items.isEmpty() && items.element().isTaken) {
       items.remove();
     }
-    while (!arrivals.isEmpty() && arrivals.element().isTaken) {
-      arrivals.remove();
+    while (!fairOrder.isEmpty() && fairOrder.element().isTaken) {
+      fairOrder.remove();
     }
     Job job = item.job;
     bytes -= job instanceof Call call ? weightOf(call.request) : 0;

@@ -35,6 +35,11 @@ public interface Caller {
     return false;
   }
 
+  /** Whether its sender has far fewer calls at this node than those who make the queue. */
+  default boolean isLight() {
+    return false;
+  }
+
   default void refuseForNow(long tag) {
     answer(tag, CallMessage.Status.OVERLOADED, new byte[0]);
   }
