@@ -13,7 +13,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries work to the worker, one batch for each turn of the loop. Tasks run in order, except that
+ * Carries work to the worker in batches, at the latest at the end of each turn. Tasks run in order, except that
  * those of a {@link Track} wait while one of its calls runs aside, or while it has its share of
  * calls at the worker. The loop never waits for the worker: when that falls behind, the queue says
  * that it is full.
@@ -22,6 +22,12 @@ public final class WorkQueue {
   private static final int BATCHES_AT_ONCE = 3;
   private static final int BATCH_COST = 1024;
   private static final int SLICES_AT_ONCE = 2;
+
+  /**
+   * So many do not wait for the end of the turn. The worker would be idle during a long one, and
+   * the loop after it. See journal/idle-at-the-peak.md.
+   */
+  private static final int EARLY_TASKS = 48;
 
   /** A millisecond or two, which is what a call may find ahead of it in each slice. */
   private static final int LEAST_SLICE_COST = 128;
@@ -146,6 +152,9 @@ public final class WorkQueue {
       callBytes += task.weightBytes();
       watchdog.start();
     }
+    if (waiting.size() >= EARLY_TASKS) {
+      sendNow();
+    }
     sendSoon();
   }
 
@@ -162,6 +171,7 @@ public final class WorkQueue {
     // Entries that wait for more than a slice of others leave the processor's cache.
     if (unripeTasks >= LEAST_SLICE_COST || unripeBytes > fullBytes / 32) {
       ripenAll();
+      sendNow();
     } else if (!gatheringEnds) {
       gatheringEnds = true;
       env.schedule(GATHERING_NANOS, onGathered);
@@ -303,23 +313,31 @@ public final class WorkQueue {
 
   private void send() {
     sendDue = false;
+    sendNow();
+    sendSoon();
+  }
+
+  private void sendNow() {
     if (maySendWaiting()) {
       sendBatch(yieldsToApplies() ? LEAST_SLICE_COST : BATCH_COST, this::finish);
     }
     if (maySendSlice()) {
-      int sliceCost =
-          Math.max(LEAST_SLICE_COST, yieldsToCalls() ? 0 : gathering.cost() / SLICE_SHARE);
-      int leave = gathering.cost() - Math.min(BATCH_COST, sliceCost);
-      warmer.keep(gathering.warmOldest(gathering.cost() - leave));
-      while (gathering.hasRipe() && gathering.cost() > leave) {
-        gathering.releaseOldest(gathering.cost() - leave, enqueue, letWait);
-      }
-      if (!waiting.isEmpty()) {
-        slicesOut++;
-        sendBatch(BATCH_COST, this::finishSlice);
-      }
+      sendSlice();
     }
-    sendSoon();
+  }
+
+  private void sendSlice() {
+    int sliceCost =
+        Math.max(LEAST_SLICE_COST, yieldsToCalls() ? 0 : gathering.cost() / SLICE_SHARE);
+    int leave = gathering.cost() - Math.min(BATCH_COST, sliceCost);
+    warmer.keep(gathering.warmOldest(gathering.cost() - leave));
+    while (gathering.hasRipe() && gathering.cost() > leave) {
+      gathering.releaseOldest(gathering.cost() - leave, enqueue, letWait);
+    }
+    if (!waiting.isEmpty()) {
+      slicesOut++;
+      sendBatch(BATCH_COST, this::finishSlice);
+    }
   }
 
   private void finishSlice(WorkerSide.Outcome outcome) {
