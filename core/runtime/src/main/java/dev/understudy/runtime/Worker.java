@@ -74,7 +74,12 @@ final class Worker implements Executor {
         }
         Runnable task = tasks.take();
         busy.start(System.nanoTime());
+        long began = System.nanoTime();
         task.run();
+        long took = System.nanoTime() - began;
+        while (dev.understudy.env.AB.on(2) && tasks.isEmpty() && System.nanoTime() - began - took < Math.min(4 * took, 1_500_000)) {
+          Thread.yield();
+        }
       } catch (InterruptedException ignored) {
         // A service's method may leave its thread's flag set.
       }

@@ -19,6 +19,7 @@ public final class ReadAhead {
   /** For any step of the first so many. */
   public void expect(int[] partitions, int count) {
     Replica[] replicas = new Replica[count];
+    if (dev.understudy.env.AB.on(3)) warmer.warm(replicas, guess(partitions, replicas)); else
     warm(replicas, guess(partitions, replicas));
   }
 

@@ -152,7 +152,7 @@ public final class WorkQueue {
       callBytes += task.weightBytes();
       watchdog.start();
     }
-    if (waiting.size() >= EARLY_TASKS) {
+    if (dev.understudy.env.AB.on(0) && waiting.size() >= EARLY_TASKS) {
       sendNow();
     }
     sendSoon();
@@ -171,7 +171,7 @@ public final class WorkQueue {
     // Entries that wait for more than a slice of others leave the processor's cache.
     if (unripeTasks >= LEAST_SLICE_COST || unripeBytes > fullBytes / 32) {
       ripenAll();
-      sendNow();
+      if (dev.understudy.env.AB.on(0)) sendNow();
     } else if (!gatheringEnds) {
       gatheringEnds = true;
       env.schedule(GATHERING_NANOS, onGathered);
@@ -294,7 +294,7 @@ public final class WorkQueue {
   }
 
   private boolean maySendWaiting() {
-    return !waiting.isEmpty() && batchesOut - slicesOut < (yieldsToApplies() ? 1 : BATCHES_AT_ONCE);
+    return !waiting.isEmpty() && batchesOut - slicesOut < (yieldsToApplies() ? 1 : dev.understudy.env.AB.on(1) ? 16 : BATCHES_AT_ONCE);
   }
 
   private boolean maySendSlice() {
@@ -319,7 +319,7 @@ public final class WorkQueue {
 
   private void sendNow() {
     if (maySendWaiting()) {
-      sendBatch(yieldsToApplies() ? LEAST_SLICE_COST : BATCH_COST, this::finish);
+      sendBatch(yieldsToApplies() ? LEAST_SLICE_COST : dev.understudy.env.AB.on(1) ? 64 : BATCH_COST, this::finish);
     }
     if (maySendSlice()) {
       sendSlice();
