@@ -479,6 +479,7 @@ final class Writes {
         replica.node.largeResults.sizes.onResult(method, body.length);
       }
       replica.node.counters.writes++;
+      dev.understudy.env.AB.count(replica.node.parts.clock().turnNanos() - takenNanos);
       caller.answer(tag, outcome, body);
       if (retries != null) {
         retries.forEach(retry -> retry.accept(outcome, body));

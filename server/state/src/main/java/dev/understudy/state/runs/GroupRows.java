@@ -30,9 +30,8 @@ final class GroupRows implements Rows {
     hash = Memtable.hashOf(groupKey, layers.worker.tableSeed);
   }
 
-  /** Other groups may have the same. */
   long noteName() {
-    return (long) layers.partition << Integer.SIZE | Integer.toUnsignedLong(hash);
+    return layers.noteName(hash);
   }
 
   boolean isNamed(byte[] name) {

@@ -1,5 +1,6 @@
 package dev.understudy.state.work;
 
+import dev.understudy.env.AB;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Warmer;
 import dev.understudy.state.rows.Miss;
@@ -55,6 +56,7 @@ public final class WorkQueue {
   private int busyTracks;
 
   private int openCalls;
+ private static final int[] ALL = {0};
   private long bytes;
   private long callBytes;
   private long progressNanos;
@@ -142,9 +144,12 @@ public final class WorkQueue {
     bytes += task.weightBytes();
     if (task.isCall()) {
       busyTracks += Objects.requireNonNull(track).calls++ == 0 ? 1 : 0;
-      openCalls++;
+      openCalls++;ALL[0]++;
       callBytes += task.weightBytes();
       watchdog.start();
+      if (AB.on(5) && waiting.size() >= 48 && maySendWaiting() && !yieldsToApplies()) {
+        sendBatch(BATCH_COST, this::finish);
+      }
     }
     sendSoon();
   }
@@ -284,11 +289,17 @@ public final class WorkQueue {
   }
 
   private boolean maySendWaiting() {
-    return !waiting.isEmpty() && batchesOut - slicesOut < (yieldsToApplies() ? 1 : BATCHES_AT_ONCE);
+    return !waiting.isEmpty() && batchesOut - slicesOut < (yieldsToApplies() ? 1 : AB.on(0) ? 16 : BATCHES_AT_ONCE);
   }
 
   private boolean maySendSlice() {
-    return gathering.hasRipe() && slicesOut < (yieldsToCalls() ? 1 : SLICES_AT_ONCE);
+    if (AB.on(1) && gathering.cost() < 2000 && openCalls > 0) {
+ return false;
+}
+ if (AB.on(2) && gathering.cost() < 2000 && ALL[0] > 200) {
+ return false;
+}
+   return gathering.hasRipe() && slicesOut < (yieldsToCalls() ? 1 : SLICES_AT_ONCE);
   }
 
   /** What nobody waits for is put off during a backlog, for as long as the queue has room. */
@@ -304,7 +315,7 @@ public final class WorkQueue {
   private void send() {
     sendDue = false;
     if (maySendWaiting()) {
-      sendBatch(yieldsToApplies() ? LEAST_SLICE_COST : BATCH_COST, this::finish);
+      sendBatch(yieldsToApplies() ? LEAST_SLICE_COST : AB.on(0) ? 64 : BATCH_COST, this::finish);
     }
     if (maySendSlice()) {
       int sliceCost =
@@ -349,7 +360,7 @@ public final class WorkQueue {
   private void onCallEnded(Task call) {
     Track track = Objects.requireNonNull(call.track());
     busyTracks -= --track.calls == 0 ? 1 : 0;
-    openCalls--;
+    openCalls--;ALL[0]--;
     callBytes -= call.weightBytes();
     track.onCallEnded(Math.max(call.cost(), pace.partOfBatch(Track.SHARE_COST)));
     for (Task next = track.next(busyTracks); next != null; next = track.next(busyTracks)) {
