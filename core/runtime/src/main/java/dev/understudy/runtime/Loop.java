@@ -53,6 +53,7 @@ final class Loop {
               return made.join();
             });
     poller = made.join();
+    poller.after = this::endIfLong;
     netty = (SingleThreadEventLoop) group.next();
     // Memory can run out in Netty's own code, which would end the thread and leave the process.
     netty
@@ -91,7 +92,7 @@ final class Loop {
   /** Hands a task to the loop, from any thread. A stopped loop drops it. */
   void execute(Runnable task) {
     try {
-      netty.execute(() -> guard(task));
+      netty.execute(() -> { guard(task); endIfLong(); });
     } catch (RejectedExecutionException rejected) {
       fail(rejected);
     }
@@ -130,7 +131,19 @@ final class Loop {
     endOfTurn.add(task);
     if (!endDue && !stopped) {
       endDue = true;
+      since = System.nanoTime();
       netty.executeAfterEventLoopIteration(endTurn);
+    }
+  }
+
+  private long since;
+
+  void endIfLong() {
+    if (endDue && dev.understudy.env.AB.on(2) && System.nanoTime() - since > (dev.understudy.env.AB.on(3) ? 250_000 : 800_000)) {
+      for (Runnable task = endOfTurn.poll(); task != null; task = endOfTurn.poll()) {
+        guard(task);
+      }
+      since = System.nanoTime();
     }
   }
 

@@ -59,6 +59,7 @@ final class Poller implements IoHandler {
   private final Semaphore unattended = new Semaphore(0);
 
   private boolean lent;
+  Runnable after = () -> {};
 
   Poller(ThreadAwareExecutor loop, Ticks ticks) {
     this.ticks = ticks;
@@ -166,6 +167,7 @@ final class Poller implements IoHandler {
       if (!onlyBytes || !reader.getAsBoolean()) {
         channel.handle(registration, event);
       }
+      after.run();
     }
 
     @Override

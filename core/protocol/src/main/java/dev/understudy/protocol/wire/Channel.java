@@ -121,7 +121,7 @@ public final class Channel<M> {
     if (switchboard.env.tracing()) {
       switchboard.env.trace(partitionOf(message), new Passage.Sent(message));
     }
-    if (buffer.length() >= (dev.understudy.env.AB.on(6) ? 20000 : switchboard.fullBytes())) {
+    if (buffer.length() >= switchboard.fullBytes()) {
       flush();
     }
   }

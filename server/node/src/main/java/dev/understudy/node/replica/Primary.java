@@ -403,6 +403,7 @@ final class Primary implements Role {
     }
     parts.observer().onCommitted(replica.config(), index, term);
     commitWait.onCommit(index);
+    skipped = false;
     replica.commit(index);
     followers.onCommitted();
 
@@ -423,6 +424,13 @@ final class Primary implements Role {
     parting = successor == null ? List.of() : List.of(successor);
     phase = Phase.RELEASED;
     replica.announce(Activity.RELEASED);
+  }
+
+  private boolean skipped;
+
+  boolean skips() {
+    skipped = !skipped && awaitsOnlyAcks;
+    return skipped;
   }
 
   void serveReads() {

@@ -34,7 +34,9 @@ final class Waiting {
     for (int left = line.size(); left > 0 && visits < VISITS_PER_TICK; left--) {
       Primary primary = line.remove();
       primary.watched = false;
-      if (primary.needsTick) {
+      if (primary.needsTick && dev.understudy.env.AB.on(4) && primary.skips()) {
+        add(primary);
+      } else if (primary.needsTick) {
         visits++;
         if (primary.onTick(nowNanos)) {
           add(primary);

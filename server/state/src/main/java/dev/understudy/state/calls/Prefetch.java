@@ -31,12 +31,8 @@ public final class Prefetch implements StoreJob.Foresight {
 
   /** Knows where a store keeps its groups. */
   public interface GroupWarmer {
-    /**
-     * Reads the first so many groups, each of its partition. The caller must keep the sum.
-     *
-     * @param calls so many of the first are for calls, and the others will only be changed
-     */
-    int warm(Backing[] backings, byte[][] names, int count, int calls);
+    /** Reads the first so many groups, each of its partition. The caller must keep the sum. */
+    int warm(Backing[] backings, byte[][] names, int count);
   }
 
   public Prefetch(GroupWarmer groups) {
@@ -77,9 +73,9 @@ public final class Prefetch implements StoreJob.Foresight {
     clients = new long[room];
     backings = new Backing[room];
     names = new byte[room][];
-    foresee(jobs, found, true);
-    int calls = count;
-    foresee(jobs, found, false);
+    for (int i = 0; i < found; i++) {
+      jobs[i].foresee(this);
+    }
     PartitionMachine[] machines = new PartitionMachine[count];
     for (int i = 0; i < count; i++) {
       machines[i] = backings[i].machineAtHand();
@@ -90,14 +86,6 @@ public final class Prefetch implements StoreJob.Foresight {
     for (int i = 0; i < count; i++) {
       sum += machines[i] == null ? 0 : machines[i].warmResults(clients[i]);
     }
-    warmth += sum + groups.warm(backings, names, count, calls);
-  }
-
-  private void foresee(StoreJob[] jobs, int found, boolean calls) {
-    for (int i = 0; i < found; i++) {
-      if (jobs[i].isCall() == calls) {
-        jobs[i].foresee(this);
-      }
-    }
+    warmth += sum + groups.warm(backings, names, count);
   }
 }

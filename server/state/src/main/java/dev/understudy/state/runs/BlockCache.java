@@ -31,9 +31,6 @@ final class BlockCache {
   /** In the place of a file's number. */
   private static final long NOTES = -1;
 
-  private static final int LINE_BYTES = 64;
-  private static final int WARMED_NOTE_BYTES = 5 * LINE_BYTES;
-
   private static final int BYTES_FOR_A_SLOT = 512;
   private static final int WAYS = 4;
 
@@ -90,41 +87,6 @@ final class BlockCache {
 
   void putNote(long name, byte[] note, int length) {
     enter(NOTES, name, note, 0, length);
-  }
-
-  /**
-   * Reads the start of so many notes into the processor's cache, and spoils the array of their
-   * names. The caller must keep the sum.
-   */
-  synchronized int warmNotes(long[] names, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      names[i] = hashOf(NOTES, names[i]);
-      sum += slots[firstSlotOf(names[i])] + slots[firstSlotOf(names[i]) + WAYS - 1];
-    }
-    int found = 0;
-    for (int i = 0; i < count; i++) {
-      names[found] = likelyAddress(names[i]);
-      found += next - names[found] > capacity ? 0 : 1;
-    }
-    for (int i = 0; i < found; i++) {
-      ByteBuffer chunk = chunkAt(names[i]);
-      int end = Math.min(offsetOf(names[i]) + WARMED_NOTE_BYTES, chunk.capacity());
-      for (int at = offsetOf(names[i]); at < end; at += LINE_BYTES) {
-        sum += chunk.get(at);
-      }
-    }
-    return (int) sum;
-  }
-
-  /** What {@link #find} would most likely give, without reading any entry. */
-  private long likelyAddress(long hash) {
-    int first = firstSlotOf(hash);
-    long newest = 0;
-    for (int slot = first; slot < first + WAYS; slot++) {
-      newest = Math.max(newest, ((slots[slot] ^ hash) & TAG_MASK) == 0 ? slots[slot] : 0);
-    }
-    return newest >>> TAG_BITS;
   }
 
   private synchronized int copyOut(long file, long offset, byte[] into, int at) {

@@ -30,8 +30,9 @@ final class GroupRows implements Rows {
     hash = Memtable.hashOf(groupKey, layers.worker.tableSeed);
   }
 
+  /** Other groups may have the same. */
   long noteName() {
-    return layers.noteName(hash);
+    return (long) layers.partition << Integer.SIZE | Integer.toUnsignedLong(hash);
   }
 
   boolean isNamed(byte[] name) {

@@ -37,11 +37,6 @@ final class ItemOrder {
     setHead(group, newLeaf(FIRST_SLOTS));
   }
 
-  /** See {@link Memtable#warm}. */
-  int warm() {
-    return (int) arena.bytes();
-  }
-
   /** The address of a group's first leaf. */
   int firstLeaf(int group) {
     return leafOf(group, 0);

@@ -85,13 +85,17 @@ final class Layers implements StoreCalls.Backing, Groups {
   }
 
   @Override
-  public Rows rows(byte[] name) {
-    return new GroupRows(this, name);
+  public void listParts(List<Object> parts) {
+    parts.add(this);
+    parts.add(runs);
+    if (active != null) {
+      parts.addAll(List.of(active, active.arena, active.order));
+    }
   }
 
-  /** Of a group with that hash. Other groups may have the same. */
-  long noteName(int hash) {
-    return (long) partition << Integer.SIZE | Integer.toUnsignedLong(hash);
+  @Override
+  public Rows rows(byte[] name) {
+    return new GroupRows(this, name);
   }
 
   /** The memtable that takes changes. */

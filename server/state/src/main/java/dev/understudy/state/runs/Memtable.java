@@ -45,11 +45,6 @@ final class Memtable {
     return arena.bytes() + (long) Long.BYTES * groups.length;
   }
 
-  /** Reads its parts into the processor's cache. The caller must keep the sum. */
-  int warm() {
-    return (int) bytes() + order.warm();
-  }
-
   /** Has its pages reused, unless an export may still read them. */
   void release() {
     if (!isExported) {

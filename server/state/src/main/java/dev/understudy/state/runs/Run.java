@@ -83,12 +83,6 @@ final class Run {
     return known;
   }
 
-  /** Reads its root into the processor's cache. The caller must keep the sum. */
-  int warmRoot() {
-    Block known = root;
-    return known == null ? 0 : known.bytes()[known.end() / 2] + known.bytes()[known.end() - 1];
-  }
-
   byte[] ids(BlockSource source) {
     Block read = source.read(this, start + treeBytes, idsLength);
     return Arrays.copyOfRange(read.bytes(), read.start(), read.end());

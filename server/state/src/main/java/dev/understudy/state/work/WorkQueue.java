@@ -167,6 +167,7 @@ public final class WorkQueue {
     // Entries that wait for more than a slice of others leave the processor's cache.
     if (unripeTasks >= LEAST_SLICE_COST || unripeBytes > fullBytes / 32) {
       ripenAll();
+      if (AB.on(6)) { send(); }
     } else if (!gatheringEnds) {
       gatheringEnds = true;
       env.schedule(GATHERING_NANOS, onGathered);
@@ -293,18 +294,12 @@ public final class WorkQueue {
   }
 
   private boolean maySendSlice() {
-    if (AB.on(1) && gathering.cost() < 2000 && openCalls > 0) {
- return false;
-}
- if (AB.on(2) && gathering.cost() < 2000 && ALL[0] > 200) {
- return false;
-}
-   return gathering.hasRipe() && slicesOut < (yieldsToCalls() ? 1 : SLICES_AT_ONCE);
+    return gathering.hasRipe() && slicesOut < (yieldsToCalls() ? 1 : AB.on(1) ? 8 : SLICES_AT_ONCE);
   }
 
   /** What nobody waits for is put off during a backlog, for as long as the queue has room. */
   private boolean yieldsToCalls() {
-    return openCalls >= BACKLOG_CALLS && bytes < fullBytes / 8 * 5;
+    return openCalls >= (AB.on(1) ? 2000 : BACKLOG_CALLS) && bytes < fullBytes / 8 * 5;
   }
 
   /** A full queue would stop the writes of every primary that this node backs up. */
