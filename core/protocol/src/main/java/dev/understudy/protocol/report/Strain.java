@@ -1,20 +1,14 @@
 package dev.understudy.protocol.report;
 
 /**
- * How a node has coped with its work in the last second or two.
+ * How a node copes with its work. It is behind while a write spends several times as long in it as
+ * in most of its peers.
  *
- * @param busyPercent the share of the time in which its busiest thread had work
- * @param fullPercent the share in which its queues were full
- * @param limping whether its log has long been far slower than its peers'
- * @param late whether it has been for a moment, in which every turn of its loop was late
+ * @param busyPercent the share of the last second or two in which its busiest thread had work
+ * @param behindMillis for how long it has been behind since it started
+ * @param holdingMillis the part of that in which it was behind even with its work as a backup
+ * @param heldMillis how long it keeps each of its peers' writes, or 0 if it is not behind with them
  */
-public record Strain(int busyPercent, int fullPercent, boolean limping, boolean late) {
-  public static final Strain NONE = new Strain(0, 0, false, false);
-
-  private static final int LEAST_OPEN_PERCENT = 10;
-
-  /** The share of its time that it would need, if it took all the writes that it now holds up. */
-  public int demandPercent() {
-    return 100 * busyPercent / Math.max(LEAST_OPEN_PERCENT, 100 - fullPercent);
-  }
+public record Strain(int busyPercent, long behindMillis, long holdingMillis, long heldMillis) {
+  public static final Strain NONE = new Strain(0, 0, 0, 0);
 }

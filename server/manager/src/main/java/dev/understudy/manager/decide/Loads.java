@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.manager.health.Strains;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.PartitionLoad;
@@ -15,6 +16,9 @@ final class Loads {
   private static final long SMOOTHING_NANOS = 10 * SECOND_NANOS;
 
   private static final long HOT_FOR_NANOS = 60 * SECOND_NANOS;
+
+  /** A node regains a whole share of primaries in no less, so that its reports can object. */
+  private static final long REGAIN_NANOS = 8 * SECOND_NANOS;
 
   /** A lighter partition is never worth moving for its load, so it is not remembered. */
   private static final long LEAST_REQUESTS = 30;
@@ -36,6 +40,7 @@ final class Loads {
   void weigh(long now) {
     Placement placement = facts.state.placement();
     double fullPercent = facts.fleet.strains().fullPercent();
+    double fleetPercent = facts.fleet.strains().fleetPercent();
     for (NodeView view : facts.fleet.views()) {
       ReportMessage.Report report = view.report();
       placement.setStrain(
@@ -47,12 +52,28 @@ final class Loads {
             last == null ? 1 : Math.min(1, (double) (now - last.nanos()) / SMOOTHING_NANOS);
         placement.blendNodeLoad(view.node(), view.requestsPerSecond(), weight);
         report.busiest().forEach(load -> blend(load, weight, now));
+        ration(view, fleetPercent, now - (last == null ? now : last.nanos()));
       }
     }
     forgetUnlisted(now);
     placement.markHot(
         node -> now - hotSinceNanos.computeIfAbsent(node, unused -> now) >= HOT_FOR_NANOS,
         hotSinceNanos::remove);
+  }
+
+  /** Gives a node that has been behind a little more for each report that shows room. */
+  private void ration(NodeView view, double fleetPercent, long shownNanos) {
+    Strains strains = facts.fleet.strains();
+    Placement placement = facts.state.placement();
+    if (!strains.isDoubted(view)) {
+      placement.endRation(view.node());
+    } else if (!strains.showsRoom(view, fleetPercent)) {
+      placement.ration(view.node(), 0);
+    } else if (placement.leadsItsShare(view.node())) {
+      strains.onProven(view);
+    } else {
+      placement.ration(view.node(), (double) Math.min(shownNanos, SECOND_NANOS) / REGAIN_NANOS);
+    }
   }
 
   private void blend(PartitionLoad load, double weight, long now) {

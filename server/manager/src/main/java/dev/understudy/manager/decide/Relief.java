@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
 
-/** Hands as many of an overloaded node's primaries as it takes to backups with time to spare. */
+/** Hands the primaries of a node that is behind to backups with time to spare. */
 final class Relief {
   private static final long SECOND_NANOS = 1_000_000_000L;
 
@@ -22,9 +22,6 @@ final class Relief {
 
   /** As many as a batch of reviews, which a leader decides well within an election's time-out. */
   private static final int MOST_IN_A_ROUND = 2_000;
-
-  /** A receiver is filled up to this. */
-  private static final int FILLED_PERCENT = 86;
 
   /** A partition with one in so many of the node's requests would take the trouble along. */
   private static final int HOT_SHARE = 4;
@@ -64,19 +61,17 @@ final class Relief {
             .toArray();
     // A backup does about half of a primary's work already.
     double shareEach = 0.5 / Math.max(1, view.entry().partitionCount() / facts.replicas());
-    double surplus = 1 - (double) Strains.EASY_PERCENT / view.strain().demandPercent();
-    int wanted = (int) Math.min(room, Math.ceil(surplus / shareEach));
     int count = 0;
     // Neighbours share their members, so striding over them spreads the work.
     for (int first = 0; first < STRIDE; first++) {
-      for (int i = first; i < led.length && count < wanted; i += STRIDE) {
+      for (int i = first; i < led.length && count < room; i += STRIDE) {
         if (isMovable(led[i], view, round) && tryMove(led[i], view, shareEach, round, started)) {
           count++;
         }
       }
     }
     if (count > 0) {
-      fleet.strains().onRelieved(view);
+      fleet.strains().onFailed(view);
       facts.agenda.reached("manager: an overloaded node sheds primaries");
       String reason = view.name() + " cannot keep up, so peers take over some of what it leads";
       facts.agenda.note(Event.Kind.NODE_SATURATED, view.node(), reason);
@@ -99,7 +94,7 @@ final class Relief {
       int partition, NodeView from, double share, Round round, Consumer<Draft> started) {
     Config config = facts.state.config(partition);
     int best = NodeIds.NONE;
-    double least = FILLED_PERCENT / (1 + share);
+    double least = Strains.FILLED_PERCENT / (1 + share);
     for (Member member : config.members()) {
       double busy = filled.computeIfAbsent(member.node(), node -> busyPercent(node, from));
       if (busy <= least && !facts.cuts.isDoubted(member.node(), config.members())) {
@@ -119,6 +114,6 @@ final class Relief {
 
   private double busyPercent(int node, NodeView from) {
     NodeView view = fleet.view(node);
-    return view != from && fleet.isSteady(view) ? view.strain().demandPercent() : 100;
+    return view != from && fleet.isSteady(view) ? view.strain().busyPercent() : 100;
   }
 }

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class Repairs {
   private static final long RETRY_NANOS = 2_000_000_000L;
 
-  /** A node that is only set aside can still stand in, so it is waited for this much longer. */
-  private static final long RECOVERY_NANOS = 120_000_000_000L;
-
   /**
    * About half a minute of copying. With more waiting for one node, others take the copies, so that
    * terabytes are made good at the pace of all their senders.
@@ -196,6 +193,7 @@ final class Repairs {
       NodeView view = facts.view(former);
       if (draft.isHolder(view.node())
           || view.record().draining()
+          || (view.health() == Health.SLOW && facts.hasPassed(fleet.strains().replacedAtNanos(view), draft))
           || (view.health() == Health.UP && nearlyFullDisk(view) != null)
           || Siblings.isBesideABetterLoop(view.node(), draft)
           || missing == 0) {
@@ -206,9 +204,7 @@ final class Repairs {
           fleet.zoneOutages().copyDueNanos(view, cutOff, shortSinceNanos, policy.copyDelayNanos());
       boolean patient = !facts.hasPassed(dueNanos, draft);
       if (draft.isIntactFormer(former.node())) {
-        boolean mayRecover =
-            view.health() == Health.SLOW && !facts.hasPassed(dueNanos + RECOVERY_NANOS, draft);
-        missing -= patient || mayRecover ? 1 : 0;
+        missing -= patient || view.health() == Health.SLOW ? 1 : 0;
       } else if (!facts.state.placement().hasRoom(view.node(), draft.partition, holders(draft))) {
         facts.agenda.reached("manager: a node has no room for what it has lost");
       } else if (backlogAt(view.node()) > 0) {

@@ -129,6 +129,7 @@ public final class Fleet {
     if (!record.life().equals(view.life())) {
       view.markPosition = 0;
       view.report = null;
+      view.account = new Strains.Account();
       view.registeredHere = true;
     }
     boolean takesLeave = record.health() == Health.LEAVING && view.health() == Health.UP;

@@ -53,17 +53,7 @@ public final class NodeView {
   long countedRequests;
   long requestsPerSecond;
 
-  /** When a report last showed that it had new configurations to take. */
-  long reconfiguredNanos;
-
-  /** When it last reported that it did not limp. */
-  long soundNanos;
-
-  long strainedNanos;
-  double usualPercent;
-
-  /** For how long it has had too much work, weighted by how much more than its peers. */
-  double excessSeconds;
+  Strains.Account account = new Strains.Account();
 
   NodeView(NodeEntry entry) {
     this.entry = entry;
@@ -125,7 +115,7 @@ public final class NodeView {
 
   /** How busy it has been in the last several seconds. */
   public double usualPercent() {
-    return usualPercent;
+    return account.usualPercent;
   }
 
   public long requestsPerSecond() {

@@ -1,107 +1,343 @@
 package dev.understudy.manager.health;
 
+import java.util.Objects;
+import dev.understudy.manager.state.Health;
+import dev.understudy.manager.work.Agenda;
+import dev.understudy.manager.work.Backoff;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the nodes that have long had more work than they can do, while their peers had less. The
- * greater the difference, the sooner it counts. The measurements are in
- * journal/busy-is-not-broken.md.
+ * The rule for a machine that cannot carry its share. A node that stays far behind its peers loses
+ * the work that it is behind with: what it leads, or all its roles. From then on it is given more
+ * only while it shows under load that it has room. See journal/slow-machines.md.
  */
 public final class Strains {
-  /** A node with less to do than this keeps up. */
-  private static final int FLAT_OUT_PERCENT = 90;
+  private static final long SECOND_NANOS = 1_000_000_000L;
 
-  /** Relief aims for this. Even counts do not undo it, since they fill a node no further. */
-  public static final int EASY_PERCENT = 70;
+  /** A node has room for another's work until it is this busy. */
+  public static final int FILLED_PERCENT = 90;
 
-  /** Equal machines with equal work differ by this factor for good. */
-  private static final double USUAL_RATIO = 1.1;
+  /** With less room than this, in percent, a relief would only pass the trouble on. */
+  private static final int LEAST_ROOM = 5;
 
-  /** Peers that are idler than this would make one long call look like a lasting overload. */
-  private static final int LEAST_PEERS_PERCENT = 25;
+  /** Even counts fill a node no further, unless most are busier. */
+  private static final int EASY_PERCENT = 70;
+
+  /** In a fleet that is this busy, a slow machine shows. */
+  private static final int TELLING_PERCENT = 25;
+
+  /** Equal machines with equal work differ by this factor. */
+  private static final double USUAL_RATIO = 1.05;
+
+  private static final double SMOOTHING_NANOS = 5e9;
+  private static final double HOLDING_SECONDS = 3;
+
+  /** Holding up each write for this long counts as once the harm. */
+  private static final double MILD_MILLIS = 50;
+
+  private static final long SETTLING_NANOS = 2 * SECOND_NANOS;
+  private static final long LONGEST_EXCUSE_NANOS = 30 * SECOND_NANOS;
+
+  /** By then its peers may have become as slow, which a node without roles cannot see. */
+  private static final long LONGEST_ASIDE_NANOS = 270 * SECOND_NANOS;
+
+  /** The load at which it fell behind may never come again. */
+  private static final long LONGEST_DOUBT_NANOS = 3600 * SECOND_NANOS;
+
+  /** At most one node in this many is set aside, so a wrong rule cannot empty the fleet. */
+  private static final int ASIDE_SHARE = 20;
+
+  private static final Patience WITH_A_SPARE = new Patience(0.25, 25, 6, 5 * SECOND_NANOS);
 
   /**
-   * The excess at which a node is overloaded. A healthy one reaches half of it while its code is
-   * being compiled or its store compacted.
+   * Where every machine holds everything, one is always the slowest, a relief adds half to what the
+   * others lead, and a member that is set aside is not made good.
    */
-  private static final double LASTING_SECONDS = 25;
+  private static final Patience WITHOUT = new Patience(1, 750, 1, LONGEST_EXCUSE_NANOS);
 
-  /** How much more it takes to show that one relief was not enough. */
-  private static final double FURTHER_SECONDS = 3;
+  /**
+   * How much proof it takes.
+   *
+   * @param forgiven what a second of keeping up takes off the seconds behind
+   * @param reliefSum the seconds behind, times the percent of room that peers have, for a relief
+   * @param mostHarm how many times over a second can count in which peers' writes are held up
+   * @param doubtedExcuseNanos for how long new roles excuse a node that has been behind before
+   */
+  private record Patience(
+      double forgiven, double reliefSum, double mostHarm, long doubtedExcuseNanos) {}
 
-  private static final double SMOOTHING_SECONDS = 5;
+  /** What one life of a node has shown to this leader. */
+  static final class Account {
+    double usualPercent;
+    private long reportedNanos;
+    private long reconfiguredNanos;
+
+    /** When its sums were last empty. */
+    private long soundNanos;
+
+    private double behindSeconds;
+    private double holdingSeconds;
+
+    /** When it last lost work, or 0 if it has since carried its share again. */
+    private long failedNanos;
+
+    private double fleetPercentAtFailure;
+    private boolean hasBeenAside;
+
+    /** Whether it has been tried again, and has yet to catch up on all its partitions. */
+    private boolean onTrial;
+
+    private boolean givenUp;
+  }
 
   private final Fleet fleet;
+  private final Agenda agenda;
+  private final Backoff aside;
+  private final Backoff spared;
   private final Set<NodeView> overloaded = new LinkedHashSet<>();
 
   Strains(Fleet fleet) {
     this.fleet = fleet;
+    agenda = fleet.agenda;
+    aside = new Backoff(agenda, 10 * SECOND_NANOS, LONGEST_ASIDE_NANOS);
+    spared = new Backoff(agenda, 5 * SECOND_NANOS, LONGEST_ASIDE_NANOS);
   }
 
-  void onReport(NodeView view, boolean first) {
-    long now = fleet.agenda.now();
-    double seconds = (double) Math.min(now - view.strainedNanos, fleet.reportIntervalNanos()) / 1e9;
-    view.strainedNanos = now;
-    Strain strain = view.strain();
-    double weight = first ? 1 : Math.min(1, seconds / SMOOTHING_SECONDS);
-    view.usualPercent += weight * (strain.busyPercent() - view.usualPercent);
-
-    int demand = strain.demandPercent();
-    double ratio = demand < FLAT_OUT_PERCENT ? 0 : (double) demand / peersPercent(view);
-    view.excessSeconds = first ? 0 : view.excessSeconds + seconds * (ratio - USUAL_RATIO);
-    view.excessSeconds = Math.max(0, Math.min(2 * LASTING_SECONDS, view.excessSeconds));
-    if (view.excessSeconds >= LASTING_SECONDS && ratio > USUAL_RATIO) {
-      overloaded.add(view);
-      fleet.agenda.wake();
-    } else {
-      overloaded.remove(view);
+  /** A node without roles looks well, and the last leader may only just have set it aside. */
+  void inherit() {
+    for (NodeView view : fleet.views()) {
+      if (view.health() == Health.SLOW) {
+        aside.strike(view.node());
+        view.account.hasBeenAside = true;
+        onFailed(view);
+      }
     }
   }
 
-  /** The median demand on its live peers. With none, nobody does better. */
-  private int peersPercent(NodeView view) {
-    int[] demands =
+  void onReport(NodeView view, ReportMessage.@Nullable Report before) {
+    Account account = view.account;
+    long now = agenda.now();
+    long elapsedNanos = now - account.reportedNanos;
+    account.reportedNanos = now;
+    double weight = before == null ? 1 : Math.min(1, (double) elapsedNanos / SMOOTHING_NANOS);
+    account.usualPercent += weight * (view.strain().busyPercent() - account.usualPercent);
+    if (before == null || before.syncedVersion() < view.entry.lastChange()) {
+      account.reconfiguredNanos = now;
+    }
+    overloaded.remove(view);
+    if (before == null || view.health() != Health.UP) {
+      account.behindSeconds = 0;
+      account.holdingSeconds = 0;
+      account.soundNanos = now;
+      if (view.health() == Health.SLOW && isDueATry(view)) {
+        account.onTrial = true;
+        fleet.judge(view, Health.UP, Event.Kind.NODE_BACK, "is tried again after being slow");
+      }
+    } else {
+      account.onTrial &= !view.entry.isCompleteEverywhere();
+      judge(view, before.strain(), (double) elapsedNanos / SECOND_NANOS);
+    }
+  }
+
+  /** One that fell silent over its trial has failed it. */
+  void onBack(NodeView view) {
+    if (view.account.onTrial && canBeReplaced(view) && hasRoomAside(view)) {
+      setAside(view);
+    }
+  }
+
+  private void judge(NodeView view, Strain before, double seconds) {
+    Account account = view.account;
+    Strain strain = view.strain();
+    double behind = (double) Math.max(0, strain.behindMillis() - before.behindMillis()) / 1000;
+    double holding = (double) Math.max(0, strain.holdingMillis() - before.holdingMillis()) / 1000;
+    if (behind == 0 && account.behindSeconds == 0 && account.holdingSeconds == 0) {
+      account.soundNanos = agenda.now();
+      return;
+    }
+    boolean spare = canBeReplaced(view);
+    Patience patience = spare ? WITH_A_SPARE : WITHOUT;
+    if (spare && view.entry.primaries() == 0) {
+      // Whatever it is behind with is a backup's work.
+      holding = behind;
+    }
+    double harm =
+        Math.max(1, Math.min(patience.mostHarm, (double) strain.heldMillis() / MILD_MILLIS));
+    account.behindSeconds =
+        Math.max(0, account.behindSeconds - patience.forgiven * Math.max(0, seconds - behind))
+            + behind;
+    account.holdingSeconds =
+        Math.max(0, account.holdingSeconds - patience.forgiven * Math.max(0, seconds - holding))
+            + holding * harm;
+    if (isExcused(view, patience)) {
+      account.behindSeconds = Math.min(account.behindSeconds, patience.forgiven);
+      account.holdingSeconds = 0;
+    } else if (holding > 0 && account.holdingSeconds >= HOLDING_SECONDS && mayGo(view, spare)) {
+      setAside(view);
+    } else if (behind > 0 && account.behindSeconds * roomOfPeers(view) >= patience.reliefSum && !(isBeyondRelief(strain) && mayGo(view, spare))) {
+      overloaded.add(view);
+      agenda.wake();
+    }
+    account.behindSeconds = Math.min(account.behindSeconds, patience.reliefSum / LEAST_ROOM);
+    account.holdingSeconds = Math.min(account.holdingSeconds, HOLDING_SECONDS);
+  }
+
+  /**
+   * A healthy node is behind too while it takes thousands of roles, as after a failure or a start.
+   * Its own relief is no excuse.
+   */
+  private boolean isExcused(NodeView view, Patience patience) {
+    Account account = view.account;
+    long longestNanos = isDoubted(view) ? patience.doubtedExcuseNanos : LONGEST_EXCUSE_NANOS;
+    return agenda.now() - account.reconfiguredNanos < SETTLING_NANOS
+        && agenda.now() - account.soundNanos < longestNanos
+        && account.failedNanos < account.soundNanos;
+  }
+
+  /** Leading less mends no disk, and a change of primary would wait in the longest queues. */
+  private static boolean isBeyondRelief(Strain strain) {
+    return strain.heldMillis() > (strain.busyPercent() > EASY_PERCENT ? 2 * MILD_MILLIS : 0);
+  }
+
+  /** By how many percent the median of its live peers could be busier. */
+  private int roomOfPeers(NodeView view) {
+    int[] percents =
         fleet.peersOf(view).stream()
             .map(fleet::view)
             .filter(peer -> peer.record().isAccepting() && peer.report != null)
-            .mapToInt(peer -> Math.max(LEAST_PEERS_PERCENT, peer.strain().demandPercent()))
+            .mapToInt(peer -> peer.strain().busyPercent())
             .sorted()
             .toArray();
-    return demands.length == 0 ? Integer.MAX_VALUE : demands[demands.length / 2];
+    return percents.length == 0 ? 0 : FILLED_PERCENT - percents[percents.length / 2];
   }
 
-  /** The nodes that a report since the last call has shown to be overloaded. */
+  private boolean mayGo(NodeView view, boolean spare) {
+    return ((spare && view.account.onTrial) || isWaitedFor(view)) && hasRoomAside(view);
+  }
+
+  /** One that is only catching up, or opening a new cluster's partitions, holds nobody up. */
+  private boolean isWaitedFor(NodeView view) {
+    return fleet.views().stream()
+            .anyMatch(each -> each.report != null && each.report.requests() > 0)
+        && Arrays.stream(view.entry.partitions())
+            .anyMatch(partition -> fleet.state.config(partition).member(view.node()) != null);
+  }
+
+  private boolean canBeReplaced(NodeView view) {
+    int replicas = fleet.state.plan().replicas();
+    return fleet.views().stream()
+            .filter(each -> each.record.isAccepting())
+            .mapToInt(each -> NodeIds.machine(each.node()))
+            .filter(machine -> machine != NodeIds.machine(view.node()))
+            .distinct()
+            .limit(replicas)
+            .count()
+        == replicas;
+  }
+
+  /** A machine's loops share its disk, so the first that is set aside makes room for the rest. */
+  private boolean hasRoomAside(NodeView view) {
+    List<Integer> machines =
+        fleet.views().stream()
+            .filter(each -> each.health() == Health.SLOW)
+            .map(each -> NodeIds.machine(each.node()))
+            .toList();
+    return machines.size() < Math.max(1, fleet.views().size() / ASIDE_SHARE)
+        || machines.contains(NodeIds.machine(view.node()));
+  }
+
+  private void setAside(NodeView view) {
+    Account account = view.account;
+    account.givenUp = account.hasBeenAside && isDoubted(view);
+    account.hasBeenAside = true;
+    account.onTrial = false;
+    onFailed(view);
+    aside.strike(view.node());
+    agenda.reached("manager: a limping node is set aside");
+    boolean busy = view.strain().busyPercent() > EASY_PERCENT;
+    fleet.judge(
+        view,
+        Health.SLOW,
+        busy ? Event.Kind.NODE_SATURATED : Event.Kind.DISK_SLOW,
+        "is so far behind that its peers' writes wait for it (%d%% busy, %d ms to sync)"
+            .formatted(
+                view.strain().busyPercent(),
+                Objects.requireNonNull(view.report).syncNanos() / 1_000_000));
+  }
+
+  private boolean isDueATry(NodeView view) {
+    return agenda.now() - view.account.failedNanos >= LONGEST_ASIDE_NANOS
+        || (!aside.isActive(view.node()) && view.strain().heldMillis() == 0 && !isGivenUp(view));
+  }
+
+  /** When others take the place of a node that is aside: once it has failed or missed its try. */
+  public long replacedAtNanos(NodeView view) {
+    return isGivenUp(view) ? 0 : aside.untilNanos(view.node()) + 2 * fleet.reportIntervalNanos();
+  }
+
+  private boolean isGivenUp(NodeView view) {
+    return view.health() == Health.SLOW && view.account.givenUp && canBeReplaced(view);
+  }
+
+  /** The nodes that a report since the last call has shown to need a relief. */
   public List<NodeView> takeOverloaded() {
     List<NodeView> taken = List.copyOf(overloaded);
     overloaded.clear();
     return taken;
   }
 
-  public void onRelieved(NodeView view) {
-    view.excessSeconds = LASTING_SECONDS - FURTHER_SECONDS;
+  /** Notes that it has lost work for being behind. */
+  public void onFailed(NodeView view) {
+    Account account = view.account;
+    if (!spared.isActive(view.node())) {
+      spared.strike(view.node());
+    }
+    account.failedNanos = agenda.now();
+    account.fleetPercentAtFailure = fleetPercent();
+    account.behindSeconds /= 2;
   }
 
-  /**
-   * Whether it leads nothing, and has for as long again held up writes most of the time. Its peers
-   * do the same work and their primaries' too, so load is not the cause.
-   */
-  boolean failsAsBackup(NodeView view) {
-    return view.excessSeconds >= 2 * LASTING_SECONDS
-        && view.entry().primaries() == 0
-        && view.strain().fullPercent() > 50;
+  /** Whether it has lost work for being behind, and has not carried its share since. */
+  public boolean isDoubted(NodeView view) {
+    long failedNanos = view.account.failedNanos;
+    return failedNanos != 0 && agenda.now() - failedNanos < LONGEST_DOUBT_NANOS;
+  }
+
+  /** Whether it keeps up and is no busier than the fleet, at a load that would show otherwise. */
+  public boolean showsRoom(NodeView view, double fleetPercent) {
+    Account account = view.account;
+    return fleet.isSteady(view)
+        && !spared.isActive(view.node())
+        && account.behindSeconds == 0
+        && fleetPercent + 1 >= Math.min(TELLING_PERCENT, account.fleetPercentAtFailure / 2)
+        && view.strain().busyPercent() <= Math.max(TELLING_PERCENT, USUAL_RATIO * fleetPercent);
+  }
+
+  /** Ends the doubt, since it has its whole share and still shows room. */
+  public void onProven(NodeView view) {
+    view.account.failedNanos = 0;
+    view.account.hasBeenAside = false;
+  }
+
+  /** How busy the nodes have been in the last several seconds, on average. */
+  public double fleetPercent() {
+    return fleet.views().stream()
+        .filter(view -> view.record().isAccepting())
+        .mapToDouble(NodeView::usualPercent)
+        .average()
+        .orElse(0);
   }
 
   /** From how busy on a node gets no role for the mere sake of even counts. */
   public double fullPercent() {
-    double mean =
-        fleet.views().stream()
-            .filter(view -> view.record().isAccepting())
-            .mapToDouble(NodeView::usualPercent)
-            .average()
-            .orElse(0);
-    return Math.max(EASY_PERCENT, mean);
+    return Math.max(EASY_PERCENT, fleetPercent());
   }
 }

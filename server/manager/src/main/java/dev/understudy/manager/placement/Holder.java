@@ -36,6 +36,9 @@ final class Holder {
   /** Whether it has no time for more primaries, however few it leads. */
   boolean full;
 
+  /** The most replicas and primaries together that it is given while others could take them. */
+  int mostRoles = Integer.MAX_VALUE;
+
   /** As how many more primaries its being busy counts, when a successor is chosen. */
   int handicap;
 
@@ -51,6 +54,18 @@ final class Holder {
 
   boolean isUp() {
     return use == Use.UP;
+  }
+
+  boolean isRationed() {
+    return mostRoles != Integer.MAX_VALUE;
+  }
+
+  boolean hasItsRation() {
+    return replicas + primaries >= mostRoles;
+  }
+
+  boolean takesPrimaries() {
+    return !full && !hasItsRation();
   }
 
   /** See {@link Crowding}. */

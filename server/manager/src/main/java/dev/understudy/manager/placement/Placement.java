@@ -95,6 +95,25 @@ public final class Placement {
             ? 0
             : Math.max(0, evenShare - holder.primaries)
                 + evenShare * beyondEasy / PERCENT_AN_EVEN_SHARE;
+    holder.handicap += holder.isRationed() ? 2 * Math.max(0, evenShare - holder.primaries) : 0;
+  }
+
+  /** Lets a node have more roles than it has now by only this part of an even share of primaries. */
+  public void ration(int node, double more) {
+    Holder holder = holdings.node(node);
+    holder.mostRoles = holder.replicas + holder.primaries + (int) Math.ceil(more * evenPrimaries());
+  }
+
+  public void endRation(int node) {
+    holdings.node(node).mostRoles = Integer.MAX_VALUE;
+  }
+
+  public boolean leadsItsShare(int node) {
+    return holdings.node(node).primaries >= Band.around(evenPrimaries()).low();
+  }
+
+  private double evenPrimaries() {
+    return (double) holdings.partitions() / Math.max(1, holdings.racks.nodes());
   }
 
   /** Takes what a node last said of its disk, which is null if that does not tell its space. */

@@ -47,7 +47,7 @@ final class Plan {
 
   /** Whether a node may be given a replica that could as well stay where it is. */
   boolean takes(Holder node) {
-    return calm.test(node.id);
+    return !node.hasItsRation() && calm.test(node.id);
   }
 
   /**

@@ -131,7 +131,7 @@ final class ReplicaMoves {
             copyset.without(leaver),
             mostCrowding,
             holdings.disks.usualBytes(),
-            node -> !copyset.holders.contains(node));
+            node -> !copyset.holders.contains(node) && !(leaver.isUp() && node.hasItsRation()));
     return to != null && plan.copy(copyset, leaver, to, Double.MAX_VALUE, Disks.FULL);
   }
 
@@ -233,6 +233,7 @@ final class ReplicaMoves {
   private boolean tryCopy(Copyset source, Holder from, Holder to) {
     List<Holder> staying = source.without(from);
     return from.replicas - to.replicas >= 2
+        && !to.hasItsRation()
         && to.crowding(staying) <= from.mostCrowdingInItsPlace(staying)
         && plan.isHealthy(source)
         && plan.copy(source, from, to, heat.heavy(), Disks.ROOMY);

@@ -136,6 +136,7 @@ public final class Operations {
     return node.entry().primaries()
             < node.entry().partitionCount() / state.plan().replicas() * 3 / 4
         && agenda.now() - node.changedNanos() < RestartTurns.LONGEST_UNEVEN_NANOS
+        && !fleet.strains().isDoubted(node)
         && node.usualPercent() <= fleet.strains().fullPercent();
   }
 

@@ -83,6 +83,7 @@ public final class Calls {
     warnings.onTick();
     relay.onTick();
     shares.onTick(parts.state().queueNanos(), parts.env().nanos());
+    replicas.gauge().onCallWait(shares.waitNanos());
     hotKeys.onTick(parts.env().nanos());
     if (!behind.isEmpty()) {
       List<ClientConnection> due = List.copyOf(behind);

@@ -76,14 +76,18 @@ final class DiskWatch {
   }
 
   /** What the next heartbeat says. */
-  DiskNews news() {
-    return new DiskNews(waitNanos, tookNanos, timings, storeNanos, log.syncNanos());
+  DiskNews news(long usualNanos) {
+    return new DiskNews(waitNanos, tookNanos, timings, storeNanos, usualNanos);
   }
 
   /** Whether writes would wait much longer for that disk than they do for this one. */
   boolean isOutdoneHere(DiskNews peer) {
     return peer.lagNanos() >= earliestNanos / 2
-        && peer.lagNanos() >= BETTER_FACTOR * news().lagNanos();
+        && peer.lagNanos() >= BETTER_FACTOR * lagNanos();
+  }
+
+  private long lagNanos() {
+    return Math.max(waitNanos, tookNanos);
   }
 
   void onTick(long awake, Collection<Link> links) {
@@ -95,7 +99,7 @@ final class DiskWatch {
     logStopped |= waitNanos >= (missesAPeer ? UNSEEN_PEER_STALLS : HOPELESS_STALLS) * limitNanos;
     long fadedNanos =
         Math.min(recentLagNanos - (awake < fadesAt ? 0 : tickNanos / 2), 2 * limitNanos);
-    recentLagNanos = logStopped ? 0 : Math.max(news().lagNanos(), fadedNanos);
+    recentLagNanos = logStopped ? 0 : Math.max(lagNanos(), fadedNanos);
     // A wait that began before this node's own pause says nothing about its store.
     long stalledNanos = clock.justWoke() ? 0 : state.stalledNanos();
     storeNanos = Math.max(stalledNanos, storeNanos - tickNanos);

@@ -378,7 +378,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
       syncedAt = links.clock.awakeNanos();
     }
     disk = beat.disk();
-    if (links.disk.isOutdoneHere(disk) || isSaturated()) {
+    if (links.disk.isOutdoneHere(disk) || links.gauge.isFarBehind(disk.usualNanos()) || isSaturated()) {
       watch.onUnsteady();
     }
     // On an idle link, a heartbeat that leaves now also carries TCP's acknowledgement of this one.
@@ -403,7 +403,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
             env.wallMillis(),
             links.timing.leaseNanos(),
             watch.ownHealth(),
-            links.disk.news(),
+            links.disk.news(links.gauge.usualDelayNanos()),
             links.idLimitMillis(),
             congestion.piecesHere(),
             urgent,

@@ -45,8 +45,9 @@ public final class Links {
   /** When this node's own link last looked full, on the awake clock. */
   long mostCongestedAt;
 
+  public final StrainGauge gauge;
+
   private final IdPressure ids;
-  private final StrainGauge gauge;
   private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
   private List<Suspicion> reported = List.of();
   private long[] wallOffsets = new long[1];

@@ -51,7 +51,7 @@ public sealed interface PeerMessage {
    * @param tookNanos how long the last one waited
    * @param timings how many have been timed
    * @param storeNanos the store's longest recent stall
-   * @param usualNanos a moving average of its syncs, with their waits for the loop
+   * @param usualNanos how long a write spends in the node, in its sync and in all queues
    */
   record DiskNews(long waitNanos, long tookNanos, long timings, long storeNanos, long usualNanos) {
     static final DiskNews NONE = new DiskNews(0, 0, 0, 0, 0);

@@ -1,122 +1,159 @@
 package dev.understudy.node.link;
 
+import java.util.List;
+import java.util.stream.LongStream;
+import dev.understudy.node.Timing;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.report.Strain;
-import dev.understudy.state.NodeState;
 import java.util.Arrays;
 import java.util.Collection;
 
 /**
- * Measures how busy this node is, and tells that from limping. Load waits in the workers' queues,
- * which a sync of the log never passes. So only a bad disk, or a loop that gets too little
- * processor time, makes one node's syncs far slower than its peers' for long.
+ * Measures how long a write spends in this node, and counts the time in which that is far longer
+ * than in most of its peers. The cause does not matter, and a load that all share counts for
+ * nothing. See journal/slow-machines.md.
  */
-final class StrainGauge {
+public final class StrainGauge {
   private static final double SMOOTHING_NANOS = 1500e6;
 
-  /** Callers are pushed back long before a queue is this long. */
+  /** A node is behind when its delay is this long, and this many times most peers'. */
+  private static final long LONG_NANOS = 50_000_000L;
+
+  private static final int LONG_FACTOR = 5;
+
+  /** What it counts as that new writes must wait elsewhere until old ones have been applied. */
   private static final long FULL_QUEUE_NANOS = 500_000_000L;
 
-  /** Syncs are slow when they take this long, and this many times as long as most peers'. */
-  private static final long SLOW_SYNC_NANOS = 50_000_000L;
+  /** If the loop has less to do, then answers that are read late were held up on their way. */
+  private static final double RESTLESS_SHARE = 0.85;
 
-  private static final int SLOW_FACTOR = 5;
-  private static final long LASTING_NANOS = 3_000_000_000L;
+  /** A call waits for its primary's loop this often. */
+  private static final int CALL_PASSES = 3;
 
-  /** A loop that is late turn after turn falls ever further behind, so less proof must do. */
-  private static final long LATE_NANOS = 500_000_000L;
+  private static final long PEERS_FADE_NANOS = 3_000_000_000L;
+  private static final long REPORT_EVERY_NANOS = 200_000_000L;
 
   private final Environment env;
   private final NodeClock clock;
   private final NodeLog log;
-  private final NodeState state;
-  private final long hiccupNanos;
+  private final Timing timing;
   private long sampledNanos;
   private long[] busyNanos = {};
   private double[] busyShares = {};
-  private double fullShare;
-  private long peersSyncNanos = -1;
-  private long slowForNanos;
-  private long lateForNanos;
+  private long callWaitNanos;
+  private double meanDelayNanos;
+  private long usualDelayNanos;
+  private long peersDelayNanos = -1;
+  private long behindNanos;
+  private long holdingNanos;
+  private long heldNanos;
 
   StrainGauge(NodeParts parts) {
     env = parts.env();
     clock = parts.clock();
     log = parts.log();
-    state = parts.state();
-    hiccupNanos = parts.timing().hiccupNanos();
+    timing = parts.timing();
     sampledNanos = env.nanos();
   }
 
   Strain strain() {
     double busiest = Arrays.stream(busyShares).max().orElse(0);
     return new Strain(
-        (int) Math.round(100 * busiest), (int) Math.round(100 * fullShare), isLimping(), isLate());
+        (int) Math.round(100 * busiest),
+        behindNanos / 1_000_000,
+        holdingNanos / 1_000_000,
+        heldNanos / 1_000_000);
   }
 
-  private boolean isLimping() {
-    return slowForNanos >= LASTING_NANOS;
+  /** Notes how long clients' calls now wait to be read or run. */
+  public void onCallWait(long nanos) {
+    callWaitNanos = nanos;
   }
 
-  private boolean isLate() {
-    return lateForNanos >= LATE_NANOS;
+  /** What peers compare themselves with. */
+  long usualDelayNanos() {
+    return usualDelayNanos;
+  }
+
+  /** Whether a peer with that delay is so clearly behind that no write should come to need it. */
+  boolean isFarBehind(long delayNanos) {
+    return delayNanos >= 2 * LONG_NANOS && delayNanos >= LONG_FACTOR * usualDelayNanos;
   }
 
   /** Returns whether the managers should hear of it at once. */
   boolean onTick(boolean full, Collection<Link> links) {
-    boolean limped = isLimping();
-    boolean wasLate = isLate();
     long elapsedNanos = Math.max(1, env.nanos() - sampledNanos);
     sampledNanos += elapsedNanos;
-    measureWork(full || state.queueNanos() >= FULL_QUEUE_NANOS, elapsedNanos);
-    followPeers(links, elapsedNanos);
-    compareSyncs(elapsedNanos);
-    return (isLimping() && !limped) || (isLate() && !wasLate);
+    List<Link> peers = links.stream().filter(Link::isWell).toList();
+    measureWork(elapsedNanos);
+    followPeers(peers, elapsedNanos);
+
+    long queuedNanos = Math.max(callWaitNanos, full ? FULL_QUEUE_NANOS : 0);
+    long steadyNanos = log.syncNanos() + unreadNanos(peers);
+    // One pause shows little, however long it is.
+    long countedNanos = Math.min(elapsedNanos, 2 * timing.hiccupNanos() + clock.laggingNanos());
+    // A machine that its host keeps stopping has quick syncs in between.
+    long backupNanos = Math.max(steadyNanos, countedNanos - timing.tickNanos());
+    meanDelayNanos += weight(countedNanos) * ((double) (backupNanos + queuedNanos) - meanDelayNanos);
+    usualDelayNanos = Math.max(steadyNanos + queuedNanos, (long) meanDelayNanos);
+
+    long before = behindNanos;
+    count(backupNanos, queuedNanos, countedNanos);
+    return behindNanos / REPORT_EVERY_NANOS != before / REPORT_EVERY_NANOS;
   }
 
-  private void measureWork(boolean full, long elapsedNanos) {
-    double weight = Math.min(1, (double) elapsedNanos / SMOOTHING_NANOS);
+  private static double weight(long elapsedNanos) {
+    return Math.min(1, (double) elapsedNanos / SMOOTHING_NANOS);
+  }
+
+  private void measureWork(long elapsedNanos) {
     long[] totals = env.busyNanos();
     if (busyShares.length != totals.length) {
       busyShares = Arrays.copyOf(busyShares, totals.length);
     }
     for (int thread = 0; thread < busyNanos.length; thread++) {
       double share = (double) (totals[thread] - busyNanos[thread]) / (double) elapsedNanos;
-      busyShares[thread] += weight * (Math.min(1, share) - busyShares[thread]);
+      busyShares[thread] += weight(elapsedNanos) * (Math.min(1, share) - busyShares[thread]);
     }
     busyNanos = totals;
-    fullShare += weight * ((full ? 1 : 0) - fullShare);
+  }
+
+  /** How long what peers send lies in the sockets. Each way, a heartbeat waits for its turn. */
+  private long unreadNanos(List<Link> peers) {
+    if (busyShares[0] < RESTLESS_SHARE) {
+      return 0;
+    }
+    long lagNanos = rank(peers.stream().mapToLong(Link::lagNanos), 0.25);
+    return Math.max(0, lagNanos - 2 * timing.heartbeatNanos());
   }
 
   /** Their median falls only gradually: when all have been slow, one is the last to recover. */
-  private void followPeers(Collection<Link> links, long elapsedNanos) {
-    long[] syncs =
-        links.stream()
-            .filter(Link::isWell)
-            .mapToLong(link -> link.disk().usualNanos())
-            .filter(nanos -> nanos > 0)
-            .sorted()
-            .toArray();
-    if (syncs.length > 0) {
-      double kept = (double) LASTING_NANOS / (double) (LASTING_NANOS + elapsedNanos);
-      peersSyncNanos = Math.max(syncs[syncs.length / 2], (long) (kept * (double) peersSyncNanos));
+  private void followPeers(List<Link> peers, long elapsedNanos) {
+    LongStream delays = peers.stream().mapToLong(link -> link.disk().usualNanos());
+    long medianNanos = rank(delays.filter(nanos -> nanos > 0), 0.5);
+    if (medianNanos > 0) {
+      double kept = (double) PEERS_FADE_NANOS / (double) (PEERS_FADE_NANOS + elapsedNanos);
+      peersDelayNanos = Math.max(medianNanos, (long) (kept * (double) peersDelayNanos));
     }
   }
 
-  private void compareSyncs(long elapsedNanos) {
-    if (peersSyncNanos < 0
-        || log.syncNanos() < Math.max(SLOW_SYNC_NANOS, SLOW_FACTOR * peersSyncNanos)) {
-      slowForNanos = 0;
-      lateForNanos = 0;
-      return;
+  /** The value that has that share of them below it, or 0 if there is none. */
+  private static long rank(LongStream values, double share) {
+    long[] sorted = values.sorted().toArray();
+    return sorted.length == 0 ? 0 : sorted[(int) (share * sorted.length)];
+  }
+
+  private void count(long backupNanos, long queuedNanos, long countedNanos) {
+    long unusualNanos = peersDelayNanos < 0 ? Long.MAX_VALUE : LONG_FACTOR * peersDelayNanos;
+    long longNanos = Math.max(LONG_NANOS, unusualNanos);
+    long passes = busyShares[0] >= RESTLESS_SHARE && backupNanos >= unusualNanos ? CALL_PASSES : 1;
+    heldNanos = backupNanos >= longNanos ? backupNanos : 0;
+    holdingNanos += backupNanos >= longNanos ? countedNanos : 0;
+    behindNanos += passes * backupNanos + queuedNanos >= longNanos ? countedNanos : 0;
+    if (log.syncNanos() >= longNanos) {
+      // With few writes, or no roles left, the figure would otherwise outlast its cause.
+      log.probe();
     }
-    // One pause shows nothing, however long it is.
-    long lagNanos = clock.laggingNanos();
-    long countedNanos = Math.min(elapsedNanos, hiccupNanos + lagNanos);
-    slowForNanos += countedNanos;
-    lateForNanos = lagNanos > 0 ? lateForNanos + countedNanos : 0;
-    // With few writes, or no roles left, the figure would otherwise outlast its cause.
-    log.probe();
   }
 }

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.node.link.StrainGauge;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
@@ -317,6 +318,10 @@ public final class Replicas {
     if (replica != null) {
       action.accept(replica);
     }
+  }
+
+  public StrainGauge gauge() {
+    return links.gauge;
   }
 
   /** Looks after the links, and after only those partitions that wait for something. */
