@@ -40,6 +40,9 @@ public final class Strains {
   private static final double SMOOTHING_NANOS = 5e9;
   private static final double HOLDING_SECONDS = 3;
 
+  /** What a second of keeping up takes off the seconds behind. */
+  private static final double FORGIVEN = 0.25;
+
   /** Holding up each write for this long counts as once the harm. */
   private static final double MILD_MILLIS = 50;
 
@@ -55,7 +58,7 @@ public final class Strains {
   /** At most one node in this many is set aside, so a wrong rule cannot empty the fleet. */
   private static final int ASIDE_SHARE = 20;
 
-  private static final Patience WITH_A_SPARE = new Patience(0.25, 25, 6, 5 * SECOND_NANOS);
+  private static final Patience WITH_A_SPARE = new Patience(FORGIVEN, 25, 6, 5 * SECOND_NANOS);
 
   /**
    * Where every machine holds everything, one is always the slowest, a relief adds half to what the
@@ -66,7 +69,7 @@ public final class Strains {
   /**
    * How much proof it takes.
    *
-   * @param forgiven what a second of keeping up takes off the seconds behind
+   * @param forgiven what a second of keeping up takes off the seconds of holding writes up
    * @param reliefSum the seconds behind, times the percent of room that peers have, for a relief
    * @param mostHarm how many times over a second can count in which peers' writes are held up
    * @param doubtedExcuseNanos for how long new roles excuse a node that has been behind before
@@ -79,6 +82,7 @@ public final class Strains {
     double usualPercent;
     private long reportedNanos;
     private long reconfiguredNanos;
+    private long heldNanos;
 
     /** When its sums were last empty. */
     private long soundNanos;
@@ -132,6 +136,9 @@ public final class Strains {
     if (before == null || before.syncedVersion() < view.entry.lastChange()) {
       account.reconfiguredNanos = now;
     }
+    if (before == null || view.strain().holdingMillis() > before.strain().holdingMillis()) {
+      account.heldNanos = now;
+    }
     overloaded.remove(view);
     if (before == null || view.health() != Health.UP) {
       account.behindSeconds = 0;
@@ -172,13 +179,13 @@ public final class Strains {
     double harm =
         Math.max(1, Math.min(patience.mostHarm, (double) strain.heldMillis() / MILD_MILLIS));
     account.behindSeconds =
-        Math.max(0, account.behindSeconds - patience.forgiven * Math.max(0, seconds - behind))
+        Math.max(0, account.behindSeconds - FORGIVEN * Math.max(0, seconds - behind))
             + behind;
     account.holdingSeconds =
         Math.max(0, account.holdingSeconds - patience.forgiven * Math.max(0, seconds - holding))
             + holding * harm;
     if (isExcused(view, patience)) {
-      account.behindSeconds = Math.min(account.behindSeconds, patience.forgiven);
+      account.behindSeconds = Math.min(account.behindSeconds, FORGIVEN);
       account.holdingSeconds = 0;
     } else if (holding > 0 && account.holdingSeconds >= HOLDING_SECONDS && mayGo(view, spare)) {
       setAside(view);
@@ -275,7 +282,7 @@ public final class Strains {
 
   private boolean isDueATry(NodeView view) {
     return agenda.now() - view.account.failedNanos >= LONGEST_ASIDE_NANOS
-        || (!aside.isActive(view.node()) && view.strain().heldMillis() == 0 && !isGivenUp(view));
+        || (!aside.isActive(view.node()) && agenda.now() - view.account.heldNanos >= SECOND_NANOS && !isGivenUp(view));
   }
 
   /** When others take the place of a node that is aside: once it has failed or missed its try. */

@@ -93,8 +93,9 @@ public final class StrainGauge {
     long steadyNanos = log.syncNanos() + unreadNanos(peers);
     // One pause shows little, however long it is.
     long countedNanos = Math.min(elapsedNanos, 2 * timing.hiccupNanos() + clock.laggingNanos());
-    // A machine that its host keeps stopping has quick syncs in between.
-    long backupNanos = Math.max(steadyNanos, countedNanos - timing.tickNanos());
+    // A machine that its host keeps stopping has quick syncs in between, and the syncs' average
+    // trails turns that grow ever longer.
+    long backupNanos = Math.max(steadyNanos, countedNanos - timing.tickNanos() + 2 * clock.laggingNanos());
     meanDelayNanos += weight(countedNanos) * ((double) (backupNanos + queuedNanos) - meanDelayNanos);
     usualDelayNanos = Math.max(steadyNanos + queuedNanos, (long) meanDelayNanos);
 
