@@ -3,13 +3,13 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.client.Outcome;
+import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
-import dev.understudy.emulator.Machine;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -34,9 +34,20 @@ final class BusyFleet implements AutoCloseable {
     this.nodes = nodes;
     users = new String[EVEN_SHARE * nodes];
     story =
-        new Story(seed, "fleet.nodes", nodes, "fleet.racks", nodes, "fleet.zones", 3,
-            "fleet.partitions", users.length,
-            "settings.cpu_write", "600us", "settings.cpu_message", "100us");
+        new Story(
+            seed,
+            "fleet.nodes",
+            nodes,
+            "fleet.racks",
+            nodes,
+            "fleet.zones",
+            3,
+            "fleet.partitions",
+            users.length,
+            "settings.cpu_write",
+            "600us",
+            "settings.cpu_message",
+            "100us");
     for (int user = 0; user < 20 * users.length; user++) {
       users[Partitioning.partitionOf("u" + user, users.length)] = "u" + user;
     }
@@ -63,7 +74,10 @@ final class BusyFleet implements AutoCloseable {
   }
 
   void loseZone(int zone) {
-    IntStream.range(0, nodes).filter(node -> node % 3 == zone).mapToObj(story::node).forEach(Machine::isolate);
+    IntStream.range(0, nodes)
+        .filter(node -> node % 3 == zone)
+        .mapToObj(story::node)
+        .forEach(Machine::isolate);
   }
 
   long led(int node) {

@@ -1,7 +1,7 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.manager.health.Strains;
 import dev.understudy.manager.health.NodeView;
+import dev.understudy.manager.health.Strains;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.report.ReportMessage;

@@ -193,7 +193,8 @@ final class Repairs {
       NodeView view = facts.view(former);
       if (draft.isHolder(view.node())
           || view.record().draining()
-          || (view.health() == Health.SLOW && facts.hasPassed(fleet.strains().replacedAtNanos(view), draft))
+          || (view.health() == Health.SLOW
+              && facts.hasPassed(fleet.strains().replacedAtNanos(view), draft))
           || (view.health() == Health.UP && nearlyFullDisk(view) != null)
           || Siblings.isBesideABetterLoop(view.node(), draft)
           || missing == 0) {

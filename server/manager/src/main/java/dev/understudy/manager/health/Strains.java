@@ -1,6 +1,5 @@
 package dev.understudy.manager.health;
 
-import java.util.Objects;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
@@ -11,6 +10,7 @@ import dev.understudy.protocol.report.Strain;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -179,8 +179,7 @@ public final class Strains {
     double harm =
         Math.max(1, Math.min(patience.mostHarm, (double) strain.heldMillis() / MILD_MILLIS));
     account.behindSeconds =
-        Math.max(0, account.behindSeconds - FORGIVEN * Math.max(0, seconds - behind))
-            + behind;
+        Math.max(0, account.behindSeconds - FORGIVEN * Math.max(0, seconds - behind)) + behind;
     account.holdingSeconds =
         Math.max(0, account.holdingSeconds - patience.forgiven * Math.max(0, seconds - holding))
             + holding * harm;
@@ -189,7 +188,9 @@ public final class Strains {
       account.holdingSeconds = 0;
     } else if (holding > 0 && account.holdingSeconds >= HOLDING_SECONDS && mayGo(view, spare)) {
       setAside(view);
-    } else if (behind > 0 && account.behindSeconds * roomOfPeers(view) >= patience.reliefSum && !(isBeyondRelief(strain) && mayGo(view, spare))) {
+    } else if (behind > 0
+        && account.behindSeconds * roomOfPeers(view) >= patience.reliefSum
+        && !(isBeyondRelief(strain) && mayGo(view, spare))) {
       overloaded.add(view);
       agenda.wake();
     }
@@ -282,7 +283,9 @@ public final class Strains {
 
   private boolean isDueATry(NodeView view) {
     return agenda.now() - view.account.failedNanos >= LONGEST_ASIDE_NANOS
-        || (!aside.isActive(view.node()) && agenda.now() - view.account.heldNanos >= SECOND_NANOS && !isGivenUp(view));
+        || (!aside.isActive(view.node())
+            && agenda.now() - view.account.heldNanos >= SECOND_NANOS
+            && !isGivenUp(view));
   }
 
   /** When others take the place of a node that is aside: once it has failed or missed its try. */

@@ -2,15 +2,11 @@ package dev.understudy.manager.health;
 
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
-import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Mark;
-import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
-import java.util.Arrays;
-import java.util.List;
 
 /** Judges nodes by their own reports: stopped disks, limping, leaving, and coming back. */
 public final class Vitals {

@@ -66,7 +66,9 @@ final class LoadMoves {
   }
 
   private boolean couldTake(Holder to, int partition, Holder from) {
-    return to.isUp() && to.takesPrimaries() && to.load + holdings.load(partition) <= (1 - MARGIN) * from.load;
+    return to.isUp()
+        && to.takesPrimaries()
+        && to.load + holdings.load(partition) <= (1 - MARGIN) * from.load;
   }
 
   private void handOver(int partition, Holder from, Plan plan) {

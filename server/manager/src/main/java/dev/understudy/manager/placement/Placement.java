@@ -98,7 +98,9 @@ public final class Placement {
     holder.handicap += holder.isRationed() ? 2 * Math.max(0, evenShare - holder.primaries) : 0;
   }
 
-  /** Lets a node have more roles than it has now by only this part of an even share of primaries. */
+  /**
+   * Lets a node have more roles than it has now by only this part of an even share of primaries.
+   */
   public void ration(int node, double more) {
     Holder holder = holdings.node(node);
     holder.mostRoles = holder.replicas + holder.primaries + (int) Math.ceil(more * evenPrimaries());

@@ -48,7 +48,9 @@ final class PrimaryMoves {
 
   void balance() {
     repeat(
-        node -> node.isUp() && node.takesPrimaries() && node.primaries < band.low(), false, this::evensCounts);
+        node -> node.isUp() && node.takesPrimaries() && node.primaries < band.low(),
+        false,
+        this::evensCounts);
     repeat(node -> node.isUp() && node.primaries > band.high(), true, this::evensCounts);
   }
 
@@ -56,7 +58,8 @@ final class PrimaryMoves {
   private double evensCounts(Holder from, Holder to, double load) {
     double after = to.load + load;
     boolean heats = after > heat.warm() && load >= LoadMoves.HANDOVER_SHARE * after / 2;
-    boolean full = !to.takesPrimaries() || taken.getOrDefault(to.id, 0) > to.primaries / LED_FOR_EACH_NEW;
+    boolean full =
+        !to.takesPrimaries() || taken.getOrDefault(to.id, 0) > to.primaries / LED_FOR_EACH_NEW;
     return heats || full ? 0 : (from.primaries - to.primaries - 1) * (1 + 1.0 / (2.0 + load));
   }
 

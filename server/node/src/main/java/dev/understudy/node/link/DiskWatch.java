@@ -82,8 +82,7 @@ final class DiskWatch {
 
   /** Whether writes would wait much longer for that disk than they do for this one. */
   boolean isOutdoneHere(DiskNews peer) {
-    return peer.lagNanos() >= earliestNanos / 2
-        && peer.lagNanos() >= BETTER_FACTOR * lagNanos();
+    return peer.lagNanos() >= earliestNanos / 2 && peer.lagNanos() >= BETTER_FACTOR * lagNanos();
   }
 
   private long lagNanos() {

@@ -378,7 +378,9 @@ public final class Link implements Channel.Handler<PeerMessage> {
       syncedAt = links.clock.awakeNanos();
     }
     disk = beat.disk();
-    if (links.disk.isOutdoneHere(disk) || links.gauge.isFarBehind(disk.usualNanos()) || isSaturated()) {
+    if (links.disk.isOutdoneHere(disk)
+        || links.gauge.isFarBehind(disk.usualNanos())
+        || isSaturated()) {
       watch.onUnsteady();
     }
     // On an idle link, a heartbeat that leaves now also carries TCP's acknowledgement of this one.

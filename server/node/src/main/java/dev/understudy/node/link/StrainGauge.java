@@ -1,13 +1,13 @@
 package dev.understudy.node.link;
 
-import java.util.List;
-import java.util.stream.LongStream;
-import dev.understudy.node.Timing;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
+import dev.understudy.node.Timing;
 import dev.understudy.protocol.report.Strain;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * Measures how long a write spends in this node, and counts the time in which that is far longer
@@ -95,8 +95,10 @@ public final class StrainGauge {
     long countedNanos = Math.min(elapsedNanos, 2 * timing.hiccupNanos() + clock.laggingNanos());
     // A machine that its host keeps stopping has quick syncs in between, and the syncs' average
     // trails turns that grow ever longer.
-    long backupNanos = Math.max(steadyNanos, countedNanos - timing.tickNanos() + 2 * clock.laggingNanos());
-    meanDelayNanos += weight(countedNanos) * ((double) (backupNanos + queuedNanos) - meanDelayNanos);
+    long backupNanos =
+        Math.max(steadyNanos, countedNanos - timing.tickNanos() + 2 * clock.laggingNanos());
+    meanDelayNanos +=
+        weight(countedNanos) * ((double) (backupNanos + queuedNanos) - meanDelayNanos);
     usualDelayNanos = Math.max(steadyNanos + queuedNanos, (long) meanDelayNanos);
 
     long before = behindNanos;

@@ -1,6 +1,5 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.node.link.StrainGauge;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
@@ -11,6 +10,7 @@ import dev.understudy.node.link.Links;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Configure;
+import dev.understudy.node.link.StrainGauge;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
