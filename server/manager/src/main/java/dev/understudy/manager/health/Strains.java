@@ -1,5 +1,6 @@
 package dev.understudy.manager.health;
 
+import java.util.stream.Stream;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
@@ -172,12 +173,13 @@ public final class Strains {
     }
     boolean spare = canBeReplaced(view);
     Patience patience = spare ? WITH_A_SPARE : WITHOUT;
-    if (spare && view.entry.primaries() == 0) {
-      // Whatever it is behind with is a backup's work.
-      holding = behind;
-    }
     double harm =
         Math.max(1, Math.min(patience.mostHarm, (double) strain.heldMillis() / MILD_MILLIS));
+    if (spare && behind > holding && hasLongLedNothing(view)) {
+      // It cannot even apply its peers' writes, so they take no new ones.
+      holding = behind;
+      harm = patience.mostHarm;
+    }
     account.behindSeconds =
         Math.max(0, account.behindSeconds - FORGIVEN * Math.max(0, seconds - behind)) + behind;
     account.holdingSeconds =
@@ -217,14 +219,12 @@ public final class Strains {
 
   /** By how many percent the median of its live peers could be busier. */
   private int roomOfPeers(NodeView view) {
-    int[] percents =
-        fleet.peersOf(view).stream()
-            .map(fleet::view)
-            .filter(peer -> peer.record().isAccepting() && peer.report != null)
-            .mapToInt(peer -> peer.strain().busyPercent())
-            .sorted()
-            .toArray();
+    int[] percents = fleet.peersOf(view).stream().map(fleet::view).filter(peer -> peer.record().isAccepting() && peer.report != null).mapToInt(peer -> peer.strain().busyPercent()).sorted().toArray();
     return percents.length == 0 ? 0 : FILLED_PERCENT - percents[percents.length / 2];
+  }
+
+  private boolean hasLongLedNothing(NodeView view) {
+    return view.entry.primaries() == 0 && agenda.now() - view.account.failedNanos >= SETTLING_NANOS;
   }
 
   private boolean mayGo(NodeView view, boolean spare) {

@@ -15,7 +15,8 @@ import java.util.stream.LongStream;
  * nothing. See journal/slow-machines.md.
  */
 public final class StrainGauge {
-  private static final double SMOOTHING_NANOS = 1500e6;
+  private static final double MEAN_BUSY_NANOS = 500e6;
+  private static final double MEAN_DELAY_NANOS = 1500e6;
 
   /** A node is behind when its delay is this long, and this many times most peers'. */
   private static final long LONG_NANOS = 50_000_000L;
@@ -28,8 +29,10 @@ public final class StrainGauge {
   /** If the loop has less to do, then answers that are read late were held up on their way. */
   private static final double RESTLESS_SHARE = 0.85;
 
-  /** A call waits for its primary's loop this often. */
-  private static final int CALL_PASSES = 3;
+  /** A call waits for its primary's loop about this often, and less often for a backup's. */
+  private static final int CALL_PASSES = 4;
+
+  private static final int WRITE_PASSES = 3;
 
   private static final long PEERS_FADE_NANOS = 3_000_000_000L;
   private static final long REPORT_EVERY_NANOS = 200_000_000L;
@@ -90,15 +93,14 @@ public final class StrainGauge {
     followPeers(peers, elapsedNanos);
 
     long queuedNanos = Math.max(callWaitNanos, full ? FULL_QUEUE_NANOS : 0);
-    long steadyNanos = log.syncNanos() + unreadNanos(peers);
+    // The syncs' average trails turns that grow ever longer.
+    long steadyNanos =
+        Math.max(log.syncNanos() + unreadNanos(peers), WRITE_PASSES * clock.laggingNanos());
     // One pause shows little, however long it is.
     long countedNanos = Math.min(elapsedNanos, 2 * timing.hiccupNanos() + clock.laggingNanos());
-    // A machine that its host keeps stopping has quick syncs in between, and the syncs' average
-    // trails turns that grow ever longer.
-    long backupNanos =
-        Math.max(steadyNanos, countedNanos - timing.tickNanos() + 2 * clock.laggingNanos());
-    meanDelayNanos +=
-        weight(countedNanos) * ((double) (backupNanos + queuedNanos) - meanDelayNanos);
+    // A machine that its host keeps stopping has quick syncs in between.
+    long backupNanos = Math.max(steadyNanos, countedNanos - timing.tickNanos());
+    meanDelayNanos += weight(countedNanos, MEAN_DELAY_NANOS) * ((double) (backupNanos + queuedNanos) - meanDelayNanos);
     usualDelayNanos = Math.max(steadyNanos + queuedNanos, (long) meanDelayNanos);
 
     long before = behindNanos;
@@ -106,8 +108,8 @@ public final class StrainGauge {
     return behindNanos / REPORT_EVERY_NANOS != before / REPORT_EVERY_NANOS;
   }
 
-  private static double weight(long elapsedNanos) {
-    return Math.min(1, (double) elapsedNanos / SMOOTHING_NANOS);
+  private static double weight(long elapsedNanos, double spanNanos) {
+    return Math.min(1, (double) elapsedNanos / spanNanos);
   }
 
   private void measureWork(long elapsedNanos) {
@@ -117,7 +119,7 @@ public final class StrainGauge {
     }
     for (int thread = 0; thread < busyNanos.length; thread++) {
       double share = (double) (totals[thread] - busyNanos[thread]) / (double) elapsedNanos;
-      busyShares[thread] += weight(elapsedNanos) * (Math.min(1, share) - busyShares[thread]);
+      busyShares[thread] += weight(elapsedNanos, MEAN_BUSY_NANOS) * (Math.min(1, share) - busyShares[thread]);
     }
     busyNanos = totals;
   }
@@ -133,12 +135,17 @@ public final class StrainGauge {
 
   /** Their median falls only gradually: when all have been slow, one is the last to recover. */
   private void followPeers(List<Link> peers, long elapsedNanos) {
-    LongStream delays = peers.stream().mapToLong(link -> link.disk().usualNanos());
+    LongStream delays = peers.stream().mapToLong(link -> delayOf(link.disk()));
     long medianNanos = rank(delays.filter(nanos -> nanos > 0), 0.5);
     if (medianNanos > 0) {
       double kept = (double) PEERS_FADE_NANOS / (double) (PEERS_FADE_NANOS + elapsedNanos);
       peersDelayNanos = Math.max(medianNanos, (long) (kept * (double) peersDelayNanos));
     }
+  }
+
+  /** A sync that has not ended is in no average yet. */
+  private long delayOf(PeerMessage.DiskNews peer) {
+    return Math.max(peer.usualNanos(), peer.waitNanos() - timing.hiccupNanos());
   }
 
   /** The value that has that share of them below it, or 0 if there is none. */
@@ -150,7 +157,7 @@ public final class StrainGauge {
   private void count(long backupNanos, long queuedNanos, long countedNanos) {
     long unusualNanos = peersDelayNanos < 0 ? Long.MAX_VALUE : LONG_FACTOR * peersDelayNanos;
     long longNanos = Math.max(LONG_NANOS, unusualNanos);
-    long passes = busyShares[0] >= RESTLESS_SHARE && backupNanos >= unusualNanos ? CALL_PASSES : 1;
+    long passes = busyShares[0] >= RESTLESS_SHARE ? CALL_PASSES : 1;
     heldNanos = backupNanos >= longNanos ? backupNanos : 0;
     holdingNanos += backupNanos >= longNanos ? countedNanos : 0;
     behindNanos += passes * backupNanos + queuedNanos >= longNanos ? countedNanos : 0;
