@@ -261,6 +261,7 @@ final class StandIns {
         possible.and(
             view ->
                 view.record().isAccepting()
+                    && !fleet.strains().isDoubted(view)
                     && facts.agenda.now() >= facts.mayLearnAtNanos(draft, view)
                     && !fleet.isMute(view)
                     && !suspicions.isAccused(view));

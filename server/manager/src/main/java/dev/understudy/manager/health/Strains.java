@@ -1,5 +1,6 @@
 package dev.understudy.manager.health;
 
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
@@ -337,17 +338,21 @@ public final class Strains {
     view.account.hasBeenAside = false;
   }
 
-  /** How busy the nodes have been in the last several seconds, on average. */
+  /** How busy the nodes are, on average. */
   public double fleetPercent() {
-    return fleet.views().stream()
-        .filter(view -> view.record().isAccepting())
-        .mapToDouble(NodeView::usualPercent)
-        .average()
-        .orElse(0);
+    return mean(view -> view.strain().busyPercent());
   }
 
   /** From how busy on a node gets no role for the mere sake of even counts. */
   public double fullPercent() {
-    return Math.max(EASY_PERCENT, fleetPercent());
+    return Math.max(EASY_PERCENT, mean(NodeView::usualPercent));
+  }
+
+  private double mean(ToDoubleFunction<NodeView> percent) {
+    return fleet.views().stream()
+        .filter(view -> view.record().isAccepting())
+        .mapToDouble(percent)
+        .average()
+        .orElse(0);
   }
 }

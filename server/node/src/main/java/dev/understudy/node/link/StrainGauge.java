@@ -21,7 +21,7 @@ public final class StrainGauge {
   /** A node is behind when its delay is this long, and this many times most peers'. */
   private static final long LONG_NANOS = 50_000_000L;
 
-  private static final int LONG_FACTOR = 5;
+  private static final int LONG_FACTOR = 4;
 
   /** What it counts as that new writes must wait elsewhere until old ones have been applied. */
   private static final long FULL_QUEUE_NANOS = 500_000_000L;
@@ -34,7 +34,11 @@ public final class StrainGauge {
 
   private static final int WRITE_PASSES = 3;
 
-  private static final long PEERS_FADE_NANOS = 3_000_000_000L;
+  /** Peers' delay fades in so many times itself, within these bounds, as a backlog would. */
+  private static final int FADE_FACTOR = 10;
+
+  private static final double SHORTEST_FADE_NANOS = 500e6;
+  private static final double LONGEST_FADE_NANOS = 4000e6;
   private static final long REPORT_EVERY_NANOS = 200_000_000L;
 
   private final Environment env;
@@ -47,7 +51,8 @@ public final class StrainGauge {
   private long callWaitNanos;
   private double meanDelayNanos;
   private long usualDelayNanos;
-  private long peersDelayNanos = -1;
+  private long lastMedianNanos;
+  private long peersDelayNanos;
   private long behindNanos;
   private long holdingNanos;
   private long heldNanos;
@@ -137,10 +142,10 @@ public final class StrainGauge {
   private void followPeers(List<Link> peers, long elapsedNanos) {
     LongStream delays = peers.stream().mapToLong(link -> delayOf(link.disk()));
     long medianNanos = rank(delays.filter(nanos -> nanos > 0), 0.5);
-    if (medianNanos > 0) {
-      double kept = (double) PEERS_FADE_NANOS / (double) (PEERS_FADE_NANOS + elapsedNanos);
-      peersDelayNanos = Math.max(medianNanos, (long) (kept * (double) peersDelayNanos));
-    }
+    lastMedianNanos = medianNanos > 0 ? medianNanos : lastMedianNanos;
+    double fadeNanos = Math.min(LONGEST_FADE_NANOS, SHORTEST_FADE_NANOS + (double) (FADE_FACTOR * peersDelayNanos));
+    double kept = fadeNanos / (fadeNanos + (double) elapsedNanos);
+    peersDelayNanos = Math.max(lastMedianNanos, (long) (kept * (double) peersDelayNanos));
   }
 
   /** A sync that has not ended is in no average yet. */
@@ -155,7 +160,7 @@ public final class StrainGauge {
   }
 
   private void count(long backupNanos, long queuedNanos, long countedNanos) {
-    long unusualNanos = peersDelayNanos < 0 ? Long.MAX_VALUE : LONG_FACTOR * peersDelayNanos;
+    long unusualNanos = peersDelayNanos == 0 ? Long.MAX_VALUE : LONG_FACTOR * peersDelayNanos;
     long longNanos = Math.max(LONG_NANOS, unusualNanos);
     long passes = busyShares[0] >= RESTLESS_SHARE ? CALL_PASSES : 1;
     heldNanos = backupNanos >= longNanos ? backupNanos : 0;
