@@ -9,7 +9,9 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -26,10 +28,16 @@ final class StandIns {
 
   private static final int ROUNDS_PER_TRY = 5;
 
+  /** How long a former has to catch up before a newcomer is named beside it. */
+  private static final long HEAD_START_NANOS = 200_000_000L;
+
+  private static final int HEAD_START_SYNCS = 6;
+
   private final Facts facts;
   private final Suspicions suspicions;
   private final InheritedWaits waits;
   private final Fleet fleet;
+  private final Map<Integer, Long> rivalDueNanos = new HashMap<>();
 
   StandIns(Facts facts, Suspicions suspicions, InheritedWaits waits) {
     this.facts = facts;
@@ -61,6 +69,7 @@ final class StandIns {
           learner -> learner.node() != draft.primary().node() && !isUsable(learner, draft));
       if (!isNamed(draft)) {
         name(draft);
+        facts.hasPassed(rivalDueNanos(draft), draft);
       } else if (areAllNamed(draft, view -> hasFailed(view.node(), draft))) {
         nameUntried(draft, view -> true);
       } else if (areAllNamed(
@@ -68,7 +77,11 @@ final class StandIns {
         nameUntried(draft, view -> isPrompt(view, draft) || isLate(view, draft));
       } else if (areAllNamed(draft, view -> isDoubtful(view, draft))) {
         nameUntried(draft, view -> isPrompt(view, draft));
+      } else if (awaitsOnlyBacklogs(draft)) {
+        nameUntried(draft, view -> view.record().isAccepting() && !isDoubtful(view, draft));
       }
+    } else if (!rivalDueNanos.isEmpty()) {
+      rivalDueNanos.remove(draft.partition);
     }
     if (draft.solo == Config.Solo.FORBIDDEN || draft.solo == Config.Solo.OFFERED) {
       boolean offered = wanted && facts.state.plan().minCopies() == 1 && isLastMachine(draft);
@@ -84,6 +97,19 @@ final class StandIns {
     if (draft.solo == Config.Solo.OFFERED) {
       draft.solo = Config.Solo.FORBIDDEN;
     }
+  }
+
+  /** A former spares a copy, but must first fetch all that it has missed. A newcomer need not. */
+  private boolean awaitsOnlyBacklogs(Draft draft) {
+    return areAllNamed(draft, view -> draft.isIntactFormer(view.node()))
+        && facts.hasPassed(rivalDueNanos(draft), draft);
+  }
+
+  private long rivalDueNanos(Draft draft) {
+    ReportMessage.Report report = facts.view(draft.primary()).report();
+    long syncsNanos = report == null ? 0 : HEAD_START_SYNCS * report.syncNanos();
+    return rivalDueNanos.computeIfAbsent(
+        draft.partition, unused -> facts.agenda.now() + HEAD_START_NANOS + syncsNanos);
   }
 
   /** A machine that the primary cannot reach counts as absent. */

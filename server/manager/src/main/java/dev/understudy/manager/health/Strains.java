@@ -1,7 +1,5 @@
 package dev.understudy.manager.health;
 
-import java.util.function.ToDoubleFunction;
-import java.util.stream.Stream;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
@@ -14,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -220,7 +219,13 @@ public final class Strains {
 
   /** By how many percent the median of its live peers could be busier. */
   private int roomOfPeers(NodeView view) {
-    int[] percents = fleet.peersOf(view).stream().map(fleet::view).filter(peer -> peer.record().isAccepting() && peer.report != null).mapToInt(peer -> peer.strain().busyPercent()).sorted().toArray();
+    int[] percents =
+        fleet.peersOf(view).stream()
+            .map(fleet::view)
+            .filter(peer -> peer.record().isAccepting() && peer.report != null)
+            .mapToInt(peer -> peer.strain().busyPercent())
+            .sorted()
+            .toArray();
     return percents.length == 0 ? 0 : FILLED_PERCENT - percents[percents.length / 2];
   }
 

@@ -105,7 +105,9 @@ public final class StrainGauge {
     long countedNanos = Math.min(elapsedNanos, 2 * timing.hiccupNanos() + clock.laggingNanos());
     // A machine that its host keeps stopping has quick syncs in between.
     long backupNanos = Math.max(steadyNanos, countedNanos - timing.tickNanos());
-    meanDelayNanos += weight(countedNanos, MEAN_DELAY_NANOS) * ((double) (backupNanos + queuedNanos) - meanDelayNanos);
+    meanDelayNanos +=
+        weight(countedNanos, MEAN_DELAY_NANOS)
+            * ((double) (backupNanos + queuedNanos) - meanDelayNanos);
     usualDelayNanos = Math.max(steadyNanos + queuedNanos, (long) meanDelayNanos);
 
     long before = behindNanos;
@@ -124,7 +126,8 @@ public final class StrainGauge {
     }
     for (int thread = 0; thread < busyNanos.length; thread++) {
       double share = (double) (totals[thread] - busyNanos[thread]) / (double) elapsedNanos;
-      busyShares[thread] += weight(elapsedNanos, MEAN_BUSY_NANOS) * (Math.min(1, share) - busyShares[thread]);
+      busyShares[thread] +=
+          weight(elapsedNanos, MEAN_BUSY_NANOS) * (Math.min(1, share) - busyShares[thread]);
     }
     busyNanos = totals;
   }
@@ -143,7 +146,9 @@ public final class StrainGauge {
     LongStream delays = peers.stream().mapToLong(link -> delayOf(link.disk()));
     long medianNanos = rank(delays.filter(nanos -> nanos > 0), 0.5);
     lastMedianNanos = medianNanos > 0 ? medianNanos : lastMedianNanos;
-    double fadeNanos = Math.min(LONGEST_FADE_NANOS, SHORTEST_FADE_NANOS + (double) (FADE_FACTOR * peersDelayNanos));
+    double fadeNanos =
+        Math.min(
+            LONGEST_FADE_NANOS, SHORTEST_FADE_NANOS + (double) (FADE_FACTOR * peersDelayNanos));
     double kept = fadeNanos / (fadeNanos + (double) elapsedNanos);
     peersDelayNanos = Math.max(lastMedianNanos, (long) (kept * (double) peersDelayNanos));
   }
