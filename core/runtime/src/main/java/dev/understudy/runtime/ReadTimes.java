@@ -17,13 +17,13 @@ final class ReadTimes {
   /** Longer reads are slow on any device. */
   private static final int JUDGED_BYTES = 16 << 10;
 
-  /** A thread may wait for this share of its time, as a divisor, and may be so far in debt. */
+  /** A thread may wait for this share of its time, as a divisor. */
   private static final int WAITING_SHARE = 32;
 
-  private static final long FREE_DEBT_NANOS = 4_000_000;
-
   /** A read from the page cache also takes long if its thread loses the core meanwhile. */
-  private static final long LONGEST_DEBT_NANOS = 4 * FREE_DEBT_NANOS;
+  private static final long DEBT_OF_A_READ_NANOS = WAITING_SHARE * 1_000_000L;
+
+  private static final long FREE_DEBT_NANOS = 4 * DEBT_OF_A_READ_NANOS;
 
   /** When each thread's waits will have been made up for. */
   private final ThreadLocal<long[]> evenAtNanos =
@@ -39,8 +39,8 @@ final class ReadTimes {
       return;
     }
     long[] evenAt = evenAtNanos.get();
-    long dueNanos = Math.max(evenAt[0], startNanos) + WAITING_SHARE * nanos;
-    evenAt[0] = Math.min(dueNanos, endNanos + LONGEST_DEBT_NANOS);
+    long debtNanos = Math.min(Math.max(evenAt[0], endNanos) - endNanos, FREE_DEBT_NANOS);
+    evenAt[0] = endNanos + debtNanos + Math.min(WAITING_SHARE * nanos, DEBT_OF_A_READ_NANOS);
     if (bytes <= JUDGED_BYTES) {
       long usual = usualNanos;
       // A pause of the process in the middle of one read says nothing of the device.

@@ -32,13 +32,14 @@ class ReadTimesTest {
 
   @Test
   void itWaitsForAThirtySecondOfItsTimeAtMost() {
+    waitedMillis(400_000, 10_000);
     assertEquals(31, (double) waitedMillis(400_000, 10_000), 1);
   }
 
   @Test
-  void aPauseInOneReadIsSoonForgotten() {
+  void aPauseInOneReadSaysNothing() {
     times.onRead(0, 5000 * MILLI, 4096);
-    assertFalse(times.areSlow(5020 * MILLI));
+    assertFalse(times.areSlow(5000 * MILLI));
   }
 
   @Test

@@ -21,6 +21,9 @@ final class WorkerSide {
   /** So many keep the disk busy, so that a wrong guess would only take the place of a read. */
   private static final int ENOUGH_MISSES = 4;
 
+  /** On a full machine a wait for reads takes milliseconds, so it must be for many tasks. */
+  private static final int TASKS_WORTH_A_WAIT = 32;
+
   private final Environment env;
   private final Warmer warmer = new Warmer();
   private final WorkQueue.Batches batches;
@@ -117,7 +120,11 @@ final class WorkerSide {
    * its turns, which would limit a partition to some dozens a second.
    */
   private boolean fetchMissed() {
-    if (missed.isEmpty()) {
+    int parked = 0;
+    for (int i = 0; i < missed.size(); i++) {
+      parked += Objects.requireNonNull(missed.get(i).track.parked).size();
+    }
+    if (parked < TASKS_WORTH_A_WAIT) {
       return false;
     } else if (missed.size() < ENOUGH_MISSES) {
       guessAhead();
