@@ -13,6 +13,7 @@ final class Arena {
   /** Anything longer gets an array of its own, so that no page is left half empty. */
   private static final int LONGEST_SHARED = PagePool.PAGE_BYTES / 3;
 
+  private static final int LINE_BYTES = 64;
   private static final byte[][] NO_PAGES = {};
 
   private final PagePool pool;
@@ -64,9 +65,18 @@ final class Arena {
     return array(address)[offset(address)];
   }
 
+  /** The same for three cache lines, which hold a usual row. */
+  int touchLines(int address) {
+    byte[] page = array(address);
+    int at = offset(address);
+    return page[at]
+        + page[Math.min(at + LINE_BYTES, page.length - 1)]
+        + page[Math.min(at + 2 * LINE_BYTES, page.length - 1)];
+  }
+
   /** The same for where the next allocation goes. */
   int touchRoom() {
-    return room > 0 ? touch(next) : 0;
+    return room > 0 ? touchLines(next) : 0;
   }
 
   static int offset(int address) {

@@ -48,6 +48,29 @@ final class ItemOrder {
     return countOf(leaf) == 0 ? leaf : Arena.getInt(arena.array(leaf), at) & ~IS_GAP;
   }
 
+  /** Reads the slots with which a search of the leaf begins. The caller must keep the sum. */
+  int warmLeaf(int leaf) {
+    byte[] array = arena.array(leaf);
+    int count = countOf(leaf);
+    return array[slotAt(leaf, count / 4) - 1]
+        + array[slotAt(leaf, count / 2) - 1]
+        + array[slotAt(leaf, count - count / 4) - 1]
+        + array[slotAt(leaf, count) - 1];
+  }
+
+  /** The same for so many items from a place on, as far as its leaf goes. */
+  int warmItems(int group, int place, int step, int most) {
+    int leaf = leafOf(group, place);
+    byte[] array = arena.array(leaf);
+    int slot = slotOf(place);
+    int sum = 0;
+    for (int left = Math.min(most, step > 0 ? countOf(leaf) - slot : slot + 1); left > 0; left--) {
+      sum += arena.touchLines(Arena.getInt(array, slotAt(leaf, slot) + ADDRESS) & ~IS_GAP);
+      slot += step;
+    }
+    return sum;
+  }
+
   /** The last item that starts before the cut, or at it if that is allowed. */
   int floor(int group, Cut cut, boolean orAt, Item probe) {
     int head = headOf(group);

@@ -229,8 +229,15 @@ final class Memtable {
   }
 
   private final class SlotCursor extends Cursor {
+    /** A group's items lie wherever they were written, so their cache misses had better overlap. */
+    private static final int WARMED_ITEMS = 12;
+
     private final int group;
     private int place = ItemOrder.NONE;
+    private int advances;
+
+    @SuppressWarnings("UnusedVariable") // Unless the sum is kept, the compiler drops the reads.
+    private int warmth;
 
     SlotCursor(int group, boolean descending, @Nullable Cut from) {
       super(descending);
@@ -244,7 +251,11 @@ final class Memtable {
 
     @Override
     void advance() {
-      goTo(step > 0 ? order.after(group, place) : order.before(group, place));
+      int next = step > 0 ? order.after(group, place) : order.before(group, place);
+      if (next != ItemOrder.NONE && advances++ % WARMED_ITEMS == 0) {
+        warmth += order.warmItems(group, next, step, WARMED_ITEMS);
+      }
+      goTo(next);
     }
 
     @Override

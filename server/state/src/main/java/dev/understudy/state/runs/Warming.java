@@ -25,6 +25,7 @@ record Warming(RunWorker worker) implements Prefetch.GroupWarmer {
       links[i] = links[i] < 0 ? links[i] : tables[i].order.firstLeaf(links[i]);
     }
     for (int i = 0; i < count; i++) {
+      sum += links[i] < 0 ? 0 : tables[i].order.warmLeaf(links[i]);
       links[i] = links[i] < 0 ? links[i] : tables[i].order.firstItem(links[i]);
     }
     for (int i = 0; i < count; i++) {
