@@ -160,7 +160,7 @@ final class ReadTurns {
     Replica any = waiting.keySet().iterator().next().replica();
     return !any.node.arrears.isEmpty()
         || !any.node.pushedConfigs.isEmpty()
-        || (any.node.writeDelay.isLong()
+        || (!Trial.NO_REST && any.node.writeDelay.isLong()
             && env.nanos() - lastReadNanos < 2 * STRETCH_NANOS
             && any.log.endPlace() < restsUntilPlace);
   }

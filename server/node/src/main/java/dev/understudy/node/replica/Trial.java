@@ -1,0 +1,11 @@
+package dev.understudy.node.replica;
+
+/** Switches for comparing the paces of a return. */
+final class Trial {
+  static final boolean NO_SKIP = Boolean.getBoolean("x.noskip");
+  static final boolean NO_REST = Boolean.getBoolean("x.norest");
+  static final boolean NO_TURNS = Boolean.getBoolean("x.noturns");
+  static final int SLOWER = Integer.getInteger("x.slower", 4);
+
+  private Trial() {}
+}
