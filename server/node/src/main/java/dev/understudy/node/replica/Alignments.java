@@ -60,7 +60,7 @@ final class Alignments {
       return false;
     }
     return follower.skipsBacklog()
-        || (follower.isOnAnotherMachine()
+        || (!Trial.NO_SKIP && follower.isOnAnotherMachine()
             && !replica.config().alone()
             && !mayHoldSecondCopy(follower)
             && (replica.log.isFarBack(index)

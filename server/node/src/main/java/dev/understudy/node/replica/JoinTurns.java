@@ -13,7 +13,7 @@ final class JoinTurns {
   private static final long STEP_NANOS = 5_000_000;
 
   /** The pace falls by this while writes here are behind, and no further. */
-  private static final int SLOWER_WHEN_BEHIND = 4;
+  private static final int SLOWER_WHEN_BEHIND = Trial.SLOWER;
 
   private final Environment env;
   private final WriteDelay delay;
@@ -31,7 +31,7 @@ final class JoinTurns {
 
   /** If not, its primary advances when it is. Turns come that far apart. */
   boolean isTurnOf(Follower learner, long newGapNanos) {
-    if (newGapNanos == 0 || called.contains(learner)) {
+    if (Trial.NO_TURNS || newGapNanos == 0 || called.contains(learner)) {
       return true;
     }
     gapNanos = newGapNanos;

@@ -226,7 +226,7 @@ final class PushedConfigs {
 
   /** Commits go on without such a change, so a node's return must not hold calls back. */
   private static boolean onlyAdds(Config taken, Config next) {
-    return taken.allowsCommits()
+    return !Trial.NO_ADDS && taken.allowsCommits()
         && taken.dismissed().isEmpty()
         && next.dismissed().isEmpty()
         && next.members().containsAll(taken.members())

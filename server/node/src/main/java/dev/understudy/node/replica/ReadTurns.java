@@ -165,7 +165,7 @@ final class ReadTurns {
     boolean isChanging =
         arrears.isEmpty() ? !any.node.pushedConfigs.isEmpty() : arrears.ageNanos() < FAILOVER_NANOS;
     return isChanging
-        || (any.node.writeDelay.isLong()
+        || (!Trial.NO_REST && any.node.writeDelay.isLong()
             && env.nanos() - lastReadNanos < 2 * STRETCH_NANOS
             && any.log.endPlace() < restsUntilPlace);
   }
