@@ -16,11 +16,11 @@ Someone who wrote none of the product listed its promises, recorded real clients
 
 ## Each promise
 
-The 34 judged records hold 3,275,199 requests, of which 1,761,924 are acknowledged writes. All clusters used TLS.
+The 35 judged records hold 3,306,931 requests, of which 1,778,380 are acknowledged writes. All clusters used TLS.
 
 | Promise | Record | Result |
 |---|---|---|
-| P1 to P5, the gateway's order, full disks | All 75 episodes: 1,855,586 requests | The first three finds, and no other. The fifth broke off one part of six, whose episodes ran again. |
+| P1 to P5, the gateway's order, full disks | All 75 episodes: 1,855,586 requests | The first three finds, and no other. The fifth broke off one part of six. Its record stayed undecided, and its episodes ran again at a lower rate. |
 | M1, T1, E1 to E4 | Six runs with 429,403 messages and 78,763 timers, seen by watches and the feed | Held, but for the run that lost writes |
 | A second fault during a rejoin | Five new episodes on three nodes, with both stores | Held |
 | Data far beyond the cache | The same under `squeezed`. An earlier run's logs showed joined logs and calls that waited aside for the disk. | Held |
