@@ -67,6 +67,18 @@ class OpenSeedsTest {
     assertHoldsWithOtherTimingsToo(6_000_017_293L);
   }
 
+  @Test
+  @ExpectedToFail(value = "no primary is appointed", withExceptions = AssertionError.class)
+  void aRecoveredPartitionGoesOnBesideItsPausedPrimary() {
+    assertHold(6_000_129_080L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a read waits 16.5 s", withExceptions = AssertionError.class)
+  void aBackupThatIsCutOffAfterAZonesLossAndAWipeCostsUnder15Seconds() {
+    assertHold(6_000_022_831L);
+  }
+
   private static void assertHold(long... seeds) {
     LongStream.of(seeds).forEach(seed -> assertHolds(seed, seed));
   }
