@@ -38,3 +38,14 @@ Two pairs on a busy machine, with nodes of one core, gave 757 against 468 and 56
 
 The price is that a node which has seen a failure, and then has no idle time, compiles new hot code more slowly. That was not measured.
 It may add to the [long waits beside a survivor that is 18 s old](after-detection.md#wrong-guesses), which is just past the 15 s. The next thing to time is a rule that goes by the calls that a node has served, and not by its age.
+
+## Beside a survivor that has just restarted
+
+A power loss 18 s after another node's return costs three nodes 1 to 2 s. We suspected this change, since that survivor is still cold when its priority falls. Three pairs of drills ran side by side on 60ea5440, at 88,000 requests/s, with every answer checked:
+
+| Longest write wait, ms | Niceness 0 | Niceness 12 |
+|---|---|---|
+| The first fault, a kill | 402, 333, 287 | 314, 385, 232 |
+| The power loss after the return | 1,327, 2,450, 1,022 | 1,695, 1,109, 922 |
+
+So the long wait is there without it too, and its gain is within the noise. The managers have decided by 0.4 s in all six, and the survivors then take 0.6 to 1.7 s over the configurations.
