@@ -18,6 +18,7 @@ import dev.understudy.runtime.DurableFiles;
 import dev.understudy.service.EventType;
 import dev.understudy.service.events.EventQuery;
 import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -133,6 +134,10 @@ final class WatchCommand implements Callable<Integer> {
 
   private void save(Object cursor) throws IOException {
     if (cursorFile != null) {
+      // After a power loss, the cursor must not stand behind lines that the file has lost.
+      if (Files.isRegularFile(Path.of("/proc/self/fd/1"))) {
+        FileDescriptor.out.sync();
+      }
       DurableFiles.replace(cursorFile, (cursor + "\n").getBytes(UTF_8));
     }
   }

@@ -58,7 +58,7 @@ public final class Connection implements AutoCloseable {
     void run() {
       try {
         task.run();
-      } catch (IllegalArgumentException bad) {
+      } catch (RuntimeException bad) {
         future.completeExceptionally(bad);
       }
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class Feed<E> implements AutoCloseable {
   private final RemoteEvents<E> events;
   private final FeedReader reader;
-  private @Nullable CompletableFuture<Batch<E>> open;
+  private @Nullable Handout<Batch<E>> open;
 
   /**
    * At least one event, until a feed that does not wait has ended.
@@ -33,14 +33,17 @@ public final class Feed<E> implements AutoCloseable {
   }
 
   /**
-   * Waits for events, through any outage. While that lasts, it returns the same future. If one
-   * fails or is cancelled, so is every later one, since events would otherwise be left out.
+   * Waits for events, through any outage. It returns the same batch again if the last wait for it
+   * timed out. If a future fails or is cancelled, so is every later one, since events would
+   * otherwise be left out.
    */
   public synchronized CompletableFuture<Batch<E>> next() {
-    if (open == null || (open.isDone() && !open.isCompletedExceptionally())) {
-      CompletableFuture<Batch<E>> future = new CompletableFuture<>();
-      open = future;
-      events.cluster.startFor(future, () -> reader.next(new Delivery(future)));
+    if (open == null || open.wasTaken()) {
+      CompletableFuture<Batch<E>> batch = new CompletableFuture<>();
+      open = Handout.of(batch);
+      events.cluster.startFor(batch, () -> reader.next(new Delivery(batch)));
+    } else {
+      open = open.again();
     }
     return open;
   }

@@ -51,9 +51,8 @@ public final class Remote<S> {
       return method.javaMethod().getReturnType() == void.class;
     }
 
-    Submission<?> submission(@Nullable RequestId id, Object[] arguments, byte[] command) {
-      return new Submission<>(
-          method.signature().write(), id, method.key(arguments), command, decoder);
+    Submission<?> submission(@Nullable RequestId id, String key, byte[] command) {
+      return new Submission<>(method.signature().write(), id, key, command, decoder);
     }
   }
 
@@ -161,7 +160,7 @@ public final class Remote<S> {
   /** Takes down one call after another. Its thread keeps it, so it must not refer to the client. */
   private static final class Recorder<S> implements InvocationHandler {
     private static final int KEPT_BYTES = 64 << 10;
-    private static final Object[] NONE = {};
+    private static final byte[] NONE = {};
 
     final S proxy;
     private final Map<Method, Stub> stubs;
@@ -170,7 +169,8 @@ public final class Remote<S> {
     private Class<?> function = Object.class;
     private ResultRule rule = ResultRule.RETURNED;
     private @Nullable Stub stub;
-    private Object[] arguments = NONE;
+    private String key = "";
+    private byte[] command = NONE;
 
     Recorder(Class<S> type, Map<Method, Stub> stubs) {
       this.stubs = stubs;
@@ -178,10 +178,9 @@ public final class Remote<S> {
     }
 
     Submission<?> finish(@Nullable RequestId id) {
-      Submission<?> call =
-          stub().submission(id, arguments, stub().method().encodeWith(scratch, arguments));
-      scratch = scratch.array().length > KEPT_BYTES ? new Encoder(0) : scratch;
-      arguments = NONE;
+      Submission<?> call = stub().submission(id, key, command);
+      key = "";
+      command = NONE;
       inUse = false;
       return call;
     }
@@ -194,8 +193,11 @@ public final class Remote<S> {
       } else if (!called.isVoid()) {
         rule.enforce(function);
       }
+      // The function may change its arguments before it returns.
+      command = called.method().encodeWith(scratch, given);
+      key = called.method().key(given);
+      scratch = scratch.array().length > KEPT_BYTES ? new Encoder(0) : scratch;
       stub = called;
-      arguments = given;
       return called.placeholder();
     }
 
@@ -221,8 +223,9 @@ public final class Remote<S> {
       if (stub == null) {
         return invokeLocally(proxy, method, arguments);
       }
+      byte[] command = stub.method().encode(arguments);
       try {
-        return cluster.await(stub.submission(id, arguments, stub.method().encode(arguments)));
+        return cluster.await(stub.submission(id, stub.method().key(arguments), command));
       } catch (ExecutionException failed) {
         // The loop's stack would tell the caller nothing.
         throw failed.getCause() instanceof CallFailedException unanswered

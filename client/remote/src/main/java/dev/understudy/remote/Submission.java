@@ -67,7 +67,9 @@ final class Submission<R> implements Callback {
     }
     if (outcome != Outcome.OK) {
       String reason = new String(body, StandardCharsets.UTF_8);
-      future.completeExceptionally(new CallFailedException(outcome, reason, false));
+      // The caller may have used its own id before, in this process or another.
+      Outcome told = write && id != null ? Outcome.UNKNOWN : outcome;
+      future.completeExceptionally(new CallFailedException(told, reason, false));
       return;
     }
     try {

@@ -94,6 +94,10 @@ final class Audience implements SystemWork {
     if (watches > 0 && entry.effect() != null) {
       uncommitted.add(entry);
     }
+    // A seal has a caller, unlike the primary's own entries.
+    if (entry.write() != null) {
+      onSystemOutcome(entry, entry.index());
+    }
   }
 
   @Override
