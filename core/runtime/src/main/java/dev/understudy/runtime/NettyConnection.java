@@ -53,6 +53,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private final @Nullable ConnectionLimits admission;
 
   private final ReadSizes sizes;
+  private final UnfinishedFrame unfinished;
   private final UnsentBytes backlog;
   private final Receiver receiver;
   private @Nullable Channel channel;
@@ -63,7 +64,6 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private @Nullable Socket plain;
 
   private @Nullable ByteBuf unread;
-  private int heldBytes;
   private Identity identity = Identity.any(Rights.CLIENT);
   private boolean ready;
   private boolean reading = true;
@@ -89,6 +89,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     dialed = admission == null;
     loop = network.loop;
     sizes = new ReadSizes(network.budget, loop.ticks, this);
+    unfinished = new UnfinishedFrame(loop, this);
     backlog = new UnsentBytes(loop);
     receiver = receivers.apply(this);
   }
@@ -105,10 +106,12 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     socket.config().setOption(LINEAR_TIMEOUTS, 1);
     if (tls != null) {
       Runnable shutOut = () -> loop.guard(() -> reject("its certificate is no longer trusted"));
-      SslHandler handler = dialed ? tls.dial(socket, shutOut) : tls.accept(socket, shutOut);
+      socket.pipeline().addLast(dialed ? tls.dial(socket, shutOut) : tls.accept(socket, shutOut));
       // Thousands of processes that start together can keep each other waiting for long.
-      handler.setHandshakeTimeout(FIRST_FRAME_NANOS, TimeUnit.NANOSECONDS);
-      socket.pipeline().addLast(handler);
+      socket
+          .pipeline()
+          .get(SslHandler.class)
+          .setHandshakeTimeout(FIRST_FRAME_NANOS, TimeUnit.NANOSECONDS);
     }
     socket.pipeline().addLast(this);
     if (closed) {
@@ -345,8 +348,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
   private boolean readSmall() {
     if (plain == null
         || !plain.isOpen()
-        || !isListening()
-        || queued
+        || !awaitsBytes()
         || unread != null
         || firstFrameDue != null
         || !sizes.staysWithin(SmallTransfers.MAX_BYTES)) {
@@ -457,14 +459,15 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
       dropUnread();
       return;
     }
-    unread.discardSomeReadBytes();
+    unread = UnfinishedFrame.trimmed(unread);
     if (sizes.isRationed() || firstFrameDue != null) {
-      int more = unread.readableBytes() - heldBytes;
-      heldBytes += more;
-      if (!network.budget.hold(more) && heldBytes > ReadBudget.PEER_READ_BYTES) {
-        reject("clients' unfinished frames take too much memory");
-      }
+      unfinished.holds(unread.capacity());
     }
+  }
+
+  /** Whether it is the other side's fault if nothing comes. */
+  boolean awaitsBytes() {
+    return isListening() && !queued;
   }
 
   private int frameLimit() {
@@ -486,8 +489,7 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
     if (unread != null) {
       unread.release();
       unread = null;
-      network.budget.hold(-heldBytes);
-      heldBytes = 0;
+      unfinished.holds(0);
     }
   }
 

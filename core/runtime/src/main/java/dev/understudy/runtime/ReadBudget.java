@@ -5,8 +5,8 @@ import java.util.ArrayDeque;
 
 /**
  * Bounds what one turn reads from clients, however many there are, so that a flood of them leaves
- * turns short and peers' heartbeats and timers on time. Also bounds the memory of their unfinished
- * frames, and lends the array in which frames are delivered.
+ * turns short and peers' heartbeats and timers on time. Also lends the array in which frames are
+ * delivered.
  */
 final class ReadBudget {
   static final int PEER_READ_BYTES = 256 << 10;
@@ -14,8 +14,6 @@ final class ReadBudget {
   private static final int CLIENTS_PER_TURN = 16;
   private static final int CROWDED_SHARE_BYTES = CLIENT_BYTES_PER_TURN / CLIENTS_PER_TURN;
   private static final int LAST_SCRAP_BYTES = 1024;
-  private static final long MAX_HELD_BYTES =
-      Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 4);
   private static final int MAX_SCRATCH_BYTES = 2 << 20;
 
   private final Loop loop;
@@ -34,7 +32,6 @@ final class ReadBudget {
   private int usualCalledBytes = CROWDED_SHARE_BYTES;
 
   private int postponedBytes;
-  private long heldBytes;
   private long turnStartNanos;
 
   ReadBudget(Loop loop) {
@@ -114,12 +111,6 @@ final class ReadBudget {
     for (int called = 0; called < count; called++) {
       waiting.remove().onCalled(crowded);
     }
-  }
-
-  /** Notes a change in the memory held for clients, and says whether it is within the bound. */
-  boolean hold(int moreBytes) {
-    heldBytes += moreBytes;
-    return moreBytes <= 0 || heldBytes <= MAX_HELD_BYTES;
   }
 
   byte[] scratch(int length) {

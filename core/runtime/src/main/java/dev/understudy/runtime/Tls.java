@@ -3,6 +3,8 @@ package dev.understudy.runtime;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
@@ -10,6 +12,7 @@ import io.netty.handler.ssl.SslProvider;
 import java.lang.ref.WeakReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.Certificate;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
 import java.time.Duration;
@@ -19,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Function;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -45,6 +48,9 @@ public final class Tls {
       OwnThreads.onDemand(
           "tls-handshakes", Math.min(4, Runtime.getRuntime().availableProcessors()));
 
+  private static final TlsMemory MEMORY = new TlsMemory(Runtime.getRuntime().maxMemory() / 10);
+
+  private final TlsMemory memory;
   private final Path directory;
   private final Identity holder;
   private volatile Credentials current;
@@ -57,7 +63,14 @@ public final class Tls {
   private final TrustedPeers peers = new TrustedPeers();
   private final Map<String, Instant> warned = new HashMap<>();
 
-  private Tls(Path directory, Identity holder) {
+  private enum Side {
+    LISTENER,
+    OPEN_LISTENER,
+    DIALER
+  }
+
+  Tls(Path directory, Identity holder, TlsMemory memory) {
+    this.memory = memory;
     this.directory = directory;
     this.holder = holder;
     inUse = readFiles();
@@ -79,7 +92,7 @@ public final class Tls {
    * Earlier keys have no other, and their authority cannot issue one any more.
    */
   public static Tls load(Path directory, Identity holder) {
-    Tls tls = new Tls(directory, holder);
+    Tls tls = new Tls(directory, holder, MEMORY);
     tls.warnOfExpiry();
     WeakReference<Tls> watched = new WeakReference<>(tls);
     OwnThreads.factory("tls-keys").newThread(() -> watch(watched)).start();
@@ -87,31 +100,57 @@ public final class Tls {
   }
 
   /**
-   * The handler for an accepted channel. It demands a certificate.
+   * The first handler for an accepted channel. It demands a certificate.
    *
    * @param onDistrust runs on the channel's loop if the other side's authority leaves {@code
    *     ca.pem}, and must end the connection
    */
-  public SslHandler accept(Channel channel, Runnable onDistrust) {
-    return handler(channel, keys -> keys.accepting, onDistrust);
+  public ChannelHandler accept(Channel channel, Runnable onDistrust) {
+    return handlers(channel, Side.LISTENER, onDistrust);
+  }
+
+  /**
+   * As {@link #accept}, for a listener that has something for callers without a certificate too.
+   */
+  public ChannelHandler acceptAnyone(Channel channel, Runnable onDistrust) {
+    return handlers(channel, Side.OPEN_LISTENER, onDistrust);
   }
 
   /** As {@link #accept}, for a channel that this side dials. */
-  SslHandler dial(Channel channel, Runnable onDistrust) {
-    return handler(channel, keys -> keys.dialing, onDistrust);
+  ChannelHandler dial(Channel channel, Runnable onDistrust) {
+    return handlers(channel, Side.DIALER, onDistrust);
   }
 
-  private SslHandler handler(
-      Channel channel, Function<Credentials, SslContext> side, Runnable onDistrust) {
+  private ChannelHandler handlers(Channel channel, Side side, Runnable onDistrust) {
     Credentials keys = current;
-    SslHandler handler = side.apply(keys).newHandler(channel.alloc(), SIGNATURES);
-    peers.watch(channel, handler, keys, onDistrust);
-    return handler;
-  }
-
-  /** For a listener that has something for callers without a certificate too. */
-  public SslContext acceptingAnyone() {
-    return current.acceptingAnyone;
+    SslContext context =
+        switch (side) {
+          case LISTENER -> keys.accepting;
+          case OPEN_LISTENER -> keys.acceptingAnyone;
+          case DIALER -> keys.dialing;
+        };
+    SslHandler handler = context.newHandler(channel.alloc(), SIGNATURES);
+    TlsMemory.Meter meter = side == Side.DIALER ? null : memory.meter(handler);
+    Predicate<List<Certificate>> admission =
+        chain -> {
+          if (chain.isEmpty()) {
+            return side == Side.OPEN_LISTENER;
+          }
+          boolean admitted = peers.admit(channel, chain, keys, current, onDistrust);
+          if (admitted && meter != null) {
+            meter.onTrusted(channel.pipeline().context(meter));
+          }
+          return admitted;
+        };
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel same) {
+        same.pipeline().addFirst(handler, new TlsGate(handler, admission));
+        if (meter != null) {
+          same.pipeline().addFirst(meter);
+        }
+      }
+    };
   }
 
   /** For dialing with the JDK's own sockets and HTTP client. */

@@ -1,8 +1,9 @@
 package dev.understudy.runtime;
 
 import io.netty.channel.Channel;
-import io.netty.handler.ssl.SslHandler;
 import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +16,33 @@ final class TrustedPeers {
 
   private record Peer(List<Certificate> chain, Credentials verifiedBy, Runnable onDistrust) {}
 
-  /** Watches the channel from the end of its handshake, in which both sides give certificates. */
-  void watch(Channel channel, SslHandler tls, Credentials verifier, Runnable onDistrust) {
-    tls.handshakeFuture()
-        .addListener(
-            handshake -> {
-              if (handshake.isSuccess()) {
-                List<Certificate> chain = List.of(tls.engine().getSession().getPeerCertificates());
-                open.put(channel, new Peer(chain, verifier, onDistrust));
-                channel.closeFuture().addListener(closed -> open.remove(channel));
-              }
-            });
+  /**
+   * Judges a handshake that has just ended by today's date and authorities, and if it passes,
+   * watches its channel from now on. Signatures are checked again only if something has changed.
+   */
+  boolean admit(
+      Channel channel,
+      List<Certificate> chain,
+      Credentials verifier,
+      Credentials now,
+      Runnable onDistrust) {
+    boolean unchanged =
+        now.keepsAuthoritiesOf(verifier) && chain.stream().allMatch(TrustedPeers::isInDate);
+    if (!unchanged && !now.trusts(chain)) {
+      return false;
+    }
+    open.put(channel, new Peer(chain, now, onDistrust));
+    channel.closeFuture().addListener(closed -> open.remove(channel));
+    return true;
+  }
+
+  private static boolean isInDate(Certificate certificate) {
+    try {
+      ((X509Certificate) certificate).checkValidity();
+      return true;
+    } catch (CertificateException outOfDate) {
+      return false;
+    }
   }
 
   /**

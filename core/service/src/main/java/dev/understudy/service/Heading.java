@@ -15,6 +15,9 @@ record Heading(int methodId, @Nullable Shape readable) {
   /** Stands where a method's id would, and says that a shape comes before that. */
   private static final int SHAPE_FOLLOWS = -1;
 
+  /** A decoded shape takes forty times its bytes, and a caller chooses them. */
+  private static final int MOST_SHAPE_BYTES = 256 << 10;
+
   /** Logged reasons are known by this text, so it must stay as it is. */
   static final String UNREADABLE = "had a result that its caller's version cannot read";
 
@@ -23,7 +26,11 @@ record Heading(int methodId, @Nullable Shape readable) {
     if (first != SHAPE_FOLLOWS) {
       return new Heading(first, null);
     }
-    Shape readable = Shape.decode(command, 0);
+    Decoder shape =
+        new Decoder(
+            command.array(), command.position(), Math.min(command.remaining(), MOST_SHAPE_BYTES));
+    Shape readable = Shape.decode(shape, 0);
+    command.skip(shape.position() - command.position());
     return new Heading(command.getInt(), readable);
   }
 

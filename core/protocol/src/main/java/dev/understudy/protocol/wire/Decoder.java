@@ -12,6 +12,7 @@ public final class Decoder {
   private final byte[] bytes;
   private final int end;
   private int position;
+  private int mostItems = Integer.MAX_VALUE;
   private @Nullable Decoder outer;
   private @Nullable Object precedent;
 
@@ -82,6 +83,19 @@ public final class Decoder {
     return count;
   }
 
+  void limitLists(int items) {
+    mostItems = items;
+  }
+
+  /** As {@link #getCount}, for items that each become an object. */
+  int getListSize() {
+    int count = getCount();
+    if (count > mostItems) {
+      throw new MalformedException("a list of " + count + " is over the limit of " + mostItems);
+    }
+    return count;
+  }
+
   public byte[] getBytes() {
     int from = skip(getCount());
     return Arrays.copyOfRange(bytes, from, position);
@@ -97,6 +111,7 @@ public final class Decoder {
     int count = getCount();
     Decoder part = new Decoder(bytes, skip(count), count);
     part.outer = this;
+    part.mostItems = mostItems;
     return part;
   }
 

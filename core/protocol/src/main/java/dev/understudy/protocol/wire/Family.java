@@ -14,6 +14,9 @@ public final class Family<M> implements Codec<M> {
   /** The bytes above these start {@link Pieces}. */
   private static final int TAGS = 254;
 
+  /** A decoded item takes many times its one byte, so a frame's length is no bound. */
+  static final int MOST_ITEMS_FROM_CLIENT = 4096;
+
   private record Kind(int tag, Class<?> type, boolean frozen, Codec<Object> codec) {}
 
   /** One of its messages. */
@@ -56,6 +59,23 @@ public final class Family<M> implements Codec<M> {
     byTag[tag] = kind;
     kinds.add(kind);
     return this;
+  }
+
+  /**
+   * A family's codec for a server's side of a client's connection. It decodes only the given
+   * members, and no long list.
+   */
+  public static <M> Codec<M> serving(Codec<M> codec, Class<?>... requests) {
+    Family<M> allowed = new Family<>();
+    for (Kind kind : ((Family<M>) codec).kinds) {
+      allowed.byTag[kind.tag] = List.of(requests).contains(kind.type) ? kind : null;
+    }
+    return Codec.of(
+        codec::encode,
+        in -> {
+          in.limitLists(MOST_ITEMS_FROM_CLIENT);
+          return allowed.decode(in);
+        });
   }
 
   public List<Tagged> members() {

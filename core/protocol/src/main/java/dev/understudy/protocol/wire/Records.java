@@ -78,7 +78,7 @@ public final class Records {
         },
         in -> {
           List<T> items = new ArrayList<>();
-          for (int left = in.getCount(); left > 0; left--) {
+          for (int left = in.getListSize(); left > 0; left--) {
             items.add(item.decode(in));
           }
           return List.copyOf(items);

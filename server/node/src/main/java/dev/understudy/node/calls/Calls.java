@@ -10,6 +10,7 @@ import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.Write;
+import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
@@ -63,7 +64,16 @@ public final class Calls {
     relay = new Relay(parts, replicas::onNotGreetedBy);
     parts
         .switchboard()
-        .accept(Hello.Purpose.CALLS, CallMessage.CODEC, () -> new ClientConnection(this));
+        .accept(
+            Hello.Purpose.CALLS,
+            Family.serving(
+                CallMessage.CODEC,
+                CallMessage.WriteRequest.class,
+                CallMessage.ReadRequest.class,
+                CallMessage.Locate.class,
+                CallMessage.Ping.class,
+                CallMessage.AskForSuspects.class),
+            () -> new ClientConnection(this));
   }
 
   public void setMeter(@Nullable CallMeter listener) {

@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Lead;
 import dev.understudy.node.replica.Replicas;
+import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.events.WatchMessage;
 import java.util.LinkedHashMap;
@@ -32,7 +33,13 @@ public final class Watchers {
   public static void accept(NodeParts parts, Replicas replicas) {
     Watchers all = new Watchers(parts.env());
     replicas.addWork(all::onTermBegun);
-    parts.switchboard().accept(Hello.Purpose.WATCHES, WatchMessage.CODEC, () -> new Watcher(all));
+    parts
+        .switchboard()
+        .accept(
+            Hello.Purpose.WATCHES,
+            Family.serving(
+                WatchMessage.CODEC, WatchMessage.Watch.class, WatchMessage.Unwatch.class),
+            () -> new Watcher(all));
   }
 
   private Audience onTermBegun(Lead lead) {

@@ -1,5 +1,9 @@
 package dev.understudy.process.web;
 
+import static java.util.Comparator.comparingLong;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.env.Timer;
@@ -31,8 +35,11 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -55,7 +62,9 @@ public final class WebServer implements AutoCloseable {
   private final Security security;
   private final Site site;
   private final Descriptors descriptors = new Descriptors();
-  private int connections;
+
+  /** Oldest first, each with its caller. */
+  private final Map<Channel, InetAddress> connections = new LinkedHashMap<>();
 
   /** Answers GET requests. It must not block. */
   public interface Site {
@@ -98,24 +107,42 @@ public final class WebServer implements AutoCloseable {
   }
 
   private void accept(EpollSocketChannel channel) {
-    boolean unwanted =
-        ++connections > MAX_CONNECTIONS
-            || descriptors.isScarce(channel.fd().intValue(), connections);
+    InetSocketAddress caller = channel.remoteAddress();
+    if (caller == null || descriptors.isScarce(channel.fd().intValue(), connections.size() + 1)) {
+      hangUp(channel);
+      return;
+    }
+    if (connections.size() >= MAX_CONNECTIONS) {
+      makeRoom();
+    }
+    connections.put(channel, caller.getAddress());
     Timer limit =
-        loop.schedule(
-            unwanted ? 0 : TimeUnit.SECONDS.toNanos(CONNECTION_SECONDS), () -> hangUp(channel));
+        loop.schedule(TimeUnit.SECONDS.toNanos(CONNECTION_SECONDS), () -> hangUp(channel));
     channel
         .closeFuture()
         .addListener(
             closed -> {
-              connections--;
+              connections.remove(channel);
               limit.cancel();
             });
     Tls tls = security.tls();
     if (tls != null) {
-      channel.pipeline().addLast(tls.acceptingAnyone().newHandler(channel.alloc()));
+      channel.pipeline().addLast(tls.acceptAnyone(channel, () -> hangUp(channel)));
     }
     channel.pipeline().addLast(new HttpServerCodec(), new Exchange());
+  }
+
+  /** Closes the oldest connection of the host with the most, so that no crowd fails a probe. */
+  private void makeRoom() {
+    Map<InetAddress, Long> counts =
+        connections.values().stream().collect(groupingBy(host -> host, counting()));
+    Channel oldest =
+        Collections.max(
+                connections.entrySet(),
+                comparingLong(each -> counts.getOrDefault(each.getValue(), 0L)))
+            .getKey();
+    connections.remove(oldest);
+    hangUp(oldest);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // Nothing is left to do if closing fails.
