@@ -9,6 +9,7 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.routes.RouteMessage;
 import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.HashMap;
@@ -45,7 +46,15 @@ public final class RouteServer {
     this.busy = busy;
     this.upToDate = upToDate;
     this.observer = observer;
-    switchboard.accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, Asker::new);
+    switchboard.accept(
+        Hello.Purpose.ROUTES,
+        Family.serving(
+            RouteMessage.CODEC,
+            RouteMessage.AskOverview.class,
+            RouteMessage.AskPage.class,
+            RouteMessage.Lookup.class,
+            RouteMessage.AskManagers.class),
+        Asker::new);
   }
 
   public void onChanged(int partition) {
