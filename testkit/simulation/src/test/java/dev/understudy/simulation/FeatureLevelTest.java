@@ -76,8 +76,8 @@ class FeatureLevelTest {
     assertEquals(OLD, operator.status().featureLevel());
     assertEquals(
         List.of(
-            "feature level 2 waits until every node and manager runs it, and until then you can go"
-                + " back; level 1: manager:2; level 2: 6 processes"),
+            "feature level 3 waits until every node and manager runs it, and until then you can go"
+                + " back; level 2: manager:2; level 3: 6 processes"),
         operator.status().warnings());
 
     servers.forEach(host -> restart(host, false));

@@ -8,8 +8,11 @@ package dev.understudy.protocol.wire;
  * @param built the highest that its build has
  */
 public record Levels(int enabled, int built) {
-  /** A cluster starts with it. */
+  /** What every build has. */
   public static final int FIRST = 1;
+
+  /** docs/formats.md lists what waits for it. */
+  public static final int SECOND = 2;
 
   /** Is in every reason for which a build is refused. */
   public static final String TOO_OLD = " runs a build of feature level ";
