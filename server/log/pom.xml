@@ -13,5 +13,6 @@
   <dependencies>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-protocol</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-emulator</artifactId><scope>test</scope></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-runtime</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -57,7 +57,7 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
   private static final int SEGMENT_AT = 8;
   private static final int LENGTH_AT = 12;
   private static final int CHECKSUM_AT = 16;
-  private static final int FIXED_BYTES = 20;
+  static final int FIXED_BYTES = 20;
 
   /**
    * What a batch changed.
@@ -78,7 +78,8 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
 
   static void finish(Encoder out) {
     out.setInt(LENGTH_AT, out.length());
-    out.setInt(CHECKSUM_AT, checksum(out.array(), 0, out.length()));
+    out.setInt(CHECKSUM_AT, 0);
+    out.setInt(CHECKSUM_AT, checksumDifference(out.array(), 0, out.length()));
   }
 
   /**
@@ -90,9 +91,11 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
     out.putLong(endMark(salt, segment, batchOffset + out.length()));
   }
 
-  static boolean isEndMark(byte[] bytes, int offset, int limit, int segment, long salt) {
+  /** The position is that of the offset in the file. */
+  static boolean isEndMark(
+      byte[] bytes, int offset, int limit, int segment, long salt, long position) {
     return limit - offset >= Long.BYTES
-        && new Decoder(bytes, offset, Long.BYTES).getLong() == endMark(salt, segment, offset);
+        && new Decoder(bytes, offset, Long.BYTES).getLong() == endMark(salt, segment, position);
   }
 
   /** It differs from the salt in most of its bits, so damage cannot make it of a batch. */
@@ -119,7 +122,7 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
       if (number != segment
           || length < FIXED_BYTES
           || length > limit - offset
-          || head.getInt() != checksum(bytes, offset, length)) {
+          || checksumDifference(bytes, offset, length) != 0) {
         return null;
       }
       Decoder in = new Decoder(bytes, offset + FIXED_BYTES, length - FIXED_BYTES);
@@ -135,17 +138,31 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
     }
   }
 
-  /** The first intact batch with that salt at or after an offset, or null. */
-  static @Nullable Batch next(byte[] bytes, int offset, int limit, int segment, long salt) {
-    for (int at = offset; at <= limit - FIXED_BYTES; at++) {
-      if (bytes[at] == (byte) salt && new Decoder(bytes, at, Long.BYTES).getLong() == salt) {
-        Batch batch = at(bytes, at, limit, segment);
-        if (batch != null) {
-          return batch;
-        }
-      }
+  /** The first offset at which a header of that segment starts, or no whole one has room. */
+  static int nextHead(byte[] bytes, int offset, int limit, int segment, long salt) {
+    int at = offset;
+    while (at <= limit - FIXED_BYTES
+        && (bytes[at] != (byte) salt || wrongHeadBits(bytes, at, segment, salt) > 0)) {
+      at++;
     }
-    return null;
+    return at;
+  }
+
+  /** Whether a header of that segment starts at an offset, but for one bit at most. */
+  static boolean isNearlyAHead(byte[] bytes, int offset, int limit, int segment, long salt) {
+    return limit - offset >= FIXED_BYTES && wrongHeadBits(bytes, offset, segment, salt) <= 1;
+  }
+
+  private static int wrongHeadBits(byte[] bytes, int offset, int segment, long salt) {
+    Decoder head = new Decoder(bytes, offset, LENGTH_AT);
+    return Long.bitCount(head.getLong() ^ salt) + Integer.bitCount(head.getInt() ^ segment);
+  }
+
+  /** The length in the header at an offset, unchecked, or 0 if no header has room. */
+  static int claimedBytes(byte[] bytes, int offset, int limit) {
+    return limit - offset < FIXED_BYTES
+        ? 0
+        : new Decoder(bytes, offset + LENGTH_AT, Integer.BYTES).getInt();
   }
 
   /**
@@ -154,18 +171,13 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
    * come after the batch was acknowledged.
    */
   static @Nullable Batch mended(byte[] bytes, int offset, int limit, int segment, long salt) {
-    if (limit - offset < FIXED_BYTES) {
+    if (!isNearlyAHead(bytes, offset, limit, segment, salt)) {
       return null;
     }
-    Decoder head = new Decoder(bytes, offset, FIXED_BYTES);
-    long wrongBits = Long.bitCount(head.getLong() ^ salt);
-    if (wrongBits + Integer.bitCount(head.getInt() ^ segment) > 1) {
-      return null;
-    }
-    int length = head.getInt();
+    int length = claimedBytes(bytes, offset, limit);
     LongStream suspects = LongStream.range(0, 8L * FIXED_BYTES);
     if (length >= FIXED_BYTES && length <= limit - offset) {
-      int difference = head.getInt() ^ checksum(bytes, offset, length);
+      int difference = checksumDifference(bytes, offset, length);
       long inBody = FlippedBit.locate(difference, length - FIXED_BYTES);
       if (inBody >= 0) {
         suspects = LongStream.of(8L * FIXED_BYTES + inBody);
@@ -224,10 +236,29 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
     return random.nextLong() | 0x80;
   }
 
-  private static int checksum(byte[] bytes, int offset, int length) {
-    CRC32C crc = new CRC32C();
-    crc.update(bytes, offset, CHECKSUM_AT);
-    crc.update(bytes, offset + FIXED_BYTES, length - FIXED_BYTES);
-    return (int) crc.getValue();
+  private static int checksumDifference(byte[] bytes, int offset, int length) {
+    Check check = new Check(bytes, offset);
+    check.add(bytes, offset + FIXED_BYTES, length - FIXED_BYTES);
+    return check.difference();
+  }
+
+  /** Checks a batch that comes in parts: its header, and then the rest in order. */
+  static final class Check {
+    private final CRC32C crc = new CRC32C();
+    private final int stored;
+
+    Check(byte[] bytes, int headerAt) {
+      crc.update(bytes, headerAt, CHECKSUM_AT);
+      stored = new Decoder(bytes, headerAt + CHECKSUM_AT, Integer.BYTES).getInt();
+    }
+
+    void add(byte[] bytes, int offset, int length) {
+      crc.update(bytes, offset, length);
+    }
+
+    /** The bits in which the stored checksum is wrong. */
+    int difference() {
+      return stored ^ (int) crc.getValue();
+    }
   }
 }

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Group commit. Everything that changed goes into one batch, with one write and one sync, and one
- * batch is under way at a time. So only the very last batch can be torn.
+ * batch is under way at a time. So only the very last batch can be torn. Entries for which a batch
+ * has no room go first in the next.
  */
 final class BatchWriter {
   /** After this long without a batch, an empty one proves that the last was synced. */
@@ -51,6 +52,7 @@ final class BatchWriter {
 
   private boolean stopped;
   private long address;
+  private long fullBytes;
   private long manifestBytes;
   private long bytesSinceManifest;
   private long lastStartNanos;
@@ -101,7 +103,7 @@ final class BatchWriter {
     return since == 0 ? 0 : Math.max(1, env.nanos() - since);
   }
 
-  void onChange(Partition partition, int bytes) {
+  void onChange(Partition partition, long bytes) {
     waiting.bytes += bytes;
     if (!partition.queued) {
       partition.queued = true;
@@ -155,34 +157,38 @@ final class BatchWriter {
       return;
     }
     Changes changes = waiting;
-    long expectedBytes = changes.bytes + (changes.manifest ? manifestBytes : 0);
+    long expectedBytes =
+        Math.min(changes.bytes, log.bufferBytes()) + (changes.manifest ? manifestBytes : 0);
     if (log.segments.rollFor(expectedBytes, 8 * manifestBytes)) {
       changes.manifest = true;
       Segment segment = log.segments.newest();
       changes.whenDurable.add(() -> log.onRolled(segment));
     }
-    if (log.segments.isWritable()) {
+    // Without a manifest no old segment can go, which may be what the next one waits for.
+    if (log.segments.isWritable()
+        && (changes.manifest || whenStopped != null || !log.segments.isNewestOverlong())) {
       writing = changes;
       waiting = new Changes();
-      if (expectedBytes > KEPT_BUFFER_BYTES) {
-        // Growing by doubling would need up to three times the batch at once.
-        out = new Encoder(Math.toIntExact(expectedBytes + KEPT_BUFFER_BYTES));
-      }
-      encode(changes);
+      encode(changes, expectedBytes);
       lastStartNanos = env.nanos();
       log.segments.append(out, salt, failure -> onWritten(changes, failure));
     }
   }
 
-  /** Adds sections to the batch that is being encoded, and notes where they will lie. */
-  void putEntries(
+  boolean isFull() {
+    return out.length() >= fullBytes;
+  }
+
+  /**
+   * Adds a section to the batch that is being encoded, notes where it will lie, and returns its
+   * last index.
+   */
+  long putSection(
       int partition, long first, long last, LongFunction<Entries> runs, SectionIndex index) {
-    for (long from = first; from <= last; ) {
-      int start = out.putByte(Batch.ENTRIES).length();
-      long next = Section.write(out, crc, partition, from, last, runs);
-      index.add(from, next - 1, address + start, out.length() - start);
-      from = next;
-    }
+    int start = out.putByte(Batch.ENTRIES).length();
+    long through = Section.write(out, crc, partition, first, last, runs) - 1;
+    index.add(first, through, address + start, out.length() - start);
+    return through;
   }
 
   void putShape(Partition partition) {
@@ -204,7 +210,15 @@ final class BatchWriter {
     flush();
   }
 
-  private void encode(Changes changes) {
+  private void encode(Changes changes, long expectedBytes) {
+    long carriedBytes = 0;
+    for (Carry carry : changes.carries) {
+      carriedBytes += carry.entries.stream().mapToLong(Entry::weightBytes).sum();
+    }
+    if (expectedBytes + carriedBytes > KEPT_BUFFER_BYTES) {
+      // Growing by doubling would need up to three times the batch at once.
+      out = new Encoder(Math.toIntExact(expectedBytes + carriedBytes + KEPT_BUFFER_BYTES));
+    }
     Segment segment = log.segments.newest();
     address = segment.start + segment.usedBytes;
     // A manifest with news is repeated at once, so that no one batch holds the only copy.
@@ -218,20 +232,12 @@ final class BatchWriter {
     for (Carry carry : changes.carries) {
       if (carry.cuts == carry.partition.cuts) {
         for (Entries run : Entries.of(carry.entries)) {
-          putEntries(
+          putSection(
               carry.partition.number, run.firstIndex(), run.lastIndex(), any -> run, carry.moved);
         }
       }
     }
-    int[] changed = new int[changes.partitions.size()];
-    for (int i = 0; i < changed.length; i++) {
-      log.walk.before(changes.partitions, i, Partition::warm);
-      log.walk.before(changes.partitions, i, Partition::warmForWriting);
-      Partition partition = changes.partitions.get(i);
-      partition.queued = false;
-      partition.writeChanges(this, withManifest);
-      changed[i] = partition.number;
-    }
+    int[] changed = putPartitions(changes, withManifest);
     if (withManifest) {
       putManifest(segment);
     } else if (changes.witnessed) {
@@ -246,6 +252,39 @@ final class BatchWriter {
     Batch.finish(out);
     bytesSinceManifest += out.length();
     previous = new Batch.Footprint(changes.manifest, changed);
+  }
+
+  /** Returns their numbers. */
+  private int[] putPartitions(Changes changes, boolean withManifest) {
+    boolean isShort = changes.partitions.size() > 1 && env.rarely("log: a short batch");
+    fullBytes = out.length() + (isShort ? 1 : log.bufferBytes());
+    List<Partition> served = new ArrayList<>(0);
+    int[] changed = new int[changes.partitions.size()];
+    for (int i = 0; i < changed.length; i++) {
+      log.walk.before(changes.partitions, i, Partition::warm);
+      log.walk.before(changes.partitions, i, Partition::warmForWriting);
+      Partition partition = changes.partitions.get(i);
+      boolean hadRoom = !isFull();
+      partition.queued = false;
+      partition.writeChanges(this, withManifest);
+      changed[i] = partition.number;
+      if (!hadRoom) {
+        putOffRest(partition, changes);
+      } else if (isFull()) {
+        served.add(partition);
+      }
+    }
+    // The one that filled this batch must not fill every batch.
+    served.forEach(partition -> putOffRest(partition, changes));
+    return changed;
+  }
+
+  private void putOffRest(Partition partition, Changes changes) {
+    long bytes = partition.unwrittenBytes();
+    if (bytes > 0) {
+      changes.bytes -= bytes;
+      onChange(partition, bytes);
+    }
   }
 
   private void putManifest(Segment segment) {

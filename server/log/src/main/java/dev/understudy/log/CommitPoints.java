@@ -63,7 +63,7 @@ final class CommitPoints {
 
   /** A checkpoint already shows that its entries were committed. */
   static void put(Partition partition, Encoder out) {
-    long index = partition.committedIndex();
+    long index = Math.min(partition.committedIndex(), partition.writtenIndex());
     if (index > partition.checkpointedIndex()) {
       out.putByte(Batch.COMMITTED).putVar(partition.number);
       out.putVar(index).putVar(partition.termAt(index));

@@ -129,11 +129,15 @@ final class EntryReader {
           ++rounds % FAIR_ROUND == 0
               ? candidates.get(0)
               : Collections.min(candidates, Comparator.comparingLong(Request::address));
+      long bytes = 0;
       for (Request request : candidates) {
-        if (!sharesARound(request, first)) {
+        if (!sharesARound(request, first)
+            || (request.stretch == null && bytes >= log.bufferBytes())) {
           waiting.add(request);
         } else if (request.partition.placeOf(request.fromIndex) == request.address) {
-          jobs.add(plan(request, first.address + WINDOW_BYTES));
+          Job job = plan(request, first.address + WINDOW_BYTES);
+          jobs.add(job);
+          bytes += job.excerpt.sizeBytes();
         } else {
           enqueue(request.located());
         }

@@ -33,6 +33,9 @@ final class Partition implements PartitionLog {
   /** The entries through this index are durable, or in the batch that is being written. */
   private long writtenIndex;
 
+  /** The entries through this index came before a change of shape, and cannot be stored later. */
+  private long reshapedAtIndex;
+
   private long uncachedIndex;
   private long committedIndex;
 
@@ -453,12 +456,14 @@ final class Partition implements PartitionLog {
     }
   }
 
-  /** Adds the waiting changes to a batch. The shape is left out if a manifest will bring it. */
+  /**
+   * Adds the waiting changes to a batch, or a prefix of them if that is full. The shape is left out
+   * if a manifest will bring it.
+   */
   void writeChanges(BatchWriter batch, boolean withManifest) {
-    if (writtenIndex < lastIndex()) {
-      LongFunction<Entries> runs = index -> Objects.requireNonNull(cached(index));
-      batch.putEntries(number, writtenIndex + 1, lastIndex(), runs, sections());
-      writtenIndex = lastIndex();
+    LongFunction<Entries> runs = this::unwrittenRun;
+    while (writtenIndex < (batch.isFull() ? reshapedAtIndex : lastIndex())) {
+      writtenIndex = batch.putSection(number, writtenIndex + 1, lastIndex(), runs, sections());
     }
     if (reshaped && !withManifest) {
       batch.putShape(this);
@@ -470,8 +475,29 @@ final class Partition implements PartitionLog {
     noteWaiting = false;
   }
 
+  /** The last entry that is in a batch. No record may speak of a later one. */
+  long writtenIndex() {
+    return writtenIndex;
+  }
+
+  /** The weight of the entries that are in no batch yet. */
+  long unwrittenBytes() {
+    long bytes = 0;
+    for (long index = writtenIndex; index < lastIndex(); ) {
+      Entries run = unwrittenRun(index + 1);
+      bytes += run.weightBytes();
+      index = run.lastIndex();
+    }
+    return bytes;
+  }
+
+  private Entries unwrittenRun(long index) {
+    return Objects.requireNonNull(cached(index));
+  }
+
   void encodeShape(Encoder out) {
-    shape.encode(out.putVar(number).putBoolean(damaged).putVar(checkpointedIndex()));
+    shape.encodeThrough(
+        writtenIndex, out.putVar(number).putBoolean(damaged).putVar(checkpointedIndex()));
     if (note.length > 0) {
       out.putByte(Batch.NOTE).putVar(number).putBytes(note);
     }
@@ -511,6 +537,7 @@ final class Partition implements PartitionLog {
 
   void reshape() {
     reshaped = true;
+    reshapedAtIndex = lastIndex();
     log.writer.onChange(this, 0);
   }
 

@@ -120,12 +120,15 @@ final class Positions {
     return runs.get(0).term();
   }
 
-  void encode(Encoder out) {
-    out.putVar(runs.size());
-    for (int i = 0; i < runs.size(); i++) {
+  /** Stores the part that ends with an index. */
+  void encodeThrough(long index, Encoder out) {
+    requireWithin(index);
+    int count = runAt(index) + 1;
+    out.putVar(count);
+    for (int i = 0; i < count; i++) {
       out.putVar(Math.max(baseIndex, runs.get(i).firstIndex())).putVar(runs.get(i).term());
     }
-    out.putVar(lastIndex);
+    out.putVar(index);
   }
 
   static Positions decode(Decoder in) {

@@ -12,7 +12,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a directory at start-up, and refuses one that is not this node's. It writes nothing. */
 final class Recovery {
-  private static final int MAX_FILE_BYTES = 1 << 30;
 
   private final Environment env;
   private final int node;
@@ -21,7 +20,6 @@ final class Recovery {
   private final ArrayDeque<String> unread = new ArrayDeque<>();
   private @Nullable IdentityFile identity;
   private @Nullable IOException identityFailure;
-  private byte[] buffer = new byte[0];
 
   /**
    * What was found.
@@ -98,23 +96,7 @@ final class Recovery {
       Seal.read(env, files.containsKey(Seal.FILE), seal -> finish(scan, seal));
       return;
     }
-    int length = (int) Math.min(files.getOrDefault(name, 0L), MAX_FILE_BYTES);
-    if (buffer.length < length) {
-      buffer = new byte[length];
-    }
-    new SegmentLoad(
-            env,
-            name,
-            buffer,
-            length,
-            loaded -> {
-              if (loaded.unread() != null) {
-                scan.failedReads.add(loaded.unread());
-              }
-              scan.onSegment(Segment.numberOf(name), buffer, loaded.length());
-              readNext(scan);
-            })
-        .start();
+    new SegmentWalk(env, name, files.getOrDefault(name, 0L), scan, () -> readNext(scan)).start();
   }
 
   /**

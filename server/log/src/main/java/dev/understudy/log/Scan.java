@@ -5,13 +5,11 @@ import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows the batches of all segments, oldest first, and works out what the log held. */
@@ -63,7 +61,7 @@ final class Scan {
   final List<SegmentLoad.Unread> failedReads = new ArrayList<>();
 
   /** The records of the last intact batch, whose sync may never have succeeded. */
-  private byte[] lastRecords = new byte[0];
+  private Decoder lastRecords = new Decoder(new byte[0]);
 
   /** Looks up faster than the sorted map. */
   private final Map<Integer, FoundPartition> byNumber = new HashMap<>();
@@ -72,44 +70,36 @@ final class Scan {
     this.salt = salt;
   }
 
-  void onSegment(int number, byte[] bytes, int length) {
-    // An empty file still takes an address of its own.
-    Segment segment = new Segment(number, Math.max(1, length));
+  Segment addSegment(int number) {
+    Segment segment = new Segment(number, 0);
     segment.start = segments.isEmpty() ? 0 : segments.get(segments.size() - 1).end();
     segment.inherited = true;
     segments.add(segment);
-    if (salt == 0 || lastSegment == 0) {
-      Batch first = Batch.at(bytes, 0, length, number);
-      if (first != null) {
-        salt = salt == 0 ? first.salt() : salt;
-        sawAnotherLog |= first.salt() != salt;
-      } else if (salt == 0) {
-        skippedASegment = true;
-        return;
-      }
+    return segment;
+  }
+
+  /** Takes what starts a segment, whatever its salt, while no batch has been followed yet. */
+  void onFirstBatch(@Nullable Batch first) {
+    if (first != null) {
+      salt = salt == 0 ? first.salt() : salt;
+      sawAnotherLog |= first.salt() != salt;
     }
-    Batch last = null;
-    Batch batch = Batch.next(bytes, 0, length, number, salt);
-    while (batch != null) {
-      onBatch(batch, segment, bytes);
-      last = batch;
-      batch = Batch.next(bytes, batch.end(), length, number, salt);
+    skippedASegment |= salt == 0;
+  }
+
+  void onSegmentEnd(
+      Segment segment, long length, boolean endsBadly, SegmentLoad.@Nullable Unread unread) {
+    // An empty file still takes an address of its own.
+    segment.fileBytes = Math.max(1, length);
+    if (unread != null) {
+      failedReads.add(unread);
     }
-    Batch mended = Batch.mended(bytes, last == null ? 0 : last.end(), length, number, salt);
-    if (mended != null) {
-      mendedTail = true;
-      onBatch(mended, segment, bytes);
-      last = mended;
-    }
-    if (last != null) {
-      badTail =
-          !Batch.isEndMark(bytes, last.end(), length, number, salt)
-              && !isBlank(bytes, last.end(), length);
-      lastRecords = Arrays.copyOfRange(bytes, last.recordsAt(), last.end());
+    if (segment.number == lastSegment) {
+      badTail = endsBadly;
       lostTrack |= manifest != null && length < manifest.segmentBytes();
-    } else if (!Batch.startsAnEarlierSegment(bytes, length, number)) {
+    } else if (salt != 0) {
       // The bad batch may be the first of its segment.
-      badTail |= !isBlank(bytes, 0, length);
+      badTail |= endsBadly;
     }
   }
 
@@ -117,17 +107,15 @@ final class Scan {
     return !newDamage.isEmpty();
   }
 
-  /** The entries of the last intact batch, section by section. */
-  void forEachLastSection(BiConsumer<Integer, List<Entry>> action) {
+  /** Gives up the entries of the last intact batch, section by section. */
+  void takeLastSections(BiConsumer<Integer, List<Entry>> action) {
+    Decoder in = lastRecords;
+    lastRecords = new Decoder(new byte[0]);
     try {
-      Batch.forEachSection(lastRecords, 0, lastRecords.length, action);
+      Batch.forEachSection(in.array(), in.position(), in.position() + in.remaining(), action);
     } catch (MalformedException unreadable) {
       // The scan has met the same bytes, and a later read of those entries reports them.
     }
-  }
-
-  private static boolean isBlank(byte[] bytes, int from, int to) {
-    return IntStream.range(from, to).allMatch(at -> bytes[at] == 0);
   }
 
   private void onDamage(Segment segment, long from, long to) {
@@ -136,11 +124,12 @@ final class Scan {
     newDamage.add(place);
   }
 
-  private void onBatch(Batch batch, Segment segment, byte[] bytes) {
+  /** Takes a batch among bytes that lie at a position in the file. */
+  void onBatch(Batch batch, Segment segment, byte[] bytes, long bytesAt) {
     boolean sameSegment = segment.number == lastSegment;
     if (!sameSegment || batch.sequence() != sequence + 1) {
       if (sameSegment) {
-        onDamage(segment, segment.usedBytes, batch.recordsAt());
+        onDamage(segment, segment.usedBytes, bytesAt + batch.recordsAt());
       }
       // Each segment starts with a manifest, which puts the scan on track again.
       if (sameSegment && batch.sequence() == sequence + 2 && !batch.before().everything()) {
@@ -151,28 +140,29 @@ final class Scan {
         lostTrack = true;
       }
     }
-    segment.usedBytes = batch.end();
+    segment.usedBytes = bytesAt + batch.end();
     lastSegment = segment.number;
     sequence = batch.sequence();
     position = batch.position();
     cleanStop = null;
+    lastRecords = new Decoder(bytes, batch.recordsAt(), batch.end() - batch.recordsAt());
     try {
-      Decoder in = new Decoder(bytes, batch.recordsAt(), batch.end() - batch.recordsAt());
+      Decoder in = lastRecords.fork();
       while (in.remaining() > 0) {
-        onRecord(in, segment);
+        onRecord(in, segment.start + bytesAt);
       }
     } catch (MalformedException unreadable) {
-      onDamage(segment, batch.recordsAt(), batch.end());
+      onDamage(segment, bytesAt + batch.recordsAt(), segment.usedBytes);
       lostTrack = true;
     }
   }
 
-  private void onRecord(Decoder in, Segment segment) {
+  private void onRecord(Decoder in, long arrayAddress) {
     switch (in.getByte()) {
       case Batch.ENTRIES -> {
         Section section = Section.parse(in);
         partition(section.partition())
-            .onSection(section, segment.start + section.offset(), !lostTrack);
+            .onSection(section, arrayAddress + section.offset(), !lostTrack);
       }
       case Batch.SHAPE -> partition(in.getVarInt()).onShape(in);
       case Batch.MANIFEST -> {

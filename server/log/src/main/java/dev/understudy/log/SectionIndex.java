@@ -108,6 +108,15 @@ final class SectionIndex {
     return low;
   }
 
+  /** What a read of so many bytes from an index may bring, since it takes whole sections. */
+  long bytesOfRead(long index, int wantedBytes) {
+    long sum = 0;
+    for (int slot = slotOf(index); slot < size && sum < wantedBytes; slot++) {
+      sum += length(slot);
+    }
+    return sum;
+  }
+
   /** The highest index that lies below an address, or 0. */
   long lastIndexBelow(long address) {
     if (address != askedAddress) {

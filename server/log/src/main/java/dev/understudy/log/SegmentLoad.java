@@ -4,14 +4,15 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import java.io.IOException;
-import java.util.Arrays;
-import java.util.function.Consumer;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one segment at start-up. What cannot be read is left as zeros. */
+/** Reads one segment at start-up, a window at a time. What cannot be read is left as zeros. */
 final class SegmentLoad {
-  private static final int READ_BYTES = 1 << 20;
+  static final int WINDOW_BYTES = 2 << 20;
   static final int BLOCK_BYTES = 4 << 10;
+  private static final int READ_BYTES = 1 << 20;
   private static final long RETRY_NANOS = 500_000_000;
 
   /** A disk may take seconds over each, so the rest of the file is then given up too. */
@@ -19,45 +20,113 @@ final class SegmentLoad {
 
   private final Environment env;
   private final String name;
-  private final byte[] buffer;
-  private final int length;
-  private final Consumer<Outcome> then;
+  private final Set<Long> badBlocks = new HashSet<>();
   private DiskFile file;
+  private long length;
+  private long givenUpFrom = Long.MAX_VALUE;
+  private long blankFrom;
   private int stepBytes = READ_BYTES;
-  private int badBlocks;
   private @Nullable Unread unread;
+  private byte[] window = new byte[0];
+  private long start;
 
   /** The first place in a segment that could not be read. */
-  record Unread(String file, int offset, IOException cause) {}
+  record Unread(String file, long offset, IOException cause) {}
 
-  record Outcome(int length, @Nullable Unread unread) {}
-
-  SegmentLoad(Environment env, String name, byte[] buffer, int length, Consumer<Outcome> then) {
+  SegmentLoad(Environment env, String name, long length) {
     this.env = env;
     this.name = name;
-    this.buffer = buffer;
     this.length = length;
-    this.then = then;
     file = env.disk().open(name, Disk.Lane.BULK);
   }
 
-  void start() {
-    read(0);
+  long length() {
+    return length;
   }
 
-  private void read(int offset) {
-    int wanted = Math.min(stepBytes, length - offset);
+  /** Each window is a new array, so the caller may keep it. */
+  byte[] window() {
+    return window;
+  }
+
+  /** Where the window lies in the file. */
+  long start() {
+    return start;
+  }
+
+  long end() {
+    return Math.min(length, start + window.length);
+  }
+
+  int offsetOf(long position) {
+    return Math.toIntExact(position - start);
+  }
+
+  @Nullable Unread unread() {
+    return unread;
+  }
+
+  /** Whether only zeros have been seen from a position on. */
+  boolean isBlankFrom(long position) {
+    return blankFrom <= position;
+  }
+
+  /** Whether the window has those bytes, as far as the file does. */
+  boolean holds(long position, int bytes) {
+    return position >= start && Math.min(length, position + bytes) <= end();
+  }
+
+  /** Moves the window until it {@link #holds} them. If it does, this calls back at once. */
+  void hold(long position, int bytes, Runnable then) {
+    if (holds(position, bytes)) {
+      then.run();
+      return;
+    }
+    byte[] next = new byte[(int) Math.min(Math.max(bytes, WINDOW_BYTES), length - position)];
+    int kept = position >= start && position < end() ? (int) (end() - position) : 0;
+    if (kept > 0) {
+      System.arraycopy(window, offsetOf(position), next, 0, kept);
+    }
+    window = next;
+    start = position;
+    fillFrom(position + kept, then);
+  }
+
+  void close() {
+    file.close();
+  }
+
+  private void fillFrom(long position, Runnable then) {
+    if (position >= Math.min(end(), givenUpFrom)) {
+      then.run();
+      return;
+    }
+    int wanted = (int) Math.min(stepBytes - position % BLOCK_BYTES, end() - position);
+    if (badBlocks.contains(position / BLOCK_BYTES)) {
+      fillFrom(position + wanted, then);
+      return;
+    }
     file.read(
-        offset,
+        position,
         wanted,
         bytes -> {
-          System.arraycopy(bytes, 0, buffer, offset, bytes.length);
-          goOn(offset + bytes.length, bytes.length < wanted);
+          onRead(position, bytes);
+          length = bytes.length < wanted ? position + bytes.length : length;
+          fillFrom(position + bytes.length, then);
         },
-        failure -> onFailed(offset, failure));
+        failure -> onFailed(position, failure, then));
   }
 
-  private void onFailed(int offset, IOException failure) {
+  private void onRead(long position, byte[] bytes) {
+    System.arraycopy(bytes, 0, window, offsetOf(position), bytes.length);
+    int used = bytes.length;
+    while (used > 0 && bytes[used - 1] == 0) {
+      used--;
+    }
+    blankFrom = used == 0 ? blankFrom : Math.max(blankFrom, position + used);
+  }
+
+  private void onFailed(long position, IOException failure, Runnable then) {
     if (stepBytes > BLOCK_BYTES) {
       // It may have been the opening that failed.
       stepBytes = BLOCK_BYTES;
@@ -66,22 +135,13 @@ final class SegmentLoad {
           RETRY_NANOS,
           () -> {
             file = env.disk().open(name, Disk.Lane.BULK);
-            read(offset);
+            fillFrom(position, then);
           });
       return;
     }
-    unread = unread == null ? new Unread(name, offset, failure) : unread;
-    int end = ++badBlocks < MOST_BAD_BLOCKS ? Math.min(offset + BLOCK_BYTES, length) : length;
-    Arrays.fill(buffer, offset, end, (byte) 0);
-    goOn(end, false);
-  }
-
-  private void goOn(int offset, boolean endsEarly) {
-    if (offset < length && !endsEarly) {
-      read(offset);
-    } else {
-      file.close();
-      then.accept(new Outcome(offset, unread));
-    }
+    unread = unread == null ? new Unread(name, position, failure) : unread;
+    badBlocks.add(position / BLOCK_BYTES);
+    givenUpFrom = badBlocks.size() < MOST_BAD_BLOCKS ? givenUpFrom : position;
+    fillFrom(position, then);
   }
 }

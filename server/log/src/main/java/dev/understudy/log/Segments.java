@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The files of the log. The next one is made ready in the background, from a retired file or from
- * zeros, so that a sync changes no file metadata. Writers never wait for it while the current one
- * works: that one grows instead.
+ * zeros, so that a sync changes no file metadata. If it is late, the current one grows, and the
+ * zeros are cut short. Only at a multiple of the full size do writers wait.
  */
 final class Segments {
   private static final int FIRST_BYTES = 64 << 10;
@@ -28,6 +28,9 @@ final class Segments {
   private static final int FILL_BYTES = 256 << 10;
 
   private static final int KEPT_RETIRED = 4;
+
+  /** How far a segment may grow past the full size while the next is not ready. */
+  private static final long MOST_EXCESS_BYTES = 48 << 20;
 
   /**
    * Further retired files are kept this long. A round of checkpoints frees dozens at once, and a
@@ -118,6 +121,20 @@ final class Segments {
     return liveBytes() + waiting + (spare == null ? 0 : spare.fileBytes);
   }
 
+  /** Whether entries must wait for the next segment. */
+  boolean isNewestOverlong() {
+    return isOutgrown() && isOverlong(newest().usedBytes);
+  }
+
+  private boolean isOutgrown() {
+    return file != null
+        && newest().usedBytes >= Math.max(newest().fileBytes, fullBytes.getAsLong());
+  }
+
+  private boolean isOverlong(long bytes) {
+    return bytes > fullBytes.getAsLong() + MOST_EXCESS_BYTES;
+  }
+
   boolean isWritable() {
     return file != null;
   }
@@ -193,6 +210,7 @@ final class Segments {
     if (isUnwanted
         || segment.start < closedEnd
         || segment.failed
+        || isOverlong(segment.fileBytes)
         || segment.fileBytes < fullBytes.getAsLong()) {
       delete(segment);
       return;
@@ -258,7 +276,7 @@ final class Segments {
             fresh.close();
             listed.onComplete(failure);
           };
-      fill(fresh, new byte[(int) Math.min(wanted, FILL_BYTES)], 0, wanted, filled);
+      fill(fresh, new byte[(int) Math.min(wanted, FILL_BYTES)], 0, next, filled);
     }
   }
 
@@ -271,13 +289,19 @@ final class Segments {
         });
   }
 
-  private static void fill(DiskFile fresh, byte[] zeros, long from, long to, Completion done) {
-    int length = (int) Math.min(zeros.length, to - from);
-    Completion next =
-        from + length == to
-            ? done
-            : orFail(() -> fill(fresh, zeros, from + length, to, done), done);
-    fresh.writeAndSync(from, zeros, length, next);
+  private void fill(DiskFile fresh, byte[] zeros, long from, Segment segment, Completion done) {
+    int length = (int) Math.min(zeros.length, segment.fileBytes - from);
+    long end = from + length;
+    Runnable goOn =
+        () -> {
+          if (end == segment.fileBytes || isOutgrown()) {
+            segment.fileBytes = end;
+            done.onComplete(null);
+          } else {
+            fill(fresh, zeros, end, segment, done);
+          }
+        };
+    fresh.writeAndSync(from, zeros, length, orFail(goOn, done));
   }
 
   private void onPrepared(Segment next, @Nullable Segment old, @Nullable IOException failure) {

@@ -28,6 +28,8 @@ public final class SharedLog implements NodeLog {
 
   private static final long STOP_PATIENCE_NANOS = 2_000_000_000;
   private static final int KEPT_BOOTS = 32;
+  private static final int LEAST_BUFFER_BYTES = 4 << 20;
+  private static final int MOST_BUFFER_BYTES = 8 << 20;
   private static final int PARTITIONS_PER_SEGMENT_STEP = 2048;
   private static final int LARGEST_SEGMENT_FACTOR = 4;
 
@@ -329,6 +331,11 @@ public final class SharedLog implements NodeLog {
     return Math.max(settings.segmentBytes(), scaled);
   }
 
+  /** What one batch or one round of reads may take in memory, apart from its last entry. */
+  long bufferBytes() {
+    return Math.max(LEAST_BUFFER_BYTES, Math.min(MOST_BUFFER_BYTES, settings.cacheBytes() / 4));
+  }
+
   /** So much of the log is read and sent in a moment. */
   long recentBytes() {
     return settings.segmentBytes() / 4;
@@ -387,7 +394,7 @@ public final class SharedLog implements NodeLog {
     scan.partitions.forEach((number, found) -> adopt(number, found, !scan.failedReads.isEmpty()));
     // The last batch may be only in the page cache, and if its sync had failed, a second sync would
     // succeed without writing it. So its entries are written again, with this boot's manifest.
-    scan.forEachLastSection(
+    scan.takeLastSections(
         (number, entries) -> {
           Partition partition = partitions.get(number);
           if (partition != null) {

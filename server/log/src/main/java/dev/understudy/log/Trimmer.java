@@ -57,6 +57,7 @@ final class Trimmer {
   private long expiredEnd;
 
   private int carries;
+  private long carriedBytes;
   private int asksThisStep;
 
   Trimmer(SharedLog log, LogSettings settings) {
@@ -208,19 +209,23 @@ final class Trimmer {
   }
 
   private void carry(Partition partition, long end) {
-    if (partition.carrying || carries >= MAX_CARRIES) {
+    if (partition.carrying || carries >= MAX_CARRIES || carriedBytes >= log.bufferBytes()) {
       return;
     }
+    long first = partition.sections().firstIndexBelow(end, floor(partition));
+    long bytes = partition.sections().bytesOfRead(first, CARRY_BYTES);
+    carriedBytes += bytes;
     partition.carrying = true;
     carries++;
     Runnable done =
         () -> {
           partition.carrying = false;
           carries--;
+          carriedBytes -= bytes;
           reviewSoon();
         };
     partition.read(
-        partition.sections().firstIndexBelow(end, floor(partition)),
+        first,
         CARRY_BYTES,
         read -> {
           List<Entry> durable =

@@ -255,7 +255,11 @@ class OldDamageTest {
     Batch batch = Batch.at(bytes, 0, bytes.length, number);
     while (batch != null) {
       batches.add(batch);
-      batch = Batch.next(bytes, batch.end(), bytes.length, number, batch.salt());
+      int from = batch.end();
+      batch = null;
+      for (int at = from; batch == null && at <= bytes.length - Batch.FIXED_BYTES; at++) {
+        batch = Batch.at(bytes, at, bytes.length, number);
+      }
     }
     return batches;
   }

@@ -1,0 +1,147 @@
+package dev.understudy.log;
+
+import dev.understudy.env.Environment;
+
+/**
+ * Finds the batches of one segment for a {@link Scan}, in memory that does not follow its length.
+ */
+final class SegmentWalk {
+  /** A damaged length may claim any size, so a longer batch is checked before it is held whole. */
+  private static final int UNCHECKED_BYTES = 32 << 20;
+
+  private final Scan scan;
+  private final SegmentLoad file;
+  private final Segment segment;
+  private final Runnable done;
+
+  /** Whether this is a recycled file that no batch has been written to yet. */
+  private boolean startsAnEarlierSegment;
+
+  SegmentWalk(Environment env, String name, long length, Scan scan, Runnable done) {
+    this.scan = scan;
+    this.done = done;
+    file = new SegmentLoad(env, name, length);
+    segment = scan.addSegment(Segment.numberOf(name));
+  }
+
+  void start() {
+    holdBatchAt(0, this::onFirstBatch);
+  }
+
+  private void onFirstBatch() {
+    startsAnEarlierSegment = Batch.startsAnEarlierSegment(file.window(), limit(), segment.number);
+    if (scan.lastSegment == 0) {
+      scan.onFirstBatch(Batch.at(file.window(), 0, limit(), segment.number));
+    }
+    searchFrom(0);
+  }
+
+  private void searchFrom(long from) {
+    long next = from;
+    while (next <= file.length() - Batch.FIXED_BYTES) {
+      long position = next;
+      if (!file.holds(position, Batch.FIXED_BYTES)) {
+        file.hold(position, Batch.FIXED_BYTES, () -> searchFrom(position));
+        return;
+      }
+      int offset = file.offsetOf(position);
+      int head = Batch.nextHead(file.window(), offset, limit(), segment.number, scan.salt);
+      if (head > offset) {
+        next = file.start() + head;
+      } else if (file.holds(position, claimedBytes(position))) {
+        next = take(position);
+      } else {
+        holdBatchAt(position, () -> searchFrom(take(position)));
+        return;
+      }
+    }
+    file.hold(segment.usedBytes, Batch.FIXED_BYTES, this::onTail);
+  }
+
+  /** Returns where the search goes on. */
+  private long take(long position) {
+    Batch batch = Batch.at(file.window(), file.offsetOf(position), limit(), segment.number);
+    if (batch == null) {
+      return position + 1;
+    }
+    scan.onBatch(batch, segment, file.window(), file.start());
+    return segment.usedBytes;
+  }
+
+  private void onTail() {
+    long tail = segment.usedBytes;
+    if (Batch.isNearlyAHead(
+        file.window(), file.offsetOf(tail), limit(), segment.number, scan.salt)) {
+      file.hold(tail, UNCHECKED_BYTES, this::mendTail);
+    } else {
+      finish();
+    }
+  }
+
+  private void mendTail() {
+    int offset = file.offsetOf(segment.usedBytes);
+    Batch mended = Batch.mended(file.window(), offset, limit(), segment.number, scan.salt);
+    if (mended != null) {
+      scan.mendedTail = true;
+      scan.onBatch(mended, segment, file.window(), file.start());
+    }
+    file.hold(segment.usedBytes, Long.BYTES, this::finish);
+  }
+
+  private void finish() {
+    long tail = segment.usedBytes;
+    boolean isOld =
+        tail == 0
+            ? startsAnEarlierSegment
+            : Batch.isEndMark(
+                file.window(), file.offsetOf(tail), limit(), segment.number, scan.salt, tail);
+    scan.onSegmentEnd(segment, file.length(), !isOld && !file.isBlankFrom(tail), file.unread());
+    file.close();
+    done.run();
+  }
+
+  /** Moves the window to a position, and over the whole batch there if that may be intact. */
+  private void holdBatchAt(long position, Runnable then) {
+    file.hold(
+        position,
+        Batch.FIXED_BYTES,
+        () -> {
+          int bytes = claimedBytes(position);
+          if (bytes <= UNCHECKED_BYTES) {
+            file.hold(position, bytes, then);
+            return;
+          }
+          Batch.Check check = new Batch.Check(file.window(), file.offsetOf(position));
+          feed(
+              check,
+              position + Batch.FIXED_BYTES,
+              position + bytes,
+              () -> file.hold(position, check.difference() == 0 ? bytes : Batch.FIXED_BYTES, then));
+        });
+  }
+
+  private void feed(Batch.Check check, long from, long to, Runnable then) {
+    if (from >= Math.min(to, file.length())) {
+      then.run();
+      return;
+    }
+    file.hold(
+        from,
+        1,
+        () -> {
+          long end = Math.min(to, file.end());
+          check.add(file.window(), file.offsetOf(from), (int) (end - from));
+          feed(check, end, to, then);
+        });
+  }
+
+  /** The length that the header at a position states, or 0 if the file has no room for that. */
+  private int claimedBytes(long position) {
+    int bytes = Batch.claimedBytes(file.window(), file.offsetOf(position), limit());
+    return bytes < 0 || bytes > file.length() - position ? 0 : bytes;
+  }
+
+  private int limit() {
+    return file.offsetOf(file.end());
+  }
+}
