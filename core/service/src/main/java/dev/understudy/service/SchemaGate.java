@@ -4,6 +4,7 @@ import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Lets through the commands that fit the enabled schema exactly and belong to their partition. */
@@ -22,7 +23,7 @@ record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
       if (method.write() != write) {
         return method.name() + " is a " + (method.write() ? "write" : "read");
       }
-      int home = checkArguments(method, in, bytes);
+      int home = checkArguments(method, in, bytes, Scalars::checkArgument);
       return home == partition
           ? null
           : "the key belongs to partition " + home + ", not to " + partition;
@@ -32,14 +33,19 @@ record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
     }
   }
 
-  /** Throws {@link MalformedException} if a command has anything that the schema lacks. */
+  /**
+   * Throws {@link MalformedException} if a command has anything that the schema lacks. The limits
+   * on callers do not apply, since the service itself makes the calls of timers and messages.
+   */
   void requireKnown(byte[] bytes, int offset, int length) {
     Decoder in = new Decoder(bytes, offset, length);
-    checkArguments(enabled.methods().get(enabled.positionOf(Heading.read(in))), in, bytes);
+    checkArguments(
+        enabled.methods().get(enabled.positionOf(Heading.read(in))), in, bytes, Scalars::skip);
   }
 
   /** Returns the partition of the key. */
-  private int checkArguments(Signature method, Decoder in, byte[] bytes) {
+  private int checkArguments(
+      Signature method, Decoder in, byte[] bytes, BiConsumer<Shape.Kind, Decoder> scalars) {
     int end = in.position() + in.remaining();
     List<Field> parameters = method.parameters();
     int home = -1;
@@ -49,7 +55,7 @@ record SchemaGate(Schema enabled, int partitions) implements Service.Gate {
         continue;
       }
       if (i != method.keyPosition()) {
-        shape.check(in);
+        shape.walk(in, scalars);
       } else if (shape.kind() == Shape.Kind.STRING) {
         int length = in.getCount();
         home = Partitioning.partitionOf(bytes, in.skip(length), length, partitions);

@@ -172,11 +172,6 @@ public record Shape(Kind kind, List<Field> parts) {
     return Plain.read(this, new Decoder(value));
   }
 
-  /** Passes over a caller's value, and throws if it does not fit or is past a limit. */
-  void check(Decoder in) {
-    walk(in, Scalars::checkArgument);
-  }
-
   /**
    * Passes over a value. Throws {@link MalformedException} if this shape cannot hold all of it.
    *

@@ -95,7 +95,7 @@ public record Signature(
 
   private Decoder atKey(Decoder in) {
     for (int i = 0; i < keyPosition; i++) {
-      parameters.get(i).shape().check(in);
+      parameters.get(i).shape().walk(in, Scalars::skip);
     }
     return in;
   }
