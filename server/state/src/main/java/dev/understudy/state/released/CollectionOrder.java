@@ -5,14 +5,18 @@ import dev.understudy.protocol.wire.Records;
 import java.util.AbstractMap;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -102,6 +106,37 @@ final class CollectionOrder {
         .allMatch(
             each ->
                 found.getOrDefault(each.getKey(), each.getValue()).containsAll(each.getValue()));
+  }
+
+  /**
+   * Whether a sorted collection of one instance is linked in the other, and so would put a new key
+   * last.
+   */
+  static boolean stopsSorting(Object one, Object other, int savedBytes) {
+    Set<Long> linked = keysIn(other, savedBytes, (collection, kind) -> kind.isOrdered());
+    linked.removeAll(keysIn(one, savedBytes, (collection, kind) -> kind.isOrdered()));
+    return !Collections.disjoint(
+        linked,
+        keysIn(
+            one,
+            savedBytes,
+            (collection, kind) ->
+                collection instanceof SortedMap<?, ?> || collection instanceof SortedSet<?>));
+  }
+
+  private static Set<Long> keysIn(
+      Object instance, int savedBytes, BiPredicate<Object, CollectionKind> counts) {
+    Set<Long> keys = new HashSet<>();
+    FieldWalk.over(
+        instance,
+        savedBytes,
+        (collection, kind, key, items) -> {
+          if (counts.test(collection, kind)) {
+            keys.add(key);
+          }
+          return collection;
+        });
+    return keys;
   }
 
   private static Map<Long, Set<Integer>> ordersIn(

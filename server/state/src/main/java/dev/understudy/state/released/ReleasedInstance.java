@@ -209,9 +209,11 @@ final class ReleasedInstance implements StateMachine {
     }
     boolean keepsOrders;
     try {
+      Object old = machine().asReleased().instance();
+      Object loaded = next.asReleased().instance();
       keepsOrders =
-          CollectionOrder.keepsOrders(
-              machine().asReleased().instance(), next.asReleased().instance(), savedBytes);
+          CollectionOrder.keepsOrders(old, loaded, savedBytes)
+              && !CollectionOrder.stopsSorting(old, loaded, savedBytes);
     } catch (RuntimeException | LinkageError | StackOverflowError unseen) {
       // Then only what is saved can tell.
       keepsOrders = true;
