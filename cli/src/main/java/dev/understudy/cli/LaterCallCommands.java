@@ -28,6 +28,11 @@ final class LaterCallCommands {
     @Option(names = "--discard", description = "Remove them for good. They are printed first.")
     private boolean discard;
 
+    @Option(
+        names = "--put-off",
+        description = "Take the calls that wait for another version or for space instead.")
+    private boolean putOff;
+
     @Option(names = "--json", description = "End with a count, as JSON.")
     private boolean json;
 
@@ -37,19 +42,27 @@ final class LaterCallCommands {
     public Integer call() {
       if (retry && discard) {
         throw new IllegalArgumentException("give either --retry or --discard");
+      } else if (retry && putOff) {
+        throw new IllegalArgumentException("calls that are put off are retried by themselves");
       }
       StuckCalls.Remedy remedy =
           retry
               ? StuckCalls.Remedy.RETRY
               : discard ? StuckCalls.Remedy.DISCARD : StuckCalls.Remedy.NONE;
       try (Partitions partitions = connect()) {
-        long found = new StuckCalls(partitions).treatFailed(key, remedy, Failed::print);
+        StuckCalls stuck = new StuckCalls(partitions);
+        long found =
+            putOff
+                ? stuck.treatPutOff(key, remedy, Failed::print)
+                : stuck.treatFailed(key, remedy, Failed::print);
         if (json) {
           System.out.println(Json.line(new Count(found, retry ? found : 0, discard ? found : 0)));
         }
         System.err.printf(
-            "%,d failed calls were %s.%n",
-            found, retry ? "retried" : discard ? "discarded" : "found");
+            "%,d %s calls were %s.%n",
+            found,
+            putOff ? "put-off" : "failed",
+            retry ? "retried" : discard ? "discarded" : "found");
         return 0;
       }
     }

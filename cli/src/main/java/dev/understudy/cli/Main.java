@@ -79,6 +79,7 @@ public final class Main {
     commands.put("for-each", ForEachCommand.class);
     commands.put("failed", LaterCallCommands.Failed.class);
     commands.put("resume-timers", LaterCallCommands.ResumeTimers.class);
+    commands.put("accept-clocks", AcceptClocksCommand.class);
     commands.put("incident", IncidentCommand.class);
     commands.put("replay", ReplayCommand.class);
     commands.put("sim", SimCommand.class);

@@ -248,9 +248,11 @@ public final class BoundService implements Service {
             unknown);
       }
       try (ContextLoader unused = inOwnContext()) {
-        byte[] result = method.run(instance, command);
+        byte[] result = method.run(instance, command, rules == Factory.Rules.PRESENT);
         heading.requireReadable(result);
         return result;
+      } finally {
+        guard.requireNoGap();
       }
     }
 
@@ -294,6 +296,7 @@ public final class BoundService implements Service {
     @Override
     public ReleasedMachine asReleased() {
       rules = rules == Factory.Rules.PRESENT ? Factory.Rules.RELEASED : rules;
+      guard.onRepeatingRelease();
       return new Released();
     }
 

@@ -59,6 +59,14 @@ public final class DueIndex {
     rows.ascend(Rows.key(millis), Rows.key(NEVER), (key, value) -> visitor.test(Item.of(key)));
   }
 
+  /** The same after the one with that key, which may be empty. */
+  public void visitAfter(byte[] passed, Predicate<Item> visitor) {
+    rows.ascend(
+        Arrays.copyOf(passed, passed.length + 1),
+        Rows.key(NEVER),
+        (key, value) -> visitor.test(Item.of(key)));
+  }
+
   /** The same for those that are never due, since they have failed, after the one with that key. */
   public void visitFailedAfter(byte[] passed, Predicate<Item> visitor) {
     byte[] from = passed.length == 0 ? Rows.key(NEVER) : Arrays.copyOf(passed, passed.length + 1);

@@ -21,11 +21,6 @@ public final class Glance {
     }
   }
 
-  /** Whether a {@code Codec} threw it, for a row that it cannot decode. */
-  public static boolean isOfUnreadableRow(ServiceException thrown) {
-    return thrown.detail().contains(ValueCodec.UNREADABLE);
-  }
-
   /** What the method threw, or null if it returned. */
   public static @Nullable ServiceException thrownIn(byte[] result) {
     try {

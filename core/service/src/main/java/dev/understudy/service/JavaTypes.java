@@ -1,7 +1,6 @@
 package dev.understudy.service;
 
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Shape.Kind;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
@@ -198,7 +197,7 @@ final class JavaTypes {
         in -> {
           String name = in.getString();
           if (!constants.containsKey(name)) {
-            throw new MalformedException(type.getName() + " has no constant " + name);
+            throw new NoSuchConstant(type, name);
           }
           return constants.get(name);
         });

@@ -3,6 +3,7 @@ package dev.understudy.service;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps an instance from rewriting a row without the fields that a later version gave it. Two
@@ -16,6 +17,36 @@ final class RowGuard {
   private volatile boolean anyReadInPart;
 
   private boolean isWriting;
+
+  /** What drops the running call, even if the service has caught it. */
+  private volatile @Nullable VersionGap gap;
+
+  private boolean repeatsRelease;
+
+  /** From now on calls must end as they did in the release that logged them. */
+  void onRepeatingRelease() {
+    repeatsRelease = true;
+  }
+
+  void onUnknown(NoSuchConstant constant) {
+    if (!repeatsRelease) {
+      throw noted(new UnknownConstant(String.valueOf(constant.getMessage())));
+    }
+  }
+
+  private VersionGap noted(VersionGap met) {
+    gap = met;
+    return met;
+  }
+
+  /** Comes after each call, however that has ended. */
+  void requireNoGap() {
+    VersionGap met = gap;
+    if (met != null) {
+      gap = null;
+      throw met;
+    }
+  }
 
   /** If so, the instance's fields may hold a row that lacks something. */
   boolean hasReadInPart() {
@@ -44,8 +75,11 @@ final class RowGuard {
 
   void beforeEncoding(Shape shape) {
     if (isWriting && anyReadInPart && readInPart.contains(shape)) {
-      throw new VersionGap(
-          "would have rewritten a " + shape + " without the fields that a later version gave it");
+      throw noted(
+          new VersionGap(
+              "would have rewritten a "
+                  + shape
+                  + " without the fields that a later version gave it"));
     }
   }
 }

@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,15 +112,22 @@ public record Schema(
   }
 
   public boolean hasTimers() {
-    return codecs != null && codecs.contains(StoredType.TIMERS);
+    return mayHold(StoredType.TIMERS::equals);
   }
 
   public boolean hasEvents() {
-    return codecs != null && codecs.stream().anyMatch(StoredType::isEvents);
+    return mayHold(StoredType::isEvents);
   }
 
   public boolean hasOutbox() {
-    return codecs != null && codecs.contains(StoredType.OUTBOX);
+    return mayHold(StoredType.OUTBOX::equals);
+  }
+
+  /** What one node's version has stored stays when that version is withdrawn. */
+  private boolean mayHold(Predicate<StoredType> kind) {
+    return Stream.concat(Stream.of(Schemas.codecsOf(this)), lineage.codecs().stream())
+        .flatMap(List::stream)
+        .anyMatch(kind);
   }
 
   /** What each key saves, or null unless the service is a {@code KeyState}. */
@@ -153,6 +162,18 @@ public record Schema(
                 name,
                 Scalars.quote(wanted),
                 String.join(", ", methods.stream().map(Signature::name).toList())));
+  }
+
+  /**
+   * The key that calls mean by a text. Where all keys are numbers, 00042 is 42, and a text that is
+   * no number throws {@link IllegalArgumentException}.
+   */
+  public String keySpelled(String text) {
+    boolean mayBeText =
+        methods.stream()
+            .anyMatch(
+                each -> each.parameters().get(each.keyPosition()).shape().kind() == Kind.STRING);
+    return mayBeText || methods.isEmpty() ? text : Scalars.parse(Kind.LONG, text).toString();
   }
 
   /** The method that a command calls. */

@@ -102,10 +102,12 @@ public final class TimerTable {
 
   /**
    * Makes a call that has failed just so due again at that time. With {@link DueIndex#NEVER} it
-   * removes it.
+   * removes it, or one that has been put off, however often that has been tried since.
    */
   public void resolve(byte[] name, TimerRow failed, long dueMillis) {
-    if (failed.hasFailed() && Arrays.equals(rows.get(name), failed.encode())) {
+    if (failed.isPutOff() && dueMillis == DueIndex.NEVER) {
+      replace(name, ifSet(name, failed.atMillis(), failed.call()), null);
+    } else if (failed.hasFailed() && Arrays.equals(rows.get(name), failed.encode())) {
       if (dueMillis == DueIndex.NEVER) {
         replace(name, failed, null);
       } else {
@@ -165,6 +167,15 @@ public final class TimerTable {
             && !timer.hasFailed()
             && timer.atMillis() == atMillis
             && Arrays.equals(timer.call(), call)
+        ? timer
+        : null;
+  }
+
+  /** That call, if it has been put off and does not just wait behind an earlier message. */
+  public @Nullable TimerRow ifPutOff(byte[] name) {
+    TimerRow timer = get(name);
+    KeptMessage message = KeptMessage.of(name);
+    return timer != null && timer.isPutOff() && (message == null || lastBefore(message) == null)
         ? timer
         : null;
   }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
  * @param types gives that of the release which logged the running write
  */
 record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nullable Object> {
-  static final String UNREADABLE = "those bytes are not a ";
 
   @Override
   public byte[] encode(@Nullable Object value) {
@@ -29,7 +28,11 @@ record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nu
       guard.onDecoded(type.shape(), bytes);
       return value;
     } catch (MalformedException bad) {
-      throw new IllegalArgumentException(UNREADABLE + type.shape() + ": " + bad.getMessage(), bad);
+      if (bad instanceof NoSuchConstant unknown) {
+        guard.onUnknown(unknown);
+      }
+      throw new IllegalArgumentException(
+          "those bytes are not a " + type.shape() + ": " + bad.getMessage(), bad);
     }
   }
 }

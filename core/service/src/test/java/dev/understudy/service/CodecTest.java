@@ -163,9 +163,9 @@ class CodecTest {
 
   @Test
   void otherBytesAreRefused() {
-    ServiceException thrown =
-        assertThrows(ServiceException.class, () -> call("readOld", new byte[] {1, 2, 3, 4, 5}));
+    Undecodable thrown =
+        assertThrows(Undecodable.class, () -> call("readOld", new byte[] {1, 2, 3, 4, 5}));
 
-    assertTrue(thrown.getMessage().contains("those bytes are not a "), thrown.getMessage());
+    assertTrue(thrown.getMessage().contains("could not decode"), thrown.getMessage());
   }
 }

@@ -298,6 +298,7 @@ public final class Node {
       if (calls != null) {
         setVersion();
         calls.setGate(service.gate(schema, partitions));
+        startWorkFor(Schema.decode(schema));
       }
     }
 
@@ -310,6 +311,11 @@ public final class Node {
       if (service instanceof Versions) {
         Objects.requireNonNull(replicas).setVersion(Schema.decode(schema).version());
       }
+    }
+
+    @Override
+    public void onClocksAccepted() {
+      parts.clock().cluster.acceptWallClock();
     }
 
     @Override
@@ -341,13 +347,8 @@ public final class Node {
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
       Schema own = service.description();
-      if (own.hasDueWork()) {
-        due = replicas.expectDueWork();
-      }
-      if (own.hasOutbox()) {
-
-        mail = new PostOffice(parts, replicas, options.address(), partitions);
-      }
+      startWorkFor(own);
+      startWorkFor(Schema.decode(schema));
       calls =
           new Calls(
               parts,
@@ -370,6 +371,17 @@ public final class Node {
       replicas.assign(configs);
       // Nodes that start together should not all beat together.
       env.schedule(env.random().nextLong(options.timing().tickNanos()), tick);
+    }
+
+    /** Another version's timers and messages run here too, whether or not this one makes any. */
+    private void startWorkFor(Schema stored) {
+      Replicas all = Objects.requireNonNull(replicas);
+      if (due == null && stored.hasDueWork()) {
+        due = all.expectDueWork();
+      }
+      if (mail == null && stored.hasOutbox()) {
+        mail = new PostOffice(parts, all, options.address(), partitions);
+      }
     }
 
     private void onRouteChanged(int partition) {

@@ -58,6 +58,7 @@ public final class NodeStates implements NodeState {
   /** Whether this version of a store service is the one that wrote the first release's logs. */
   final boolean mayRunLoggedCalls;
 
+  private volatile boolean mayHoldLaterRows;
   private long enabledVersion = Versions.UNNAMED;
   private volatile int partitionCount;
   private LongSupplier clusterTime = () -> 0;
@@ -174,8 +175,10 @@ public final class NodeStates implements NodeState {
 
   @Override
   public void onSchema(byte[] enabledSchema) {
+    Schema enabled = Schema.decode(enabledSchema);
+    mayHoldLaterRows = !enabled.lineage().codecs().isEmpty();
     if (!usesStore) {
-      enabledVersion = Schema.decode(enabledSchema).version();
+      enabledVersion = enabled.version();
     }
   }
 
@@ -306,6 +309,11 @@ public final class NodeStates implements NodeState {
     @Override
     public int partitions() {
       return partitionCount;
+    }
+
+    @Override
+    public boolean mayHoldLaterRows() {
+      return mayHoldLaterRows;
     }
 
     @Override

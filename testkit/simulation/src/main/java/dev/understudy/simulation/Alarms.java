@@ -5,6 +5,7 @@ import dev.understudy.emulator.Monitor.Harm;
 import dev.understudy.log.SharedLog;
 import dev.understudy.manager.link.Callers;
 import dev.understudy.node.Node;
+import dev.understudy.node.link.ClockWatch;
 import dev.understudy.node.replica.DueQueue;
 import dev.understudy.protocol.Config;
 import dev.understudy.simulation.check.Configurations;
@@ -66,7 +67,8 @@ final class Alarms {
       return false;
     } else if (alarm.startsWith(SpaceGauge.ALARM)) {
       return machine.drive().space() != null;
-    } else if (alarm.startsWith(DueQueue.JUMP_ALARM)) {
+    } else if (alarm.startsWith(ClockWatch.JUMP_ALARM)
+        || alarm.startsWith(ClockWatch.SPLIT_ALARM)) {
       return hasClockJumps;
     } else if (alarm.contains(DueQueue.DROP_ALARM)) {
       return deployment.mayFailCalls();

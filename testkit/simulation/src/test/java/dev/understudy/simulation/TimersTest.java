@@ -370,7 +370,7 @@ class TimersTest {
   }
 
   @ParameterizedTest
-  @MethodSource("kinds")
+  @ValueSource(classes = {Bell.ByKey.class, Bell.OnTheHeap.class})
   void aTimerWaitsForAVersionThatCanReadItsState(Class<?> kind) {
     try (HeapRig rig = rigOf(kind)) {
       rig.call("set", "ann", "first", 2000L);

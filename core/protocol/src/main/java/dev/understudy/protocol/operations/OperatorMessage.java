@@ -95,6 +95,9 @@ public sealed interface OperatorMessage {
    */
   record Resume(int partition, boolean confirmed) implements Request {}
 
+  /** Has the cluster take the time to which most clocks have jumped. It needs level 2. */
+  record AcceptClocks() implements Request {}
+
   /**
    * Asks to restart a group of processes that the cluster can spare together. Answered with {@link
    * Progress}, done if they may stop now.
@@ -303,6 +306,7 @@ public sealed interface OperatorMessage {
           .with(26, Inherit.class)
           .with(27, CheckService.class)
           .with(28, ServiceChecked.class)
+          .with(70, AcceptClocks.class)
           .with(80, AskTimeline.class)
           .with(81, Timeline.class);
 }

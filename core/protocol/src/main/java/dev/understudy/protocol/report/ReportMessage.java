@@ -290,6 +290,9 @@ public sealed interface ReportMessage {
   /** Passes on an operator's {@code resume}, for one partition or with -1 for all. */
   record Resume(int partition) implements ReportMessage {}
 
+  /** An operator says that the time to which most clocks have jumped is right. It needs level 2. */
+  record AcceptClocks() implements ReportMessage {}
+
   /** Asks for a {@link Holding}. */
   record Inspect(int partition) implements ReportMessage {}
 
@@ -372,6 +375,7 @@ public sealed interface ReportMessage {
           .with(37, Starting.class)
           .with(38, Noted.class)
           .with(39, Survey.class)
+          .with(70, AcceptClocks.class)
           .with(40, Surveyed.class)
           .with(41, Waited.class)
           .with(42, Leftovers.class)

@@ -1,7 +1,7 @@
 package dev.understudy.protocol.wire;
 
 /** Bytes that are not what their format allows. */
-public final class MalformedException extends RuntimeException {
+public class MalformedException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
   public MalformedException(String message) {

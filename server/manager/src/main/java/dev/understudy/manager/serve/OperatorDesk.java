@@ -15,9 +15,11 @@ import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.raft.Raft;
 import dev.understudy.service.Admissions;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
@@ -86,6 +88,8 @@ public final class OperatorDesk {
       drain(drain.machine(), reply, nodes -> reply.accept(drained(nodes, "drained")));
     } else if (request instanceof OperatorMessage.Resume resume) {
       reply.accept(Resumptions.answer(resume, fleet));
+    } else if (request instanceof OperatorMessage.AcceptClocks) {
+      reply.accept(acceptClocks());
     } else if (request instanceof OperatorMessage.Undrain undrain) {
       undrain(undrain.machine(), reply);
     } else if (request instanceof OperatorMessage.RemoveNode remove) {
@@ -111,6 +115,18 @@ public final class OperatorDesk {
       String objection = orders.objectionTo(check.schema());
       reply.accept(new OperatorMessage.ServiceChecked(objection));
     }
+  }
+
+  /** Nothing is committed, since the word holds only for the jump that the operator has seen. */
+  private Reply acceptClocks() {
+    if (state.level() < Levels.SECOND) {
+      return new Refused("this needs feature level 2. `status` shows whom that waits for");
+    }
+    fleet.views().stream()
+        .map(fleet::link)
+        .filter(Objects::nonNull)
+        .forEach(link -> link.send(new ReportMessage.AcceptClocks()));
+    return new Progress(true, 0, "Told the nodes to take the time that most of their clocks show.");
   }
 
   private void inherit(byte[] savedSchema, Consumer<Reply> reply) {

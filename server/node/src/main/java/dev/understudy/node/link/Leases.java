@@ -40,6 +40,11 @@ final class Leases {
     return lastReceivedNanos;
   }
 
+  /** For how long the heartbeat that the next one echoes has been here. */
+  long heldNanos(long nowNanos) {
+    return lastReceived == null ? 0 : nowNanos - lastReceivedNanos;
+  }
+
   Heartbeat next(
       long nanos,
       long wallMillis,
@@ -49,7 +54,8 @@ final class Leases {
       int idLimitMillis,
       long pieces,
       boolean urgent,
-      Room room) {
+      Room room,
+      PeerMessage.ClockNews clock) {
     Heartbeat echoed = lastReceived;
     long echoNanos = echoed == null ? 0 : echoed.sentNanos();
     long echoWallMillis = echoed == null ? 0 : echoed.sentWallMillis();
@@ -64,6 +70,7 @@ final class Leases {
         idLimitMillis,
         pieces,
         urgent,
-        room);
+        room,
+        clock);
   }
 }

@@ -297,11 +297,6 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return up && users > 0;
   }
 
-  /** Whether {@link PeerNews#wallOffsetMillis} is recent. */
-  boolean tellsTime() {
-    return up && leases.grantedNanos() != 0 && !isCongested();
-  }
-
   private void onHeartbeat(Heartbeat beat) {
     long now = env.nanos();
     if (beat.echoNanos() != leases.answeredNanos()) {
@@ -313,7 +308,11 @@ public final class Link implements Channel.Handler<PeerMessage> {
     if (congestion.onPeerCounted(beat.pieces())) {
       onPiecesMoved();
     }
+    boolean toldTime = news.clock() != null;
     news.onHeartbeat(beat, now, links.clock.awakeNanos());
+    if (!toldTime && news.clock() != null) {
+      links.clocks.onFirstReading();
+    }
     if (links.disk.isOutdoneHere(beat.disk())
         || links.gauge.isFarBehind(beat.disk().usualNanos())
         || isSaturated()) {
@@ -332,7 +331,8 @@ public final class Link implements Channel.Handler<PeerMessage> {
         links.idLimitMillis(),
         congestion.piecesHere(),
         urgent,
-        links.space.room());
+        links.space.room(),
+        links.clock.cluster.news(leases.heldNanos(nowNanos)));
   }
 
   void onDisconnected() {

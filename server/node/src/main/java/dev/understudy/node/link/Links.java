@@ -35,6 +35,7 @@ public final class Links {
   final GoBetween goBetween;
   final Deaths deaths;
   final Patience patience;
+  final ClockWatch clocks = new ClockWatch(this);
   PeerMessage.Health health = PeerMessage.Health.WELL;
 
   /** When this node's own link last looked full, on the awake clock. */
@@ -45,7 +46,6 @@ public final class Links {
   private final IdPressure ids;
   private final Map<Integer, Link> byPeer = new LinkedHashMap<>();
   private final Complaints complaints;
-  private long[] wallOffsets = new long[1];
 
   /** Hears what happens on every link. */
   public interface Listener {
@@ -186,20 +186,13 @@ public final class Links {
     disk.onTick(awake, byPeer.values());
     setHealth(disk.isStopped() ? PeerMessage.Health.DISK_STOPPED : ownHealth);
     long now = env.nanos();
-    if (wallOffsets.length <= byPeer.size()) {
-      wallOffsets = new long[byPeer.size() + 1];
-    }
-    int clocks = 0;
     for (Link link : List.copyOf(byPeer.values())) {
       if (!link.onTick(now)) {
         byPeer.remove(link.peer());
       }
-      if (link.watch.complaint(awake) == null && link.tellsTime()) {
-        wallOffsets[clocks++] = link.news.wallOffsetMillis();
-      }
     }
     patience.onTick(awake);
-    clock.agree(wallOffsets, clocks);
+    clocks.onTick();
     if (areMostCongested()) {
       mostCongestedAt = awake;
     }

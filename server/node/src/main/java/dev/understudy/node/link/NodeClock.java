@@ -1,14 +1,13 @@
 package dev.understudy.node.link;
 
 import dev.understudy.env.Environment;
-import java.util.Arrays;
 
 /** A node's notions of time beyond the monotonic clock. */
 public final class NodeClock {
-  private static final long NANOS_PER_MILLI = 1_000_000;
+
   private static final long LONG_PAUSE_NANOS = 500_000_000L;
 
-  public final SteadyTime steady;
+  public final ClusterTime cluster;
 
   private final Environment env;
   private long turnNanos;
@@ -17,13 +16,11 @@ public final class NodeClock {
   private long lastLateNanos;
   private long laggingNanos;
   private long wakefulUntilNanos = Long.MAX_VALUE;
-  private long wallOffsetMillis;
 
   public NodeClock(Environment env) {
     this.env = env;
     lastTickNanos = env.nanos();
-    wallOffsetMillis = offsetOf(env.wallMillis(), lastTickNanos);
-    steady = new SteadyTime(wallOffsetMillis, lastTickNanos / NANOS_PER_MILLI);
+    cluster = new ClusterTime(readWallClock(), lastTickNanos);
   }
 
   /** A reading shared by this turn's writes. It is too stale to check a lease against. */
@@ -45,12 +42,15 @@ public final class NodeClock {
 
   /** The cluster's wall time, which one wrong clock cannot move. */
   public long wallMillis() {
-    return turnNanos() / NANOS_PER_MILLI + wallOffsetMillis;
+    return cluster.millisAt(turnNanos());
   }
 
-  /** The {@link SteadyTime}, which is never after {@link #wallMillis}. */
+  /**
+   * What most clocks have surely reached, and work falls due by. It is never after {@link
+   * #wallMillis}.
+   */
   public long steadyMillis() {
-    return turnNanos() / NANOS_PER_MILLI + steady.offsetMillis();
+    return cluster.reachedMillisAt(turnNanos());
   }
 
   /** Notes a tick that was due after that interval. */
@@ -62,6 +62,7 @@ public final class NodeClock {
     lastLateNanos = lateNanos;
     lastTickNanos = now;
     wakefulUntilNanos = lateNanos > LONG_PAUSE_NANOS ? 0 : now + LONG_PAUSE_NANOS;
+    cluster.onWallClock(readWallClock(), now);
   }
 
   /** By how much both of the last two ticks were late. Load does that, and a freeze delays one. */
@@ -74,20 +75,7 @@ public final class NodeClock {
     return env.nanos() > wakefulUntilNanos;
   }
 
-  /** Takes the median of this node's wall clock and its peers'. The last slot is for this node. */
-  void agree(long[] offsets, int peers) {
-    long own = offsetOf(env.wallMillis(), lastTickNanos);
-    offsets[peers] = own;
-    Arrays.sort(offsets, 0, peers + 1);
-    long low = offsets[peers / 2];
-    long high = offsets[(peers + 1) / 2];
-    // With no majority, the clock that has not jumped is the better guess.
-    boolean lowIsSteadier = Math.abs(low - wallOffsetMillis) < Math.abs(high - wallOffsetMillis);
-    wallOffsetMillis = lowIsSteadier ? low : high;
-    steady.onCompared(low, peers, lastTickNanos / NANOS_PER_MILLI);
-  }
-
-  static long offsetOf(long wallMillis, long nanos) {
-    return wallMillis - nanos / NANOS_PER_MILLI;
+  private ClockReading readWallClock() {
+    return ClockReading.between(env.wallMillis(), lastTickNanos, env.nanos());
   }
 }

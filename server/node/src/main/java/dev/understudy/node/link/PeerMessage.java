@@ -41,8 +41,20 @@ public sealed interface PeerMessage {
       int idLimitMillis,
       long pieces,
       boolean urgent,
-      Room room)
+      Room room,
+      ClockNews clock)
       implements PeerMessage {}
+
+  /**
+   * What turns a heartbeat's wall time into a {@link ClockReading}.
+   *
+   * @param errorMillis by how much the sender's wall clock is ahead of its corrected one
+   * @param heldNanos how long ago the echoed heartbeat reached the sender
+   */
+  record ClockNews(boolean isAgreed, long errorMillis, long heldNanos) {
+    /** Of a build that sends none. */
+    static final ClockNews NONE = new ClockNews(false, 0, 0);
+  }
 
   /**
    * How quick a node's disk is, to within a tick.
@@ -243,6 +255,9 @@ public sealed interface PeerMessage {
     out.putVar(beat.disk.timings).putVar(beat.disk.storeNanos).putVar(beat.disk.usualNanos);
     out.putVar(beat.idLimitMillis).putVar(beat.pieces).putBoolean(beat.urgent);
     out.putByte(beat.room.ordinal());
+    out.putBoolean(beat.clock.isAgreed)
+        .putSigned(beat.clock.errorMillis)
+        .putVar(beat.clock.heldNanos);
   }
 
   private static Heartbeat decodeHeartbeat(Decoder in) {
@@ -257,6 +272,9 @@ public sealed interface PeerMessage {
         in.getVarInt(),
         in.getVar(),
         in.getBoolean(),
-        Room.decode(in));
+        Room.decode(in),
+        in.remaining() == 0
+            ? ClockNews.NONE
+            : new ClockNews(in.getBoolean(), in.getSigned(), in.getVar()));
   }
 }

@@ -3,24 +3,26 @@ package dev.understudy.node.link;
 import dev.understudy.node.link.PeerMessage.DiskNews;
 import dev.understudy.node.link.PeerMessage.Health;
 import dev.understudy.node.link.PeerMessage.Heartbeat;
+import org.jspecify.annotations.Nullable;
 
 /** What a peer's heartbeats last said of its health, its disk and its clock. */
 final class PeerNews {
   private Health health = Health.WELL;
   private DiskNews disk = DiskNews.NONE;
-  private long wallOffsetMillis;
+  private @Nullable ClockReading clock;
 
   /** On the awake clock. */
   private long syncedAt;
 
   void onOpen() {
+    clock = null;
     health = Health.WELL;
     disk = DiskNews.NONE;
   }
 
   void onHeartbeat(Heartbeat beat, long nowNanos, long awake) {
     health = beat.health();
-    wallOffsetMillis = NodeClock.offsetOf(beat.sentWallMillis(), nowNanos);
+    clock = beat.echoNanos() == 0 ? null : ClockReading.of(beat, nowNanos);
     if (beat.disk().timings() != disk.timings() && disk.timings() != 0) {
       syncedAt = awake;
     }
@@ -40,7 +42,8 @@ final class PeerNews {
     return syncedAt >= awake;
   }
 
-  long wallOffsetMillis() {
-    return wallOffsetMillis;
+  /** Null until the peer has answered a heartbeat. */
+  @Nullable ClockReading clock() {
+    return clock;
   }
 }

@@ -54,7 +54,6 @@ public final class PostOffice {
 
   private long heldBytes;
 
-  /** It must be made before any partition is assigned. */
   public PostOffice(NodeParts parts, Replicas replicas, Address own, int partitions) {
     this.replicas = replicas;
     env = parts.env();

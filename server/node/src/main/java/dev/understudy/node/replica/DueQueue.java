@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The partitions led by one loop that have work waiting for its time. They share one timer. */
 public final class DueQueue {
-  public static final String JUMP_ALARM = "Most clocks have jumped ahead";
+
   public static final String DROP_ALARM = "kept a timer or a message whose call has failed";
   public static final String PUT_OFF_ALARM =
       "put off a timer or a message until a version of the service leads it that has its method and can load its state";
@@ -125,14 +125,6 @@ public final class DueQueue {
     owedNanos = 0;
     punctual.start(nowMillis);
     behind.start(nowMillis);
-    if (firstMillis() != DueIndex.NEVER
-        && clock.steady.jumpedMillis() > 0
-        && mayRaise(JUMP_ALARM)) {
-      env.log(
-          Environment.Level.ALARM,
-          "%s by %d ms, and timers keep to the old time. If the new one is right, restart this node."
-              .formatted(JUMP_ALARM, clock.steady.jumpedMillis()));
-    }
     setTimer();
   }
 

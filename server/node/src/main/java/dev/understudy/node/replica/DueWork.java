@@ -99,7 +99,7 @@ final class DueWork implements SystemWork {
 
   private boolean canRun() {
     return lead.canRun()
-        && (clock.steady.hasHeardAPeer() || replica.config().members().size() == 1);
+        && (clock.cluster.hasHeardAPeer() || replica.config().members().size() == 1);
   }
 
   private void onListed(ListDue asked, Status status, byte[] result) {

@@ -119,16 +119,26 @@ public final class Replicas {
         : new CallMessage.Located(partition, config.route(), addressesOf(config.nodes()));
   }
 
-  /** Has each primary look for due work. It must come before any partition is assigned. */
+  /** Has each primary look for due work. */
   public DueQueue expectDueWork() {
     DueQueue queue = new DueQueue(parts);
-    works.add(primary -> new DueWork(primary, queue));
+    add(primary -> new DueWork(primary, queue));
     return queue;
   }
 
   /** Has each primary do other work too, which must not use its lead while it is being made. */
   public void addWork(Function<Lead, SystemWork> start) {
-    works.add(primary -> start.apply(new Lead(primary)));
+    add(primary -> start.apply(new Lead(primary)));
+  }
+
+  private void add(Function<Primary, SystemWork> start) {
+    works.add(start);
+    for (Replica replica : assignments.replicas()) {
+      Primary primary = replica.primary();
+      if (primary != null) {
+        primary.writes.addWork(start.apply(primary));
+      }
+    }
   }
 
   SystemWork[] startWorks(Primary primary) {

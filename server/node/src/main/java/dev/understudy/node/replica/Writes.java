@@ -18,6 +18,7 @@ import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Upgrade;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +54,7 @@ final class Writes {
   /** The slot of the entries that the state has completed and that are not yet logged, if any. */
   private int ran = Slots.NONE;
 
-  private final SystemWork[] works;
+  private SystemWork[] works;
 
   private final PartitionState.Completed onCompleted = new OwnEntries();
   private long lastLoggedIndex;
@@ -104,6 +105,13 @@ final class Writes {
   void listParts(List<Object> found) {
     Collections.addAll(found, open, unnumbered, works);
     Collections.addAll(found, works);
+  }
+
+  /** It finds what the term has left so far as it would that of earlier terms. */
+  void addWork(SystemWork work) {
+    works = Arrays.copyOf(works, works.length + 1);
+    works[works.length - 1] = work;
+    work.onApplied(replica.commitIndex());
   }
 
   void take(Caller caller, WriteRequest request) {

@@ -394,6 +394,8 @@ public final class ManagerSession implements Managers {
         leave.onGranted(mayStop);
       } else if (message instanceof ReportMessage.Resume resume) {
         node.onResume(resume.partition());
+      } else if (message instanceof ReportMessage.AcceptClocks) {
+        node.onClocksAccepted();
       } else if (message instanceof ReportMessage.Inspect inspect) {
         link.send(holding(inspect.partition()));
 

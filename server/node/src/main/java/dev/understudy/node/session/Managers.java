@@ -165,6 +165,9 @@ public interface Managers {
     /** An operator lets a stopped partition go on, or with -1 all of them. */
     default void onResume(int partition) {}
 
+    /** See {@link ReportMessage.AcceptClocks}. */
+    default void onClocksAccepted() {}
+
     /** All that the node needs from its disk is read, and it first speaks to a manager. */
     default void onArriving() {}
 

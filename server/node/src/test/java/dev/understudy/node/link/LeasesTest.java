@@ -22,10 +22,30 @@ class LeasesTest {
   @BeforeEach
   void grant() {
     backup.onHeartbeat(
-        primary.next(1000 * MS, 1000, 0, Health.WELL, DiskNews.NONE, 0, 0, false, Room.ENOUGH),
+        primary.next(
+            1000 * MS,
+            1000,
+            0,
+            Health.WELL,
+            DiskNews.NONE,
+            0,
+            0,
+            false,
+            Room.ENOUGH,
+            PeerMessage.ClockNews.NONE),
         9100 * MS);
     primary.onHeartbeat(
-        backup.next(9200 * MS, 77, 500 * MS, Health.WELL, DiskNews.NONE, 0, 0, false, Room.ENOUGH),
+        backup.next(
+            9200 * MS,
+            77,
+            500 * MS,
+            Health.WELL,
+            DiskNews.NONE,
+            0,
+            0,
+            false,
+            Room.ENOUGH,
+            PeerMessage.ClockNews.NONE),
         1300 * MS);
   }
 

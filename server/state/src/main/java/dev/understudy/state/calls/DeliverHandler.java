@@ -18,6 +18,11 @@ record DeliverHandler(Deliver deliver) implements SystemHandler {
   }
 
   @Override
+  public boolean keepsItsCall() {
+    return true;
+  }
+
+  @Override
   public boolean claim(KeyedStore store, Instance instance) {
     return deliver.claim(store, instance.marks());
   }

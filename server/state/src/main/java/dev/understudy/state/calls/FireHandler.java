@@ -11,12 +11,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a timer. */
 record FireHandler(Fire fire) implements SystemHandler {
-  private static final long RETRY_MILLIS = 3000;
+  static final long RETRY_MILLIS = 3000;
 
   /** The clock may have gone back since the timer was found due. */
   @Override
   public @Nullable Effect screen(Runner by, PartitionMachine machine, Request request) {
     return request.entry().wallMillis() < fire.atMillis() ? Runner.NO_ROOM : null;
+  }
+
+  @Override
+  public boolean keepsItsCall() {
+    return true;
   }
 
   @Override

@@ -16,7 +16,6 @@ import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapMachine;
 import dev.understudy.state.saved.KeyMachine;
-import dev.understudy.state.saved.UnreadableState;
 import dev.understudy.state.work.Invocation;
 import java.util.Collections;
 import java.util.List;
@@ -104,8 +103,7 @@ final class Instance {
     ServiceException thrown = Glance.thrownIn(result);
     if (thrown == null) {
       return;
-    } else if (Glance.isOfUnreadableRow(thrown)) {
-      throw new UnreadableState(thrown);
+
     } else if (Dropped.is(result)) {
       throw new VersionGap(thrown.detail());
     }

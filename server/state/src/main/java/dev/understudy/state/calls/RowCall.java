@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One run of a service's code over a partition's rows. Its changes are only recorded, so that they
  * can be dropped, and an error that passes through here fails it even if the service catches that.
+ * So does an exception of the store, which is told from a visitor's by {@link #inState}.
  */
 abstract class RowCall extends Invocation {
   /** What a row costs beyond its key and value, in the log or in a list. */
@@ -140,9 +141,9 @@ abstract class RowCall extends Invocation {
       byte[] value = group.latest(key);
       countRead(key.length + (value == null ? 0 : value.length));
       return value;
-    } catch (Error error) {
-      failure = failure == null ? error : failure;
-      throw error;
+    } catch (Throwable thrown) {
+      failure = failure == null && (inState || thrown instanceof Error) ? thrown : failure;
+      throw thrown;
     } finally {
       inState = false;
     }
@@ -164,9 +165,9 @@ abstract class RowCall extends Invocation {
       } else {
         group.latest().ascend(from, to, outsideState);
       }
-    } catch (Error error) {
-      failure = failure == null ? error : failure;
-      throw error;
+    } catch (Throwable thrown) {
+      failure = failure == null && (inState || thrown instanceof Error) ? thrown : failure;
+      throw thrown;
     } finally {
       inState = false;
     }
@@ -184,9 +185,9 @@ abstract class RowCall extends Invocation {
       } else {
         record(group, key.length + value.length).put(group.name, key, value);
       }
-    } catch (Error error) {
-      failure = failure == null ? error : failure;
-      throw error;
+    } catch (Throwable thrown) {
+      failure = failure == null && (inState || thrown instanceof Error) ? thrown : failure;
+      throw thrown;
     } finally {
       inState = false;
     }
@@ -214,9 +215,9 @@ abstract class RowCall extends Invocation {
         shortRangeBytes += rowByRowBytes;
         keys.forEach(key -> record(group, key.length).delete(group.name, key));
       }
-    } catch (Error error) {
-      failure = failure == null ? error : failure;
-      throw error;
+    } catch (Throwable thrown) {
+      failure = failure == null && (inState || thrown instanceof Error) ? thrown : failure;
+      throw thrown;
     } finally {
       inState = false;
     }

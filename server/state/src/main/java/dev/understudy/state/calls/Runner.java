@@ -5,6 +5,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
 import dev.understudy.service.Dropped;
+import dev.understudy.service.UnknownConstant;
 import dev.understudy.service.VersionGap;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.saved.UnreadableState;
@@ -194,12 +195,22 @@ final class Runner {
       return new Effect(
           Effect.Kind.RAN, Dropped.forBacklog(detailOf(request, Invocation.causeOf(failure))));
     }
-    return request.handler() != null
-            && (failure instanceof VersionGap
-                || failure instanceof UnreadableState
-                || failure instanceof AddedBytes.Refused)
+    return mayWait(request.handler(), failure)
         ? BLAMELESS
         : dropped(request, Invocation.causeOf(failure));
+  }
+
+  /** Whether a call is to be tried again, since room or another version can end its failure. */
+  private boolean mayWait(@Nullable SystemHandler handler, Throwable failure) {
+    if (handler == null) {
+      return false;
+    }
+    // Any bytes may look like a constant. A saved state has been loaded once, by whatever saved it.
+    boolean needsOtherVersion =
+        failure instanceof UnknownConstant
+            ? shared.host.events().mayHoldLaterRows()
+            : failure instanceof VersionGap || failure instanceof UnreadableState;
+    return failure instanceof AddedBytes.Refused || (needsOtherVersion && handler.keepsItsCall());
   }
 
   /** The write that is about to be kept has changed those groups without the service. */

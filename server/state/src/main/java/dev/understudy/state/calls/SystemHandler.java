@@ -11,6 +11,7 @@ import dev.understudy.state.machine.ListBacklogs;
 import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListParcels;
+import dev.understudy.state.machine.ListPutOff;
 import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.PartitionMachine;
@@ -37,6 +38,13 @@ interface SystemHandler {
 
   /** Whether that always gives the outcome, and may start again if it finds a row on the disk. */
   default boolean onlyUsesRows() {
+    return false;
+  }
+
+  /**
+   * Whether a call that cannot run is stored, so that it can wait without holding up other keys.
+   */
+  default boolean keepsItsCall() {
     return false;
   }
 
@@ -74,6 +82,13 @@ interface SystemHandler {
       return onRows(list::runOn);
     } else if (command instanceof ListFailed list) {
       return onRows(list::runOn);
+    } else if (command instanceof ListPutOff list) {
+      return (RowsHandler)
+          (by, machine, request) ->
+              Reading.of(
+                  by,
+                  machine,
+                  rows -> list.runOn(rows, by.readMillis + 2 * FireHandler.RETRY_MILLIS));
     } else if (command instanceof ResumeTimers resume) {
       return onRows(resume::runOn);
     } else if (command instanceof ResolveFailed resolve) {

@@ -48,6 +48,11 @@ public record Host(
       return Versions.UNNAMED;
     }
 
+    /** Whether a version has run whose codecs not every node has. It is asked on any thread. */
+    default boolean mayHoldLaterRows() {
+      return false;
+    }
+
     /** The cluster's time, for a read. It is for the loop. */
     default long wallMillis() {
       return 0;

@@ -24,6 +24,7 @@ final class SystemCodec {
           kind("BKL1", ListBacklogs.class),
           kind("PCL1", ListParcels.class),
           kind("FLD1", ListFailed.class),
+          kind("PUT1", ListPutOff.class),
           kind("RSV1", ResolveFailed.class),
           kind("RSM1", ResumeTimers.class),
           kind("VIS1", Visit.class),

@@ -28,6 +28,7 @@ public sealed interface SystemCommand
         ListBacklogs,
         ListParcels,
         ListFailed,
+        ListPutOff,
         ResolveFailed,
         ResumeTimers,
         Visit,

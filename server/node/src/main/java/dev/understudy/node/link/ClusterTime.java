@@ -1,0 +1,182 @@
+package dev.understudy.node.link;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The cluster's one time, as an offset from the monotonic clock. Timers and expiry delete data by
+ * it, so it moves only as far as most clocks prove that it must.
+ *
+ * <p>Those are corrected clocks. Each node leaves the jumps of its wall clock out, and one that
+ * starts sets itself by the peers that already run. Only if there are none do wall clocks decide.
+ */
+public final class ClusterTime {
+  /** A longer step of a clock is a jump, and clocks that are further apart disagree. */
+  private static final long STEP_MICROS = 1_000_000;
+
+  /** The monotonic clock may be off by one part in so many. */
+  private static final long DRIFT_DIVISOR = 20;
+
+  /** By then an operator's word has reached the peers too. */
+  private static final long ACCEPTING_NANOS = 5_000_000_000L;
+
+  private ClockReading wall;
+  private long wallMicros;
+  private long readNanos;
+  private long acceptsUntilNanos;
+
+  /** By how much the wall clock is ahead of the corrected one. */
+  private long errorMillis;
+
+  private long offsetMicros;
+  private long reachedMicros;
+  private long lateMicros;
+  private boolean isAgreed;
+  private boolean hasHeardAPeer;
+  private boolean areMostCorrected;
+  private boolean isAlone = true;
+
+  ClusterTime(ClockReading wall, long nowNanos) {
+    this.wall = wall;
+    wallMicros = wall.leastMicros();
+    readNanos = nowNanos;
+    offsetMicros = wallMicros;
+    reachedMicros = wallMicros;
+  }
+
+  void onWallClock(ClockReading next, long nowNanos) {
+    long stepMicros = next.nearest(wallMicros) - wallMicros;
+    if (Math.abs(stepMicros) > STEP_MICROS + (nowNanos - readNanos) / 1000 / DRIFT_DIVISOR) {
+      setError(1000 * errorMillis + stepMicros);
+    }
+    wall = next;
+    wallMicros += stepMicros;
+    readNanos = nowNanos;
+  }
+
+  /**
+   * Takes one reading for each other machine that is heard.
+   *
+   * @param awaitsMore whether another is about to be heard, which may know the time
+   */
+  void onPeers(List<ClockReading> heard, boolean awaitsMore) {
+    hasHeardAPeer |= !heard.isEmpty();
+    List<ClockReading> agreed = heard.stream().filter(ClockReading::isAgreed).toList();
+    areMostCorrected =
+        2 * agreed.stream().filter(ClockReading::isCorrected).count() >= agreed.size();
+    isAlone = (isAgreed ? agreed : heard).isEmpty();
+    if (isAgreed) {
+      keepUpWith(agreed);
+    } else if (!agreed.isEmpty()) {
+      startFrom(agreed, true);
+    } else if (!heard.isEmpty() || !hasHeardAPeer) {
+      startFrom(withOwn(heard), !heard.isEmpty() && !awaitsMore);
+    }
+  }
+
+  private void keepUpWith(List<ClockReading> peers) {
+    if (peers.isEmpty()) {
+      reachedMicros = offsetMicros;
+      lateMicros = 0;
+      return;
+    }
+    if (errorMillis != 0
+        && 2 * peers.stream().filter(this::isNearWallClock).count() > peers.size()) {
+      // Its jump has put it right, as after the machine was suspended.
+      errorMillis = 0;
+    }
+    Middle middle = Middle.of(withOwn(peers));
+    moveTo(
+        Math.max(middle.earlier.leastMicros(), Math.min(middle.later.mostMicros(), offsetMicros)),
+        middle);
+    long aheadMicros = wallMicros - 1000 * errorMillis - offsetMicros;
+    if (peers.size() > 1 && Math.abs(aheadMicros) > STEP_MICROS && readNanos >= acceptsUntilNanos) {
+      // It is outvoted, and must not mislead a peer that starts and hears no other.
+      setError(wallMicros - offsetMicros);
+    }
+  }
+
+  /** Where clocks are split, a timer is set by the later half and fires by the earlier. */
+  private void startFrom(List<ClockReading> clocks, boolean mayAgree) {
+    Middle middle = Middle.of(clocks);
+    moveTo(middle.later.nearest(wallMicros - 1000 * errorMillis), middle);
+    if (mayAgree && middle.later.mostMicros() - middle.earlier.leastMicros() <= STEP_MICROS) {
+      isAgreed = true;
+      setError(wallMicros - offsetMicros);
+    }
+  }
+
+  private void moveTo(long micros, Middle middle) {
+    offsetMicros = micros;
+    reachedMicros = Math.min(micros, middle.earlier.leastMicros());
+    lateMicros = Math.max(0, micros - middle.earlier.mostMicros());
+  }
+
+  private List<ClockReading> withOwn(List<ClockReading> peers) {
+    List<ClockReading> all = new ArrayList<>(peers);
+    all.add(wall.corrected(errorMillis, isAgreed));
+    return all;
+  }
+
+  private boolean isNearWallClock(ClockReading clock) {
+    return clock.leastMicros() >= wallMicros - STEP_MICROS
+        && clock.mostMicros() <= wallMicros + STEP_MICROS;
+  }
+
+  private void setError(long micros) {
+    errorMillis = Math.abs(micros) <= STEP_MICROS ? 0 : Math.floorDiv(micros, 1000) + 1;
+  }
+
+  /** An operator says that the wall clocks are right, if most have jumped. */
+  public void acceptWallClock() {
+    if (jumpedMillis() != 0) {
+      errorMillis = 0;
+      acceptsUntilNanos = readNanos + ACCEPTING_NANOS;
+      if (isAlone) {
+        offsetMicros = wallMicros;
+        reachedMicros = wallMicros;
+      }
+    }
+  }
+
+  long millisAt(long nanos) {
+    return Math.floorDiv(nanos / 1000 + offsetMicros, 1000);
+  }
+
+  long reachedMillisAt(long nanos) {
+    return Math.floorDiv(nanos / 1000 + reachedMicros, 1000);
+  }
+
+  /** For a heartbeat that answers one which came so long ago. */
+  PeerMessage.ClockNews news(long heldNanos) {
+    return new PeerMessage.ClockNews(isAgreed, errorMillis, heldNanos);
+  }
+
+  /** Whether it rests on more than this node's own clock. */
+  public boolean hasHeardAPeer() {
+    return hasHeardAPeer;
+  }
+
+  /** By how much this node's wall clock is ahead of it, if most wall clocks have left it. */
+  long jumpedMillis() {
+    return areMostCorrected ? errorMillis : 0;
+  }
+
+  /** By how much half of the clocks are behind it. */
+  long lateMillis() {
+    return lateMicros / 1000;
+  }
+
+  /** The bounds on the two middle clocks, which are the same one if their number is odd. */
+  private record Middle(ClockReading earlier, ClockReading later) {
+    static Middle of(List<ClockReading> clocks) {
+      long[] least = clocks.stream().mapToLong(ClockReading::leastMicros).sorted().toArray();
+      long[] most = clocks.stream().mapToLong(ClockReading::mostMicros).sorted().toArray();
+      int low = (clocks.size() - 1) / 2;
+      int high = clocks.size() / 2;
+      return new Middle(
+          new ClockReading(least[low], most[low], false, false),
+          new ClockReading(least[high], most[high], false, false));
+    }
+  }
+}
