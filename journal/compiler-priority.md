@@ -49,3 +49,7 @@ A power loss 18 s after another node's return costs three nodes 1 to 2 s. We sus
 | The power loss after the return | 1,327, 2,450, 1,022 | 1,695, 1,109, 922 |
 
 So the long wait is there without it too, and its gain is within the noise. The managers have decided by 0.4 s in all six, and the survivors then take 0.6 to 1.7 s over the configurations.
+
+## Withdrawn
+
+The gain was within the noise, and starting its thread [ended nodes](bugs/thread-limit-ends-nodes.md) that were at their limit of tasks. A node no longer changes any priority.

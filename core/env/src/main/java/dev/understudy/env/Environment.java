@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that protocol code may ask of the world. One environment drives one single-threaded
@@ -89,8 +90,10 @@ public interface Environment {
   /**
    * Leaves the work that is running to finish by itself, and goes on with the rest on a new thread.
    * The caller must keep that work from returning meanwhile. Emulated work is never seen running.
+   *
+   * @return null if no thread can be started, and nothing has changed
    */
-  default LeftThread replaceWorker(int worker) {
+  default @Nullable LeftThread replaceWorker(int worker) {
     throw new UnsupportedOperationException();
   }
 

@@ -54,9 +54,6 @@ public interface Observer {
   /** The node holds a lease from a peer until this time on its monotonic clock. */
   default void onLease(int peer, long untilNanos) {}
 
-  /** The node has begun to complain of a peer. */
-  default void onSuspected(int peer) {}
-
   /** The node finished receiving a full copy. */
   default void onCopied(int partition, long bytes) {}
 

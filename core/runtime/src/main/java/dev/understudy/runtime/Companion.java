@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
@@ -53,9 +52,9 @@ public final class Companion {
   private final Map<Object, List<Address>> readersByLoop = new ConcurrentHashMap<>();
 
   /** Looking up names and writing to a pipe may block. One waiting task sees every change. */
-  private final Executor writer =
+  private final ThreadPoolExecutor writer =
       new ThreadPoolExecutor(
-          0,
+          1,
           1,
           1,
           TimeUnit.SECONDS,
@@ -67,6 +66,7 @@ public final class Companion {
     byte[] secret = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(secret);
     seal = sealOf(secret);
+    writer.prestartCoreThread();
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(JVM_OPTIONS);

@@ -40,6 +40,8 @@ final class LaneDisk implements Disk {
     meter = new SpaceMeter(storage, loop.newHelper("space"));
     for (Lane lane : Lane.values()) {
       lanes.put(lane, loop.newHelper(lane.name().toLowerCase(Locale.ROOT)));
+      // Later the process may be unable to start a thread.
+      onLane(lane, () -> {});
     }
   }
 

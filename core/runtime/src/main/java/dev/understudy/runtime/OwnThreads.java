@@ -39,11 +39,31 @@ public final class OwnThreads {
     }
   }
 
-  /** A pool of at most so many threads, which end when it has had no work for a second. */
+  /** Returns false if the action could not start its thread, as at a limit on the user's tasks. */
+  static boolean tryStarting(Runnable action) {
+    try {
+      action.run();
+      return true;
+    } catch (OutOfMemoryError noThread) {
+      return false;
+    }
+  }
+
+  /**
+   * A pool of at most so many threads, which end when it has had no work for a second. A task that
+   * can get no thread runs on its giver's.
+   */
   static ExecutorService onDemand(String name, int threads) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
-            threads, threads, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory(name));
+            threads, threads, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory(name)) {
+          @Override
+          public void execute(Runnable task) {
+            if (!tryStarting(() -> super.execute(task))) {
+              task.run();
+            }
+          }
+        };
     pool.allowCoreThreadTimeOut(true);
     return pool;
   }

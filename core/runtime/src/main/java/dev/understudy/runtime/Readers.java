@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.stream.IntStream;
 
-/** Threads for reads that wait for the disk. Each starts only when those before it are busy. */
+/**
+ * Threads for reads that wait for the disk. Each starts only when those before it are busy, and the
+ * first takes the reads of any that cannot start.
+ */
 final class Readers implements Executor {
   /** Enough to keep a solid-state disk busy. */
   private static final int COUNT = 16;
@@ -26,7 +29,8 @@ final class Readers implements Executor {
 
   @Override
   public void execute(Runnable read) {
-    int chosen = leastBusy();
+    int wanted = leastBusy();
+    int chosen = threads.get(wanted).tryStart() ? wanted : 0;
     unfinished.incrementAndGet(chosen);
     threads
         .get(chosen)

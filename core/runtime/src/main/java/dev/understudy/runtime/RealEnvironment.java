@@ -96,8 +96,15 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     }
     DataDirectory locked = DataDirectory.lock(directory);
     RealEnvironment env = new RealEnvironment(options, locked, wrapper);
+    env.startThreads();
     env.watcher.execute(() -> env.loop.guard(() -> watch(locked)));
     return env;
+  }
+
+  /** A server may be unable to start a thread later, and it cannot do without these. */
+  private void startThreads() {
+    bulkWorker.execute(() -> {});
+    readers.execute(() -> {});
   }
 
   /**
@@ -213,7 +220,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
-  public LeftThread replaceWorker(int number) {
+  public @Nullable LeftThread replaceWorker(int number) {
     return workers.get(number).replaceThread();
   }
 

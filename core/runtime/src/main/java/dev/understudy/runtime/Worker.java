@@ -30,18 +30,25 @@ final class Worker implements Executor {
     }
   }
 
-  /** Returns the present thread. It ends with its task, which must not end before this returns. */
-  synchronized Leash replaceThread() {
+  /** Whether it has a thread, or could start one now. */
+  synchronized boolean tryStart() {
+    return current != null || OwnThreads.tryStarting(this::startThread);
+  }
+
+  /**
+   * Returns the present thread, or null if no other can be started. It ends with its task, which
+   * must not end before this returns.
+   */
+  synchronized @Nullable Leash replaceThread() {
     Leash left = Objects.requireNonNull(current);
-    startThread();
-    return left;
+    return OwnThreads.tryStarting(this::startThread) ? left : null;
   }
 
   private void startThread() {
     Leash next = new Leash(this::serve, name);
     OwnThreads.add(next);
-    current = next;
     next.start();
+    current = next;
   }
 
   /** Ends the thread after the tasks given so far. */
@@ -58,7 +65,10 @@ final class Worker implements Executor {
 
   private void serve() {
     DiskWait wait = DiskWait.ofThisThread();
-    waits.add(wait);
+    // Whoever starts this thread holds the lock until it has made it the current one.
+    synchronized (this) {
+      waits.add(wait);
+    }
     try {
       runTasks();
     } finally {

@@ -6,6 +6,8 @@ import com.sun.management.VMOption;
 import dev.understudy.log.LogSettings;
 import dev.understudy.state.StateSettings;
 import java.lang.management.ManagementFactory;
+import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * Divides a node's memory. All that grows with the load takes its size from here, except the
@@ -38,14 +40,28 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
 
   /** The limit is {@code -XX:MaxRAM}, or else the memory of the container or the machine. */
   static MemoryBudget ofThisProcess(int loops, int workers) {
-    VMOption stated =
-        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption("MaxRAM");
-    long limitBytes =
-        stated.getOrigin() == VMOption.Origin.DEFAULT
-                || stated.getOrigin() == VMOption.Origin.ERGONOMIC
-            ? ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize()
-            : Long.parseLong(stated.getValue());
-    return new MemoryBudget(limitBytes, Runtime.getRuntime().maxMemory(), loops, workers);
+    HotSpotDiagnosticMXBean jvm =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    return new MemoryBudget(
+        statedLimit(jvm::getVMOption).orElse(machineBytes),
+        Runtime.getRuntime().maxMemory(),
+        loops,
+        workers);
+  }
+
+  static OptionalLong statedLimit(Function<String, VMOption> options) {
+    VMOption option;
+    try {
+      option = options.apply("MaxRAM");
+    } catch (IllegalArgumentException notInThisJdk) {
+      return OptionalLong.empty();
+    }
+    return option.getOrigin() == VMOption.Origin.DEFAULT
+            || option.getOrigin() == VMOption.Origin.ERGONOMIC
+        ? OptionalLong.empty()
+        : OptionalLong.of(Long.parseLong(option.getValue()));
   }
 
   /**

@@ -116,9 +116,7 @@ public final class NodeCommand implements Callable<Integer> {
     actual.put("workers", (long) workers);
     Preloader.loadPackagesOf(
         NodeOptions.class, StateSettings.class, NodeLog.class, NodeIds.class, Environment.class);
-    if (sharers == 1) {
-      CompilerPriority.allowLowering();
-    }
+
     String description =
         new NodeStart(bound.implementation().getName(), new Settings(actual)).toText();
     return new Server(new Identity(Rights.NODE, id), server, turnGapNanos)

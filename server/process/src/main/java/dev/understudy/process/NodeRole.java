@@ -46,11 +46,6 @@ public final class NodeRole implements ProcessRole, Observer {
   public void onApplied(int partition, Entries run) {}
 
   @Override
-  public void onSuspected(int peer) {
-    CompilerPriority.onFailure();
-  }
-
-  @Override
   public void onCopied(int partition, long bytes) {
     copies++;
     copiedBytes += bytes;

@@ -4,8 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.understudy.log.LogSettings;
 import dev.understudy.state.StateSettings;
+import java.lang.management.ManagementFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,6 +29,13 @@ class MemoryBudgetTest {
             + budget.fit(LogSettings.DEFAULTS).cacheBytes()
             + workers * (budget.storeBytes() / 8 + state.calls().readBytes());
     assertTrue(loops * loopBytes < heapMib * MIB / 2, loopBytes + " bytes");
+  }
+
+  @Test
+  void aJdkWithoutMaxRamStatesNoLimit() {
+    HotSpotDiagnosticMXBean jvm =
+        ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
+    assertTrue(MemoryBudget.statedLimit(name -> jvm.getVMOption("Dropped" + name)).isEmpty());
   }
 
   @Test

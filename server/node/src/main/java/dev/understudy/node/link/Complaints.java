@@ -82,7 +82,6 @@ final class Complaints {
       managers.noteStep(Span.Step.LAST_HEARD, wallMillis - silentMillis);
       managers.noteStep(Span.Step.DETECTED, wallMillis);
       links.listener.onSuspected(suspect);
-      links.observer.onSuspected(suspect);
     }
   }
 

@@ -339,7 +339,7 @@ public final class Recorder implements Tape {
     }
 
     @Override
-    public LeftThread replaceWorker(int worker) {
+    public @Nullable LeftThread replaceWorker(int worker) {
       end("a slow call was left to run beside the others");
       return world.replaceWorker(worker);
     }

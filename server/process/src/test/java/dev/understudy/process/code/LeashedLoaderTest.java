@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -84,7 +85,7 @@ public class LeashedLoaderTest {
                 "test", new Security(null, false), first::completeExceptionally))) {
       env.execute(() -> env.offload(() -> outcomeOf(call), first::complete));
       BEGUN.await();
-      env.replaceWorker(0).pull();
+      Objects.requireNonNull(env.replaceWorker(0)).pull();
       DROPPED.countDown();
 
       assertEquals("the call has been dropped", first.join());
@@ -110,7 +111,7 @@ public class LeashedLoaderTest {
                 "test", new Security(null, false), outcome::completeExceptionally))) {
       env.execute(() -> env.offload(() -> outcomeOf(call), outcome::complete));
       PAUSE.arriveAndAwaitAdvance();
-      env.replaceWorker(0).pull();
+      Objects.requireNonNull(env.replaceWorker(0)).pull();
       PAUSE.arrive();
       return outcome.join();
     }

@@ -1,9 +1,11 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
+import dev.understudy.service.Glance;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.work.Invocation;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,14 @@ abstract class CallJob extends StoreJob {
   @Override
   public final void onLate() {
     late = true;
+  }
+
+  @Override
+  public final int method() {
+    int from = request.offset();
+    return request.handler() != null
+        ? 0
+        : Glance.methodOf(Arrays.copyOfRange(request.bytes(), from, from + request.length()));
   }
 
   @Override

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class Run {
   static final int CHECKSUM_BYTES = Integer.BYTES;
 
+  /** Long keys make a longer root, which is read through the cache like any other block. */
+  private static final int KEPT_ROOT_BYTES = 1 << 10;
+
   final RunFile file;
   final long start;
 
@@ -76,6 +79,9 @@ final class Run {
     Block known = root;
     if (known == null) {
       Block read = source.read(this, start + treeBytes - rootLength, rootLength);
+      if (rootLength > KEPT_ROOT_BYTES) {
+        return read;
+      }
       byte[] own = Arrays.copyOfRange(read.bytes(), read.start(), read.end());
       known = new Block(own, 0, own.length);
       root = known;

@@ -1,11 +1,14 @@
 package dev.understudy.state.work;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import dev.understudy.env.Environment;
 import dev.understudy.env.LeftThread;
 import dev.understudy.state.work.WorkerSide.Running;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,8 +19,17 @@ final class Watchdog {
   /** A call that is seen at two ticks in a row is set aside. */
   private static final long TICK_NANOS = 20_000_000;
 
-  /** Beyond this many, a slow call keeps the worker until its time is up. */
-  private static final int MOST_ASIDE = 32;
+  /** With this many aside, further calls of their methods are sent back. */
+  private static final int CROWD = 32;
+
+  /** The same once this share of the heap's free room has gone while several ran aside. */
+  private static final double CROWDED_SHARE = 0.2;
+
+  /** Beyond this many, a slow call of yet another method keeps the worker until its time is up. */
+  private static final int MOST_ASIDE = 2 * CROWD;
+
+  /** After a thread could not be started, slow calls keep the worker for this long. */
+  private static final long NO_THREAD_NANOS = 1_000_000_000;
 
   /** Each may be using a core. With this many, only a restart helps. */
   private static final int MOST_STRAYS = 8;
@@ -25,7 +37,7 @@ final class Watchdog {
   /** A call is stopped once this share of the heap's free room has gone while it ran aside. */
   private static final double GREEDY_SHARE = 0.5;
 
-  /** A call that has allocated less is not blamed for that. */
+  /** A call that has allocated less than its part of this is not blamed for that. */
   private static final long INNOCENT_BYTES = 32 << 20;
 
   /** No longer is waited for one that fills the heap, as a node with a full heap cannot leave. */
@@ -45,6 +57,8 @@ final class Watchdog {
   private @Nullable Running seen;
   private long seenNanos;
   private boolean ticking;
+  private long noThreadUntilNanos;
+  private boolean lacksThreads;
 
   /** For the worker, so it is set before the next thread starts. */
   private volatile boolean anyAside;
@@ -61,6 +75,7 @@ final class Watchdog {
     final Running running;
     final LeftThread thread;
     final double heapShareAtStart;
+    final int method;
     Stage stage = Stage.RUNNING;
     int part;
     long allocatedAtStart;
@@ -72,6 +87,7 @@ final class Watchdog {
     Aside(Running running, LeftThread thread, long ranNanos, double heapShareAtStart) {
       this.running = running;
       this.thread = thread;
+      method = running.task().method();
       allocatedAtStart = thread.allocatedBytes();
       part = running.call().part();
       this.ranNanos = ranNanos;
@@ -94,9 +110,14 @@ final class Watchdog {
       return thread.allocatedBytes() - allocatedAtStart;
     }
 
-    boolean hasFilled(double heapShare) {
-      return allocatedBytes() > INNOCENT_BYTES + running.call().explainedBytes()
-          && heapShare - heapShareAtStart > GREEDY_SHARE * (1 - heapShareAtStart);
+    boolean hasFilled(double heapShare, long innocentBytes) {
+      return allocatedBytes() > innocentBytes + running.call().explainedBytes()
+          && hasSeenGo(GREEDY_SHARE, heapShare);
+    }
+
+    /** Whether that share of the heap's free room has gone since it was set aside. */
+    boolean hasSeenGo(double freeShare, double heapShare) {
+      return heapShare - heapShareAtStart > freeShare * (1 - heapShareAtStart);
     }
   }
 
@@ -120,6 +141,7 @@ final class Watchdog {
     watchWorker();
     double heapShare = env.heapShare();
     aside.forEach(call -> watch(call, heapShare));
+    barCrowdingMethods(heapShare);
     // What one call hoards is freed when that call is dropped, and needs no operator.
     if (aside.stream().noneMatch(each -> each.stage != Stage.STRAY && hoards(each, heapShare))) {
       heap.onSample(heapShare);
@@ -129,26 +151,62 @@ final class Watchdog {
     }
   }
 
+  private void barCrowdingMethods(double heapShare) {
+    List<Aside> running = aside.stream().filter(each -> each.stage == Stage.RUNNING).toList();
+    boolean isCrowded =
+        running.size() >= CROWD
+            || (running.size() > 1
+                && running.stream().anyMatch(each -> each.hasSeenGo(CROWDED_SHARE, heapShare)));
+    agenda.barredMethods =
+        isCrowded
+            ? running.stream()
+                .map(each -> each.method)
+                .filter(method -> method != 0)
+                .collect(toUnmodifiableSet())
+            : Set.of();
+  }
+
   private void watchWorker() {
     Running now = agenda.running.get();
     seenNanos = Objects.equals(now, seen) ? seenNanos + TICK_NANOS : 0;
     seen = now;
-    if (now == null || seenNanos == 0 || (aside.size() >= MOST_ASIDE && seenNanos < limitNanos)) {
+    if (now == null
+        || seenNanos == 0
+        || env.nanos() < noThreadUntilNanos
+        || (aside.size() >= MOST_ASIDE && seenNanos < limitNanos)) {
       return;
     }
     LeftThread thread;
     synchronized (now) {
-      if (!now.call().trySettle()) {
+      if (!now.call().trySettle() && !agenda.takeBack(now)) {
         return;
       }
       now.park();
       anyAside = true;
       agenda.running.set(null);
       thread = env.replaceWorker(0);
+      if (thread == null) {
+        leaveOnWorker(now);
+        return;
+      }
     }
+    lacksThreads = false;
     aside.add(new Aside(now, thread, seenNanos, env.heapShare()));
     now.call().onSetAside();
     queue.onSetAside();
+  }
+
+  private void leaveOnWorker(Running slow) {
+    agenda.keep(slow);
+    anyAside = !aside.isEmpty();
+
+    noThreadUntilNanos = env.nanos() + NO_THREAD_NANOS;
+    if (!lacksThreads) {
+      lacksThreads = true;
+      env.log(
+          Environment.Level.ALARM,
+          "this node cannot start a thread, so slow calls hold up other partitions. Raise its limit of tasks.");
+    }
   }
 
   private void watch(Aside each, double heapShare) {
@@ -181,9 +239,11 @@ final class Watchdog {
     }
   }
 
-  private static boolean hoards(Aside each, double heapShare) {
+  private boolean hoards(Aside each, double heapShare) {
     Invocation call = each.running.call();
-    return call.isLimited() && each.hasFilled(heapShare) && call.mayBeBlamedForHeap();
+    return call.isLimited()
+        && each.hasFilled(heapShare, INNOCENT_BYTES / aside.size())
+        && call.mayBeBlamedForHeap();
   }
 
   private @Nullable String reasonToRevoke(Aside each, double heapShare) {
@@ -221,7 +281,7 @@ final class Watchdog {
 
   @Nullable Ailment ailment() {
     for (Aside each : aside) {
-      if (each.revokedNanos > UNWINDING_NANOS && each.hasFilled(env.heapShare())) {
+      if (each.revokedNanos > UNWINDING_NANOS && each.hasFilled(env.heapShare(), INNOCENT_BYTES)) {
         return new Ailment(describe(each) + ", and holds much of the heap", true);
       }
     }

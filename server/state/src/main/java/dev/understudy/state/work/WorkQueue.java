@@ -92,8 +92,16 @@ public final class WorkQueue {
       return Long.MAX_VALUE;
     }
 
-    /** Comes on the worker, just before {@link #run}, if the deadline has passed. */
+    /**
+     * Comes on the worker, just before {@link #run}, if the deadline has passed or its method is
+     * barred.
+     */
     default void onLate() {}
+
+    /** The id of the method that a client calls with it, or 0. */
+    default int method() {
+      return 0;
+    }
 
     /** What it takes, or as a call has taken, where the cheapest call takes 1. */
     default int cost() {

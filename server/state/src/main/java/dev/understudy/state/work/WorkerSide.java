@@ -8,6 +8,7 @@ import dev.understudy.state.work.WorkQueue.Task;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -34,14 +35,22 @@ final class WorkerSide {
   private List<Task> done = new ArrayList<>();
   private List<Missed> missed = new ArrayList<>(0);
   private int next;
+  private final AtomicReference<@Nullable Running> kept = new AtomicReference<>();
 
   /** The call that the worker is in, for the watchdog. */
   final AtomicReference<@Nullable Running> running = new AtomicReference<>();
+
+  /** The methods whose calls are sent back, since there is no room to set one more aside. */
+  volatile Set<Integer> barredMethods = Set.of();
 
   record Running(Task task, Invocation call) {
     /** Holds back the partition's later tasks. */
     void park() {
       Objects.requireNonNull(task.track()).parked = new ArrayList<>();
+    }
+
+    void cancelParking() {
+      Objects.requireNonNull(task.track()).parked = null;
     }
   }
 
@@ -88,7 +97,8 @@ final class WorkerSide {
         track.parked.add(task);
         continue;
       }
-      if (task.deadlineNanos() != Long.MAX_VALUE && env.workerNanos() > task.deadlineNanos()) {
+      if ((task.deadlineNanos() != Long.MAX_VALUE && env.workerNanos() > task.deadlineNanos())
+          || (!barredMethods.isEmpty() && barredMethods.contains(task.method()))) {
         task.onLate();
       }
       Invocation call = task.run();
@@ -165,14 +175,28 @@ final class WorkerSide {
   private boolean runWatched(Running watched) {
     running.lazySet(watched);
     watched.call.run();
-    if (watched.call.trySettle()) {
-      running.lazySet(null);
-      return true;
+    if (!watched.call.trySettle()) {
+      // The watchdog holds this lock until it has replaced the thread, or has failed to.
+      synchronized (watched) {
+        if (!takeBack(watched)) {
+          return false;
+        }
+      }
     }
-    // The watchdog holds this lock until it has replaced the thread.
-    synchronized (watched) {
-      return false;
-    }
+    running.lazySet(null);
+    return true;
+  }
+
+  /** The watchdog has settled this call, and could not set it aside. */
+  void keep(Running slow) {
+    slow.cancelParking();
+    kept.set(slow);
+    running.set(slow);
+  }
+
+  /** Settles a call that was kept anew. It succeeds for whichever thread comes first. */
+  boolean takeBack(Running slow) {
+    return kept.compareAndSet(slow, null);
   }
 
   /** Goes on with a partition whose call has returned or been revoked. */

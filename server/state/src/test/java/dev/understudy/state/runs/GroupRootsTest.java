@@ -1,6 +1,7 @@
 package dev.understudy.state.runs;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Rows;
@@ -55,6 +56,16 @@ class GroupRootsTest {
     assertEquals(List.of(1L), scan(one));
     assertEquals(List.of(2L), scan(other));
     assertEquals(List.of(1L), scan(one));
+  }
+
+  @Test
+  void aRootWithLongKeysDoesNotStayOnTheHeap() {
+    byte[] group = "x".repeat(60_000).getBytes(StandardCharsets.UTF_8);
+    storeRun(group, 1);
+    assertEquals(1, layers.rows(group).get(Rows.key(1)).length);
+
+    CachedReader reader = layers.worker.readers.take(true);
+    assertNotSame(layers.runs[0].root(reader).bytes(), layers.runs[0].root(reader).bytes());
   }
 
   @Test

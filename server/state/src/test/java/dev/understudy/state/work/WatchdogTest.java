@@ -1,0 +1,155 @@
+package dev.understudy.state.work;
+
+import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.env.Environment;
+import dev.understudy.runtime.RealEnvironment;
+import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.Security;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Slow calls on real threads, beside a heap and a limit of threads that the test controls. */
+class WatchdogTest {
+  private static final int SLOW = 1;
+  private static final int QUICK = 2;
+
+  private final CompletableFuture<Void> release = new CompletableFuture<>();
+  private final CompletableFuture<String> alarm = new CompletableFuture<>();
+  private final AtomicInteger inSlowCalls = new AtomicInteger();
+  private final RealEnvironment real =
+      RealEnvironment.start(
+          RuntimeOptions.client("node", Security.LOOPBACK, alarm::completeExceptionally));
+  private final WorkQueue queue = new WorkQueue(controlled(), Long.MAX_VALUE, () -> () -> {});
+  private volatile double heapShareOfACall;
+  private volatile boolean hasThreads = true;
+
+  @AfterEach
+  void close() {
+    release.complete(null);
+    real.close();
+  }
+
+  @Test
+  void aCrowdOfSlowCallsHoldsUpNoOtherMethod() throws Exception {
+    IntStream.range(0, 100).forEach(each -> call(SLOW));
+
+    assertTrue(call(QUICK).ran.get(1, MINUTES));
+  }
+
+  @Test
+  void slowCallsAreSentBackBeforeTheyFillTheHeapTogether() throws Exception {
+    heapShareOfACall = 0.06;
+    IntStream.range(0, 20).forEach(each -> call(SLOW));
+
+    assertTrue(call(QUICK).ran.get(1, MINUTES));
+    assertTrue(inSlowCalls.get() * heapShareOfACall < 0.5, inSlowCalls + " calls run");
+  }
+
+  @Test
+  void aSlowCallKeepsTheWorkerOnlyWhileNoThreadCanBeStarted() throws Exception {
+    hasThreads = false;
+    Call slow = call(SLOW);
+    Call quick = call(QUICK);
+    assertTrue(alarm.get(1, MINUTES).contains("cannot start a thread"));
+
+    hasThreads = true;
+    assertTrue(quick.ran.get(1, MINUTES));
+    release.complete(null);
+    assertTrue(slow.ran.get(1, MINUTES));
+  }
+
+  private Environment controlled() {
+    InvocationHandler handler =
+        (self, method, arguments) ->
+            switch (method.getName()) {
+              case "heapShare" -> inSlowCalls.get() * heapShareOfACall;
+              case "replaceWorker" -> hasThreads ? method.invoke(real, arguments) : null;
+              case "log" -> alarm.complete((String) arguments[1]);
+              default -> method.invoke(real, arguments);
+            };
+    return (Environment)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(), new Class<?>[] {Environment.class}, handler);
+  }
+
+  private Call call(int method) {
+    Call call = new Call(method);
+    real.execute(() -> queue.add(call));
+    return call;
+  }
+
+  /** Each has a partition of its own. */
+  private final class Call implements WorkQueue.Task {
+    final CompletableFuture<Boolean> ran = new CompletableFuture<>();
+    private final Track track = new Track();
+    private final int method;
+    private boolean isSentBack;
+
+    Call(int method) {
+      this.method = method;
+    }
+
+    @Override
+    public Track track() {
+      return track;
+    }
+
+    @Override
+    public boolean isCall() {
+      return true;
+    }
+
+    @Override
+    public int method() {
+      return method;
+    }
+
+    @Override
+    public void onLate() {
+      isSentBack = true;
+    }
+
+    @Override
+    public @Nullable Invocation run() {
+      return isSentBack ? null : new Code();
+    }
+
+    @Override
+    public void finish() {
+      ran.complete(!isSentBack);
+    }
+
+    @Override
+    public int weightBytes() {
+      return 0;
+    }
+
+    private final class Code extends Invocation {
+      @Override
+      protected void body() {
+        if (method == SLOW) {
+          inSlowCalls.incrementAndGet();
+          release.join();
+        }
+      }
+
+      @Override
+      protected String name() {
+        return "method " + method;
+      }
+
+      @Override
+      protected long memoryBytes() {
+        return Long.MAX_VALUE;
+      }
+    }
+  }
+}
