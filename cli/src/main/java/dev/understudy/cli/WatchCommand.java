@@ -85,7 +85,7 @@ final class WatchCommand implements Callable<Integer> {
       if (key == null) {
         followAll(cluster.encodedEvents(), printer);
       } else {
-        follow(key, cluster.encodedEvents(), printer);
+        follow(cluster.schema().keySpelled(key), cluster.encodedEvents(), printer);
       }
       return 0;
     } catch (CallFailedException failed) {

@@ -176,6 +176,16 @@ public record Schema(
     return mayBeText || methods.isEmpty() ? text : Scalars.parse(Kind.LONG, text).toString();
   }
 
+  /** Throws {@link IllegalArgumentException} for a text that no stored key can equal. */
+  public void requireUsualSpelling(String key) {
+    String usual = keySpelled(key);
+    if (!usual.equals(key)) {
+      throw new IllegalArgumentException(
+          "the keys of %s are numbers, so write %s as %s"
+              .formatted(name, Scalars.quote(key), usual));
+    }
+  }
+
   /** The method that a command calls. */
   public Signature methodOf(byte[] command) {
     return methods.get(positionOf(Heading.read(new Decoder(command))));
