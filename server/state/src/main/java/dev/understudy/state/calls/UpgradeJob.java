@@ -39,7 +39,11 @@ final class UpgradeJob extends HeapJob {
       return null;
     }
     OptionalLong saved = HeapRows.versionIn(by.latestRows(machine, SystemGroups.heapState()));
-    if (saved.equals(OptionalLong.of(enabledVersion))) {
+    // A version is enabled once it is every node's own. So rows that have this node's own are ahead
+    // of what it has heard.
+    long own = Versions.of(by.shared.host.service()).own();
+    if (saved.equals(OptionalLong.of(enabledVersion))
+        || (own != Versions.UNNAMED && saved.equals(OptionalLong.of(own)))) {
       return null;
     }
     by.forgetInstance();
