@@ -294,6 +294,16 @@ public final class BoundService implements Service {
     }
 
     @Override
+    public boolean sameSteadyContent(byte[] one, byte[] other, byte[] oneAgain) {
+      return stateCodec == null || stateCodec.sameSteadyContent(one, other, oneAgain);
+    }
+
+    @Override
+    public boolean isLoadedInPart() {
+      return isLoadedInPart;
+    }
+
+    @Override
     public ReleasedMachine asReleased() {
       rules = rules == Factory.Rules.PRESENT ? Factory.Rules.RELEASED : rules;
       guard.onRepeatingRelease();

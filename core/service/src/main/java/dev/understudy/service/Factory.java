@@ -56,11 +56,11 @@ final class Factory {
       RowGuard guard,
       Supplier<Rules> rules) {
     Timers<?> timers() {
-      return new ServiceTimers(service, new LaterCall(service.contract()), store, context);
+      return new ServiceTimers(service, new LaterCall(service.contract(), guard), store, context);
     }
 
     Outbox<?> outbox() {
-      return new ServiceOutbox(service, new LaterCall(service.contract()), store, context);
+      return new ServiceOutbox(service, new LaterCall(service.contract(), guard), store, context);
     }
   }
 
@@ -155,7 +155,8 @@ final class Factory {
     JavaType stored = JavaTypes.ofCodec(event);
     codecs.add(new StoredType(StoredType.EVENTS, stored.shape()));
     long keepMillis = ServiceEvents.keepMillisOf(parameter.getAnnotation(KeepFor.class));
-    return offers -> new ServiceEvents(stored, keepMillis, offers.store, offers.context);
+    return offers ->
+        new ServiceEvents(stored, keepMillis, offers.store, offers.context, offers.guard);
   }
 
   private byte[] choose(Setting setting, Shape shape, Map<String, String> settings) {

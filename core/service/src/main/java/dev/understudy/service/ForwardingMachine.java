@@ -37,4 +37,14 @@ public abstract class ForwardingMachine implements StateMachine {
   public ReleasedMachine asReleased() {
     return machine.asReleased();
   }
+
+  @Override
+  public boolean sameSteadyContent(byte[] one, byte[] other, byte[] oneAgain) {
+    return machine.sameSteadyContent(one, other, oneAgain);
+  }
+
+  @Override
+  public boolean isLoadedInPart() {
+    return machine.isLoadedInPart();
+  }
 }

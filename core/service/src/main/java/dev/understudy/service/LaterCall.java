@@ -15,10 +15,12 @@ final class LaterCall {
       "the function must call exactly one @Write method of the service that it is given";
 
   private final Contract contract;
+  private final RowGuard guard;
   private final List<byte[]> commands = new ArrayList<>(0);
   private @Nullable Object standIn;
 
-  LaterCall(Contract contract) {
+  LaterCall(Contract contract, RowGuard guard) {
+    this.guard = guard;
     this.contract = contract;
   }
 
@@ -41,7 +43,9 @@ final class LaterCall {
   }
 
   private @Nullable Object note(Object proxy, Method method, @Nullable Object[] arguments) {
-    byte[] command = writeOf(method).encode(arguments);
+    TypedMethod write = writeOf(method);
+    write.signature().parameters().forEach(parameter -> guard.beforeEncoding(parameter.shape()));
+    byte[] command = write.encode(arguments);
     if (command.length > MOST_BYTES) {
       throw new IllegalArgumentException(
           "a later call may take " + MOST_BYTES + " bytes, but this one takes " + command.length);

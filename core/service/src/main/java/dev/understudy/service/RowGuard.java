@@ -1,8 +1,10 @@
 package dev.understudy.service;
 
-import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,10 +12,10 @@ import org.jspecify.annotations.Nullable;
  * versions run side by side during an upgrade.
  */
 final class RowGuard {
-  /** The shapes with which the instance has read only part of a row, on any thread. */
-  private final List<Shape> readInPart = Collections.synchronizedList(new ArrayList<>(0));
+  /** The records in the rows of which the instance has read only a part, on any thread. */
+  private final Set<List<String>> readInPart = Collections.synchronizedSet(new HashSet<>(0));
 
-  /** Spares most calls that list and its lock. */
+  /** Spares most calls that set and its lock. */
   private volatile boolean anyReadInPart;
 
   private boolean isWriting;
@@ -67,14 +69,22 @@ final class RowGuard {
   }
 
   void onDecoded(Shape shape, byte[] row) {
-    if (!shape.holdsAllOf(row) && !readInPart.contains(shape)) {
-      readInPart.add(shape);
+    if (!shape.holdsAllOf(row)) {
+      recordsIn(shape).forEach(readInPart::add);
       anyReadInPart = true;
     }
   }
 
+  /** Each by its fields' names, which are the same in a row, an event and a call. */
+  private static Stream<List<String>> recordsIn(Shape shape) {
+    Stream<List<String>> within = shape.parts().stream().flatMap(part -> recordsIn(part.shape()));
+    return shape.kind() == Shape.Kind.RECORD
+        ? Stream.concat(Stream.of(shape.parts().stream().map(Field::name).toList()), within)
+        : within;
+  }
+
   void beforeEncoding(Shape shape) {
-    if (isWriting && anyReadInPart && readInPart.contains(shape)) {
+    if (isWriting && anyReadInPart && recordsIn(shape).anyMatch(readInPart::contains)) {
       throw noted(
           new VersionGap(
               "would have rewritten a "

@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Events} that an instance of a service is given. */
-record ServiceEvents(JavaType type, long keepMillis, Store store, WriteContext context)
+record ServiceEvents(
+    JavaType type, long keepMillis, Store store, WriteContext context, RowGuard guard)
     implements Events<@Nullable Object> {
   private static final long LONGEST_KEEP_MILLIS = TimeUnit.DAYS.toMillis(36_525);
 
@@ -23,6 +24,7 @@ record ServiceEvents(JavaType type, long keepMillis, Store store, WriteContext c
   @Override
   public void emit(@Nullable Object event) {
     context.requireWrite("events");
+    guard.beforeEncoding(type.shape());
     ((KeyedStore) store).emit(type.encode(event), keepMillis, context.wallMillis(), context.seed());
   }
 }

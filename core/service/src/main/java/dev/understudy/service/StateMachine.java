@@ -36,6 +36,19 @@ public interface StateMachine {
     return Arrays.equals(one, other);
   }
 
+  /**
+   * The same, but for the fields in which the first state differs from a second save of its
+   * instance. Such a field, as one that notes the time, says nothing of {@code load}.
+   */
+  default boolean sameSteadyContent(byte[] one, byte[] other, byte[] oneAgain) {
+    return sameContent(one, other) || !sameContent(one, oneAgain);
+  }
+
+  /** Whether the last {@link #loadState} has passed over a field of a later version. */
+  default boolean isLoadedInPart() {
+    return false;
+  }
+
   /** From now on a heap service's calls run as they did in the releases that logged them. */
   default ReleasedMachine asReleased() {
     throw new UnsupportedOperationException("no release has stored this machine");

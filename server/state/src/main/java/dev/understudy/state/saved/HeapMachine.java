@@ -8,7 +8,6 @@ import dev.understudy.service.StateMachine;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.Versions;
 import dev.understudy.state.rows.Groups;
-import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -53,11 +52,11 @@ public final class HeapMachine implements StateMachine {
             ? enabled
             : saved.version();
     schema = versions.descriptionUnlessOwn(version);
-    instance = code().open(store);
-    if (saved != null) {
+    if (saved == null) {
+      instance = code().open(store);
+    } else {
       stateBytes = saved.state().length;
-      Saving.load(instance, saved.state());
-      restoreOrder(saved.state(), Saving.save(instance));
+      instance = Saving.loaded(saved.state(), () -> code().open(store));
     }
   }
 
@@ -67,20 +66,10 @@ public final class HeapMachine implements StateMachine {
     byte[] saved = Saving.save(old);
     stateBytes = saved.length;
     instance = code().open(store);
-    restoreOrder(saved, Saving.reload(old, saved, instance));
+    instance =
+        Saving.inOrder(
+            instance, saved, Saving.reload(old, saved, instance), () -> code().open(store));
     rows.write(version, saved);
-  }
-
-  /**
-   * Follows every load. If the instance saves something else, that is loaded in its turn. That
-   * turns back a queue which load has reversed, and does no harm to a list of what a hash table
-   * holds.
-   */
-  private void restoreOrder(byte[] loaded, byte[] savedAgain) {
-    if (!Arrays.equals(loaded, savedAgain)) {
-      instance = code().open(store);
-      Saving.load(instance, savedAgain);
-    }
   }
 
   @Override

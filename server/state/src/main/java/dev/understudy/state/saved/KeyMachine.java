@@ -69,7 +69,9 @@ public final class KeyMachine implements StateMachine {
     byte[] row = rowOf(saved);
     StateMachine next = code.open(store);
     if (row != null) {
-      Saving.reload(before.instance, saved, next);
+      next =
+          Saving.inOrder(
+              next, saved, Saving.reload(before.instance, saved, next), () -> code.open(store));
     }
     if (!Arrays.equals(row, before.row)) {
       Rows rows = groups.rows(before.group);
@@ -96,10 +98,12 @@ public final class KeyMachine implements StateMachine {
     } else if (group.length > GuardedStore.MAX_KEY_BYTES) {
       throw new Breach("has a key of over 65,000 bytes");
     }
-    Loaded loaded = new Loaded(group, code.open(store), groups.rows(group).get(ROW));
-    if (loaded.row != null) {
-      Saving.load(loaded.instance, stateIn(loaded.row));
-    }
+    byte[] row = groups.rows(group).get(ROW);
+    Loaded loaded =
+        new Loaded(
+            group,
+            row == null ? code.open(store) : Saving.loaded(stateIn(row), () -> code.open(store)),
+            row);
     remember(loaded);
     return loaded;
   }

@@ -2,6 +2,8 @@ package dev.understudy.state.saved;
 
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.work.Invocation;
+import java.util.Arrays;
+import java.util.function.Supplier;
 
 /**
  * Passes a state from one instance to the next. Going on only with what has been loaded makes every
@@ -34,10 +36,27 @@ final class Saving {
     }
   }
 
-  /** Gives a new instance a state from the rows. */
-  static void load(StateMachine fresh, byte[] saved) {
+  /** A new instance with a state from the rows. */
+  static StateMachine loaded(byte[] saved, Supplier<StateMachine> instances) {
+    StateMachine first = load(instances.get(), saved);
+    // One that has passed over a later version's field may be read, and never saved.
+    return first.isLoadedInPart() ? first : inOrder(first, saved, save(first), instances);
+  }
+
+  /**
+   * Follows every load. If the instance saves something else, that is loaded in its turn. That
+   * turns back a queue which load has reversed, and does no harm to a list of what a hash table
+   * holds.
+   */
+  static StateMachine inOrder(
+      StateMachine first, byte[] loaded, byte[] savedAgain, Supplier<StateMachine> instances) {
+    return Arrays.equals(loaded, savedAgain) ? first : load(instances.get(), savedAgain);
+  }
+
+  private static StateMachine load(StateMachine fresh, byte[] saved) {
     try {
       fresh.loadState(saved);
+      return fresh;
     } catch (Exception thrown) {
       throw new UnreadableState(thrown);
     }
@@ -56,8 +75,7 @@ final class Saving {
     } catch (Exception thrown) {
       throw new Failed("left a state that cannot be loaded and saved again", thrown);
     }
-    // A save that never gives the same twice, as one that notes the time, says nothing of load.
-    if (!old.sameContent(saved, again) && old.sameContent(saved, save(old))) {
+    if (!old.sameContent(saved, again) && !old.sameSteadyContent(saved, again, save(old))) {
       throw new Invocation.Breach(
           "left a state that differs once it is loaded, so load does not take all that save gives");
     }
