@@ -6,18 +6,38 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** What a node keeps of a configuration on its disk, from which lost managers can be rebuilt. */
 public record StoredConfig(Config config) {
   private static final int FORMAT = 2;
-  private static final Codec<StoredConfig> BODY = Records.codec(StoredConfig.class);
+  private static final Codec<Front> FRONT = Records.codec(Front.class);
+  private static final Codec<List<WrittenOff>> WRITTEN_OFF =
+      Records.listOf(Records.codec(WrittenOff.class));
+  private static final Codec<Back> BACK = Records.codec(Back.class);
+  private static final int NUMBERS_IN_BACK = 4;
   private static final Codec<Config.Learner> LEARNERS = Records.codec(Config.Learner.class);
   private static final Codec<EntryId> OPENINGS = Records.codec(EntryId.class);
   private static final Codec<Config.Gap> GAPS = Records.codec(Config.Gap.class);
 
-  /**
-   * Writes what {@link #BODY} reads, without its reflection: writes wait for thousands of these.
-   */
+  private record Front(
+      int partition,
+      long version,
+      long term,
+      Member primary,
+      List<Member> members,
+      List<Config.Learner> learners,
+      List<Member> formers,
+      List<Integer> filling,
+      List<Integer> dismissed,
+      Config.Evidence evidence) {}
+
+  /** One of the two released layouts of format 2 has a list of these between front and back. */
+  private record WrittenOff(int node, long disk, long floorTerm) {}
+
+  private record Back(boolean released, int successor, Config.Solo solo, long forcedAt) {}
+
+  /** Writes a front and a back, without reflection: writes wait for thousands of these. */
   public byte[] toBytes() {
     Encoder out = new Encoder(192).putByte(FORMAT);
     out.putSigned(config.partition()).putSigned(config.version()).putSigned(config.term());
@@ -72,6 +92,34 @@ public record StoredConfig(Config config) {
       throw new MalformedException(
           "a stored configuration has format " + format + ", and this build reads 1 to " + FORMAT);
     }
-    return BODY.decode(in);
+    Front front = FRONT.decode(in);
+    if (numbersFrom(bytes.length - in.remaining(), bytes) > NUMBERS_IN_BACK) {
+      WRITTEN_OFF.decode(in);
+    }
+    Back back = BACK.decode(in);
+    if (in.remaining() > 0) {
+      throw new MalformedException("a stored configuration has bytes beyond its end");
+    }
+    return new StoredConfig(
+        new Config(
+            front.partition,
+            front.version,
+            front.term,
+            front.primary,
+            front.members,
+            front.learners,
+            front.formers,
+            front.filling,
+            front.dismissed,
+            front.evidence,
+            back.released,
+            back.successor,
+            back.solo,
+            back.forcedAt));
+  }
+
+  /** Only the last byte of a number lacks the high bit. */
+  private static long numbersFrom(int start, byte[] bytes) {
+    return IntStream.range(start, bytes.length).filter(at -> bytes[at] >= 0).count();
   }
 }

@@ -9,6 +9,7 @@ import dev.understudy.protocol.CallMessage.Locate;
 import dev.understudy.protocol.CallMessage.Located;
 import dev.understudy.protocol.report.ConfigList;
 import dev.understudy.protocol.wire.Codec;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Family;
 import java.util.List;
 import java.util.Random;
@@ -41,6 +42,29 @@ class WrittenCodecsTest {
     for (int partition = 0; partition < 200; partition++) {
       StoredConfig stored = new StoredConfig(config(partition, 0.5));
       assertEquals(stored, StoredConfig.fromBytes(stored.toBytes()));
+    }
+  }
+
+  @Test
+  void soIsOneOfTheReleaseThatListedWrittenOffDisks() {
+    for (int partition = 0; partition < 200; partition++) {
+      Config config = config(partition, 0.5);
+      byte[] today = new StoredConfig(config).toBytes();
+      byte[] back =
+          new Encoder(32)
+              .putBoolean(config.released())
+              .putSigned(config.successor())
+              .putVar(config.solo().ordinal())
+              .putSigned(config.forcedAt())
+              .toBytes();
+      Encoder released = new Encoder(256).putRaw(today, 0, today.length - back.length);
+      released.putVar(partition % 3);
+      for (int node = 0; node < partition % 3; node++) {
+        released.putSigned(node).putSigned(Long.MIN_VALUE + node).putSigned(1L << 41);
+      }
+      released.putRaw(back, 0, back.length);
+
+      assertEquals(config, StoredConfig.fromBytes(released.toBytes()).config());
     }
   }
 
