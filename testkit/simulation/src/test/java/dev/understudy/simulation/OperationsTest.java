@@ -144,6 +144,24 @@ class OperationsTest {
     }
   }
 
+  @Test
+  void aRemovedNodeJoinsAgainOnlyOnAnEmptyDirectory() {
+    try (Story story = sixNodes()) {
+      StoryOperator operator = new StoryOperator(story);
+      int node = story.primary();
+      story.cluster.nodes.get(node).mayHalt = true;
+      operator.finish(new OperatorMessage.RemoveNode(node));
+      story.stop(node, Machine::kill);
+      story.start(node);
+      story.run(Duration.ofSeconds(10));
+      assertEquals(5, operator.status().nodes());
+
+      story.wipe(node);
+      story.start(node);
+      operator.awaitStatus(status -> status.nodes() == 6);
+    }
+  }
+
   /** In one of these phases the node's routine report meets the commit of its removal. */
   @ParameterizedTest
   @ValueSource(ints = {0, 150, 300, 450, 600, 750, 900})

@@ -285,7 +285,7 @@ class RebuildTroublesTest {
   void aDeposedLeaderDoesNotStopARemovedNodeThatHasJoinedAgain() {
     try (Story story = new Story(1, "fleet.nodes", 4)) {
       int spare = spareOf(story);
-      story.stop(spare, Machine::kill);
+      story.stop(spare, Machine::wipe);
       new StoryOperator(story).finish(new RemoveNode(spare));
       Machine deposed = story.managers().get(story.cluster.managerLeader());
       story.world.cut(

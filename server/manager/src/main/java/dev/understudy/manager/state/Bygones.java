@@ -52,8 +52,8 @@ public final class Bygones {
   }
 
   /**
-   * Whether that process ran when an operator removed its node. One that has started since may
-   * join.
+   * Whether an operator has removed that process or its directory, which a supervisor may well
+   * start again. A new directory may join under the same number.
    *
    * @param registered whether it says that managers have admitted it
    */
@@ -66,7 +66,9 @@ public final class Bygones {
     boolean mayBeEarlier =
         last.life().isLost()
             || last.earlierBoots().stream().anyMatch(earlier -> earlier.member().equals(life));
-    return last.life().equals(life) || (registered && mayBeEarlier);
+    // A loop that its process no longer ran was forgotten without a drain, and may return.
+    boolean byOperator = last.draining() && last.life().sameDisk(life);
+    return byOperator || last.life().equals(life) || (registered && mayBeEarlier);
   }
 
   public Collection<NodeRecord> removedNodes() {
