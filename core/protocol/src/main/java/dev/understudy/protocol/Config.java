@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -167,6 +168,18 @@ public record Config(
     long committedTerm = log.termAt(index);
     return committedTerm >= forcedAt
         && evidence.openings().exclude(new EntryId(committedTerm, index));
+  }
+
+  /**
+   * Whether a copy on that node is of a forgotten history. A recovery may go on from the term in
+   * which it ends, and then only the configuration that is stored with it shows the gap.
+   */
+  public boolean hasForgotten(int node, EntryId end, Supplier<@Nullable Config> stored) {
+    if (hasForgotten(node, end.term())) {
+      return true;
+    }
+    Config kept = forcedAt > end.term() && end.index() > 0 ? stored.get() : null;
+    return kept != null && hasForgotten(node, kept.version());
   }
 
   /** Whether a log on that node, which ends in that term, is of a forgotten history (rule 7). */

@@ -42,6 +42,18 @@ public record LogSummary(List<Run> runs, long lastIndex) {
         || (entry.index() <= lastIndex && termAt(entry.index()) == entry.term());
   }
 
+  /** Follows this log back past its base, through any that match it, until it meets the goal. */
+  public LogSummary tracedBackTo(LogSummary goal, List<LogSummary> bridges) {
+    if (goal.commonIndex(this) < 0) {
+      for (LogSummary bridge : bridges) {
+        if (bridge.baseIndex() < baseIndex() && bridge.commonIndex(this) >= 0) {
+          return extendedBackBy(bridge).tracedBackTo(goal, bridges);
+        }
+      }
+    }
+    return this;
+  }
+
   /** This log as far back as another reaches, which must have a position in common with it. */
   public LogSummary extendedBackBy(LogSummary earlier) {
     List<Run> joined = new ArrayList<>();

@@ -27,6 +27,11 @@ public record Standby(
         succeeding + other.succeeding);
   }
 
+  /** What is still known of them that much later. */
+  public Standby after(long millis) {
+    return following == 0 ? this : plus(new Standby(0, lagMillis + millis, 0, 0, 0, 0));
+  }
+
   /** What an operator should know. */
   public List<String> warnings() {
     List<String> warnings = new ArrayList<>();

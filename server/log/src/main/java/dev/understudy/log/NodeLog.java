@@ -25,6 +25,9 @@ public interface NodeLog {
   /** The partitions that have a log or a note here, in ascending order. */
   List<Integer> partitions();
 
+  /** Whether it is one of the {@link #partitions}. */
+  boolean holds(int partition);
+
   /** A partition's log: empty, with the base (0, 0), if there was none. It costs no disk write. */
   PartitionLog partition(int partition);
 

@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The log of one node, on its disk. */
@@ -162,6 +163,13 @@ public final class SharedLog implements NodeLog {
         .distinct()
         .sorted()
         .toList();
+  }
+
+  @Override
+  public boolean holds(int partition) {
+    return Stream.of(partition, partition | Partition.SHELF)
+        .map(partitions::get)
+        .anyMatch(each -> each != null && each.exists());
   }
 
   @Override

@@ -82,6 +82,7 @@ final class Leadership implements NodeLinks.Listener {
     planner.expectCommitsToTake(raft.syncNanos());
     departures = new Departures(state, agenda, fleet);
     Builds builds = new Builds(state, fleet, raft, options.id(), env.buildLevel());
+    planner.layOutAt(builds::levelOfNewCluster);
     builds.watch(agenda, planner.orders());
     operations = new OperatorDesk(state, agenda, fleet, planner, pusher, raft, builds);
     debts = new Debts(state, fleet, operations.view());

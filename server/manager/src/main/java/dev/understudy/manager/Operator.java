@@ -29,6 +29,9 @@ public final class Operator {
   /** A recovery waits for the nodes and for several commits, and a repeat would start it again. */
   private static final long RECOVERY_NANOS = 8_000_000_000L;
 
+  /** It may have hundreds of thousands of partitions to ask about and to commit. */
+  private static final long RECOVERY_OF_ALL_NANOS = 60_000_000_000L;
+
   private static final long PAUSE_NANOS = 50_000_000L;
 
   private final Environment env;
@@ -56,6 +59,13 @@ public final class Operator {
   /** Calls back once: with the leader's reply, or with {@link Refused} if none came in time. */
   public void ask(Request request, long timeoutNanos, Consumer<Reply> then) {
     new Call(request, env.nanos() + timeoutNanos, then).attempt();
+  }
+
+  private static long patienceFor(Request request) {
+    if (request instanceof OperatorMessage.RecoverAll) {
+      return RECOVERY_OF_ALL_NANOS;
+    }
+    return request instanceof OperatorMessage.Recover ? RECOVERY_NANOS : ATTEMPT_NANOS;
   }
 
   /** One request. Each attempt has its own connection, so a late reply is never mistaken. */
@@ -93,10 +103,7 @@ public final class Operator {
       // A manager that is in no cluster yet has nothing of another's to show or to change.
       if (hello.cluster() == 0 || hello.cluster() == switchboard.cluster()) {
         channel.send(request);
-        boolean recovers =
-            request instanceof OperatorMessage.Recover
-                || request instanceof OperatorMessage.RecoverAll;
-        giveUpAfter(recovers ? RECOVERY_NANOS : ATTEMPT_NANOS, channel);
+        giveUpAfter(patienceFor(request), channel);
         return;
       }
       endAttempt.run();

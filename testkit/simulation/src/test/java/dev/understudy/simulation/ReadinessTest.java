@@ -159,6 +159,54 @@ class ReadinessTest {
   }
 
   @Test
+  void soDoNodesThatStartBeforeTheManagers() {
+    try (Story story = withSlowCopies(3)) {
+      stop(story, story.cluster.nodes);
+      stop(story, story.cluster.managers);
+      List<Host> order = new ArrayList<>(everyProcess(story));
+      Collections.reverse(order);
+      for (Host host : order) {
+        host.release();
+        story.await(() -> areReady(order.subList(0, order.indexOf(host) + 1)));
+      }
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aNodeThatIsBehindStaysUnreadyAtALeaderThatHasNotHeardItsPrimary() {
+    try (Story story =
+        Story.withSmallLog(
+            1, "memory", "2KB", "settings.log_bytes", "8KB", "fleet.ballast", "200GB")) {
+      story.await(() -> areReady(everyProcess(story)));
+      int behind = story.backups().get(0);
+      List<Machine> others =
+          List.of(story.node(story.primary()), story.node(story.backups().get(1)));
+      story.stop(behind, Machine::kill);
+      for (int i = 0; i < 200; i++) {
+        story.client.append("missed".repeat(50));
+      }
+      story.start(behind);
+      story.await(() -> !story.config().learners().isEmpty());
+      story.cluster.managers.forEach(host -> host.hold(Machine::kill));
+      Runnable heal = story.world.cut(others, story.managers());
+      story.cluster.managers.forEach(Host::release);
+      story.world.after(ofSeconds(4), heal);
+      assertFalse(story.world.runUntil(story.cluster.nodes.get(behind)::isReady, ofSeconds(8)));
+    }
+  }
+
+  @Test
+  void aLastCopyIsAnnouncedWithoutALeaderToo() {
+    try (Story story = withSlowCopies(3)) {
+      story.cluster.managers.forEach(host -> host.hold(Machine::kill));
+      List.of(1, 2).forEach(story::wipe);
+      story.run(ofSeconds(5));
+      assertEquals(1, stop(story, story.cluster.nodes.subList(0, 1)));
+    }
+  }
+
+  @Test
   void soDoANewClustersIfItsNodesStartTogether() {
     assertANewClusterComesUp(3);
   }

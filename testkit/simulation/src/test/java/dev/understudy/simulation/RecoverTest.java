@@ -260,6 +260,36 @@ class RecoverTest {
   }
 
   @Test
+  void itWaitsForANodeThatIsSlowToAnswer() {
+    try (Story story = new Story(1)) {
+      int source = blackOutAndStartOne(story);
+      story.node(source).pause();
+      story.world.after(Duration.ofMillis(900), story.node(source)::resume);
+      assertEquals(
+          source, new StoryOperator(story).ask(new Recover(0, 0), Recovery.class).source());
+    }
+  }
+
+  @Test
+  void itIsRefusedWhileANodeThatIsUpDoesNotAnswer() {
+    try (Story story = new Story(1)) {
+      int source = blackOutAndStartOne(story);
+      // Its reports go on for a while, and no question reaches it.
+      story.world.cutOneWay(story.managers(), List.of(story.node(source)));
+      String reason = new StoryOperator(story).ask(new Recover(0, 0), Refused.class).reason();
+      assertTrue(reason.contains("node:" + source + ", which is up"), reason);
+    }
+  }
+
+  private static int blackOutAndStartOne(Story story) {
+    story.client.append("kept");
+    List.of(0, 1, 2).forEach(node -> story.stop(node, Machine::powerLoss));
+    story.start(0);
+    story.run(ofSeconds(10));
+    return 0;
+  }
+
+  @Test
   void aVersionThatNoDryRunGaveRecoversNothing() {
     try (Story story = new Story(1)) {
       new StoryOperator(story).ask(new Recover(0, -4), Refused.class);

@@ -98,6 +98,19 @@ class TwoRegionsTest {
   }
 
   @Test
+  void theLagGrowsWhileANodeOfTheStandbyIsSilent() {
+    try (TwoRegions regions = new TwoRegions(1, 4, 2)) {
+      regions.finish(regions.enlist(false));
+      regions.run(ofSeconds(5));
+      List<Machine> silent = regions.standby.cluster.nodes.get(0).loops;
+      regions.world.cut(silent, regions.source.machines);
+      regions.standby.cluster.managers.forEach(host -> regions.world.cut(silent, host.loops));
+      regions.run(ofSeconds(20));
+      assertTrue(regions.standby.status().standby().lagMillis() >= 20_000);
+    }
+  }
+
+  @Test
   void aCutThatOutlastsTheLogCostsACopyAndShowsAsLag() {
     try (TwoRegions regions = new TwoRegions(1, 3, 2)) {
       regions.finish(regions.enlist(false));

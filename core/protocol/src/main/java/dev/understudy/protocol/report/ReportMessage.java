@@ -145,6 +145,7 @@ public sealed interface ReportMessage {
    * @param whole whether every partition that names the node, or that it holds, was sent
    * @param schema the enabled schema, unless it is unchanged
    * @param provenBoots see {@link dev.understudy.protocol.Standing#of}; only in a whole delta
+   * @param level the enabled feature level
    */
   record Synced(
       long raftTerm,
@@ -155,7 +156,8 @@ public sealed interface ReportMessage {
       int partitions,
       List<NodeAddress> addresses,
       byte[] schema,
-      List<Long> provenBoots)
+      List<Long> provenBoots,
+      int level)
       implements FromLeader {
     @Override
     public String toString() {
@@ -301,6 +303,7 @@ public sealed interface ReportMessage {
    *
    * @param log which goes further in a stand-in. It is null if there is none, or it is damaged.
    * @param stored the configuration that it keeps with the log
+   * @param revocable how many of those last entries it could give up for a later term's
    */
   record Holding(
       int partition,
@@ -308,7 +311,8 @@ public sealed interface ReportMessage {
       long lastTerm,
       long lastIndex,
       @Nullable LogSummary log,
-      @Nullable Config stored)
+      @Nullable Config stored,
+      long revocable)
       implements ReportMessage {}
 
   /** About the managers' own group. Any manager acts on it, whether it leads or not. */

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Puts what an operator asks for into the {@link Planner}'s next batch. */
 public final class Orders {
-  static final String REMOVED = "an operator removed it";
+  static final String REMOVED =
+      "an operator removed it; to add it again, start it on an empty directory";
 
   private final Facts facts;
   private final Holds holds;
@@ -23,6 +24,7 @@ public final class Orders {
    * A new start of a partition from one node's copy.
    *
    * @param version at which the partition must still be
+   * @param forgotten whether the source keeps its copy even if the partition does not name it
    * @param logSource the source, or a stand-in whose log goes on from it
    * @param others the lives that have told what they hold, and so give it up
    * @param by who has decided it
@@ -31,6 +33,7 @@ public final class Orders {
       int partition,
       long version,
       Member source,
+      boolean forgotten,
       Member logSource,
       EntryId kept,
       List<Member> others,

@@ -58,7 +58,7 @@ final class Overrides {
         || (kept.index() > 0
             && !draft.names(source.node())
             && !holds.unnamedKeepers(draft.partition).contains(source.node())
-            && !draft.base.hasForgotten(source.node(), kept.term()))) {
+            && !restart.forgotten())) {
       return;
     }
     restart.others().stream()

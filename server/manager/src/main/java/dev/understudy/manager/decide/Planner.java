@@ -20,6 +20,7 @@ import dev.understudy.protocol.Room;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.raft.Raft;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -28,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +61,7 @@ public final class Planner {
   private final ArrayDeque<Consumer<Round>> errands = new ArrayDeque<>();
 
   private boolean accused;
+  private IntSupplier firstLevel = () -> Levels.FIRST;
 
   /** Answers to nodes that ask to register. */
   public interface Replies {
@@ -113,6 +116,11 @@ public final class Planner {
   /** Says how long a commit is likely to take, until one has shown it. */
   public void expectCommitsToTake(long nanos) {
     batches.commitNanos = nanos;
+  }
+
+  /** Says which feature level is enabled with the first layout, and so before any write. */
+  public void layOutAt(IntSupplier level) {
+    firstLevel = level;
   }
 
   public void register(NodeLink link, ReportMessage.Register form) {
@@ -319,6 +327,9 @@ public final class Planner {
         || !round.batch.removedNodes.isEmpty()
         || fleet.views().size() < state.plan().expectedNodes()) {
       return false;
+    }
+    if (!state.isLayingOut() && round.batch.level == 0) {
+      registrar.enableLevel(firstLevel.getAsInt(), round);
     }
     round.batch.layout = state.nextLayoutStep();
     round.afterCommit.add(this::onLayoutStep);

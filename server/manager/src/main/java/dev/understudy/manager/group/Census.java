@@ -311,7 +311,7 @@ final class Census {
   }
 
   /** The whole state, once nobody is awaited. */
-  Outcomes state(long newEpoch) {
+  Outcomes state(long newEpoch, long wallMillis) {
     Set<Integer> everyone = everyone();
     Outcomes batch = new Outcomes();
     batch.enabledSchema = schema.toEnable(inventories());
@@ -336,7 +336,7 @@ final class Census {
     remembered.bygones().replacedDisks().stream()
         .filter(disk -> everyone.contains(disk.record().node()))
         .forEach(batch.replacedDisks::add);
-    rebuilt.complete(batch);
+    rebuilt.complete(batch, wallMillis);
     return batch;
   }
 

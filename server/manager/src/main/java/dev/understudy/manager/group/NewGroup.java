@@ -37,7 +37,7 @@ final class NewGroup {
     this.fencedNanos = fencedNanos;
     partitionsInDoubt = asked.partitionsInDoubt();
     List<Integer> images = asked.rolledBack();
-    Outcomes batch = asked.state(epoch);
+    Outcomes batch = asked.state(epoch, env.wallMillis());
     String what = "the managers were rebuilt from " + asked.answeredNodes().size() + " nodes";
     Event founding =
         new Event(0, env.wallMillis(), Event.Kind.LAID_OUT, NodeIds.NONE, NodeIds.NONE, what);

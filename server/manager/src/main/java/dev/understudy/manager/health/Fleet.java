@@ -354,6 +354,12 @@ public final class Fleet {
     return bytesReceived;
   }
 
+  /** The age of its last report once the next is overdue, and 0 until then. */
+  public long stalenessNanos(NodeView view) {
+    long age = agenda.now() - view.reportedNanos;
+    return age > reportIntervalNanos() + ANSWER_NANOS ? age : 0;
+  }
+
   public long reportIntervalNanos() {
     return Math.max(SECOND_NANOS, views().size() * SECOND_NANOS / REPORTS_PER_SECOND);
   }

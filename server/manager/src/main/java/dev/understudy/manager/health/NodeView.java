@@ -52,6 +52,7 @@ public final class NodeView {
   long complainedNanos;
   @Nullable PartitionList waitingPartitions;
   ReportMessage.@Nullable Report report;
+  long reportedNanos;
   long countedNanos;
   long countedRequests;
   long requestsPerSecond;

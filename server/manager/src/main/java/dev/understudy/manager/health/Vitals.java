@@ -98,6 +98,7 @@ public final class Vitals {
       }
     }
     view.report = report;
+    view.reportedNanos = now;
   }
 
   /** Reports that were sent apart can arrive together, which would make any rate of them. */

@@ -7,6 +7,7 @@ import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.Seat;
 import java.util.LinkedHashSet;
@@ -63,6 +64,11 @@ public final class Builds {
       level = Math.max(level, link == null ? ABSENT : link.levels().enabled());
     }
     return level;
+  }
+
+  /** A new cluster has nothing to go back to, so it does not wait for those that are absent. */
+  public int levelOfNewCluster() {
+    return namesByLevel().tailMap(Levels.FIRST).firstKey();
   }
 
   /** Says what an upgrade waits for, if one has begun. */

@@ -1,5 +1,6 @@
 package dev.understudy.manager.serve;
 
+import dev.understudy.manager.decide.Awaited;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
@@ -45,7 +46,7 @@ public final class Debts {
     int[] own = view.entry().partitions();
     if (stage == Stage.NEW
         ? anyUnsettled(state.unsettled(), lacksACopy)
-        : anyUnsettled(own, lacksACopy.and(status::isServing))) {
+        : anyUnsettled(own, lacksACopy.and(this::mayGiveACopy))) {
       return Debt.COPIES;
     }
     return stage == Stage.RUNNING
@@ -53,6 +54,23 @@ public final class Debts {
             || Arrays.stream(own).mapToObj(state::config).allMatch(this::runs)
         ? Debt.NONE
         : Debt.DEFERRED;
+  }
+
+  /**
+   * It does unless it is known to wait. A new leader has no report yet, nor has a new primary sent
+   * one.
+   */
+  private boolean mayGiveACopy(Config config) {
+    return status.isServing(config)
+        || (Awaited.by(config, state).isNobody()
+            && state.doubts().awaitedBy(config).isEmpty()
+            && config.members().stream()
+                .anyMatch(each -> config.isComplete(each.node()) && stays(each)));
+  }
+
+  private boolean stays(Member member) {
+    Health health = fleet.view(member.node()).health();
+    return health.isAlive() && health != Health.LEAVING;
   }
 
   private boolean anyUnsettled(int[] partitions, Predicate<Config> test) {
@@ -72,8 +90,7 @@ public final class Debts {
         if (NodeIds.machine(member.node()) == NodeIds.machine(node)) {
           return false;
         }
-        Health health = fleet.view(member.node()).health();
-        copies += health.isAlive() && health != Health.LEAVING ? 1 : 0;
+        copies += stays(member) ? 1 : 0;
       }
     }
     return copies < needed;

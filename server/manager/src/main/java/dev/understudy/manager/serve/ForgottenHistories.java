@@ -64,7 +64,9 @@ final class ForgottenHistories {
 
   private void takeUp(Config forgotten, Inspection found) {
     inspector.alsoAsk(forgotten.partition(), forgotten.nodes());
-    if (haveAllAnswered(forgotten, found)) {
+    if (found.overdue.isEmpty()
+        && !wasSucceeded(forgotten, found)
+        && haveAllAnswered(forgotten, found)) {
       found
           .latest(life -> found.isForgotten(life) && forgotten.isComplete(life.node()))
           .map(
@@ -72,6 +74,13 @@ final class ForgottenHistories {
                   found.restartFrom(life, found.config.version(), "the return of its latest copy"))
           .ifPresent(orders::force);
     }
+  }
+
+  /** A gap outlives its rebuild, so the partition may long have gone on without that history. */
+  private static boolean wasSucceeded(Config forgotten, Inspection found) {
+    return found.config.forcedAt() > forgotten.version()
+        || found.config.evidence().floor().term() > forgotten.version()
+        || found.holdings.values().stream().anyMatch(each -> each.lastTerm() > forgotten.version());
   }
 
   /** As in a rebuild, any one of them may have gone on without the others. */

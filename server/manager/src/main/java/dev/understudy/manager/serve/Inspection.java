@@ -3,9 +3,9 @@ package dev.understudy.manager.serve;
 import dev.understudy.manager.decide.Orders;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
-import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.report.ReportMessage.Holding;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,11 +16,17 @@ import java.util.function.Predicate;
 
 /** What the live nodes of one partition have said that they hold. */
 final class Inspection {
-  /** An empty start ends at entry 0 of term 0. */
-  private static final Comparator<Holding> BY_END =
-      Comparator.comparingLong(Holding::lastTerm).thenComparingLong(Holding::lastIndex);
+  /** Of those that keep as much, the one that needs least from others. */
+  private static final Comparator<Continuation> BY_REACH =
+      Comparator.comparing(Continuation::kept, Continuation.BY_END)
+          .thenComparing(each -> !each.cutsTail())
+          .thenComparing(Continuation::ownEnd, Continuation.BY_END);
 
   final Config config;
+
+  /** The nodes that are up, and have not answered. */
+  final List<Integer> overdue = new ArrayList<>(0);
+
   final Map<Member, Holding> holdings = new LinkedHashMap<>();
 
   private final Map<Member, Holding> answers = new LinkedHashMap<>();
@@ -41,25 +47,30 @@ final class Inspection {
     }
   }
 
-  /** Its copy ends in a gap. */
-  boolean isForgotten(Member life) {
-    Holding held = answers.get(life);
-    return held != null && config.hasForgotten(life.node(), held.lastTerm());
+  /** For a node that has restarted since it answered. */
+  void forget(int node) {
+    answers.keySet().removeIf(life -> life.node() == node);
+    holdings.keySet().removeIf(life -> life.node() == node);
   }
 
-  /** The life with the latest usable copy. Of equal ones, a member's says most. */
+  /** Its copy is of a history that the managers have missed. */
+  boolean isForgotten(Member life) {
+    Holding held = answers.get(life);
+    return held != null && config.hasForgotten(life.node(), Continuation.endOf(held), held::stored);
+  }
+
+  /** The life from whose copy most can be kept. Of equal ones, a member's says most. */
   Optional<Member> source() {
     return latest(life -> true);
   }
 
   Optional<Member> latest(Predicate<Member> among) {
-    return holdings.entrySet().stream()
-        .filter(each -> among.test(each.getKey()))
-        .filter(each -> each.getValue().usable() && each.getValue().lastIndex() > 0)
-        .max(
-            Map.Entry.<Member, Holding>comparingByValue(BY_END)
-                .thenComparing(each -> config.isComplete(each.getKey().node())))
-        .map(Map.Entry::getKey);
+    return holdings.keySet().stream()
+        .filter(among)
+        .map(life -> Continuation.from(life, holdings))
+        .filter(each -> each.kept().index() > 0)
+        .max(BY_REACH.thenComparing(each -> config.isComplete(each.host().node())))
+        .map(Continuation::host);
   }
 
   Holding of(Member life) {
@@ -75,68 +86,21 @@ final class Inspection {
 
   /** Going on from that life's copy. */
   Orders.Restart restartFrom(Member host, long version, String by) {
+    Continuation way = Continuation.from(host, holdings);
     return new Orders.Restart(
         config.partition(),
         version,
         host,
-        standInAfter(host).orElse(host),
-        keptFrom(host),
+        isForgotten(host),
+        way.logSource(),
+        way.kept(),
         List.copyOf(holdings.keySet()),
         by);
   }
 
-  /** A member that lacks the state, and whose log goes on from that life's copy. */
-  private Optional<Member> standInAfter(Member host) {
-    if (config.isComplete(host.node())) {
-      return Optional.empty();
-    }
-    EntryId end = endOf(host);
-    return holdings.keySet().stream()
-        .filter(
-            life ->
-                !life.equals(host) && config.member(life.node()) != null && of(life).log() != null)
-        .filter(life -> end.index() > 0 && end.index() < logOf(life).lastIndex())
-        .filter(life -> leadsBackTo(end, logOf(life)))
-        .findFirst();
-  }
-
-  /** Also through the logs of earlier stand-ins, as the takeover will follow it. */
-  private boolean leadsBackTo(EntryId end, LogSummary log) {
-    if (log.baseIndex() <= end.index()) {
-      return log.termAt(end.index()) == end.term();
-    }
-    for (Holding held : holdings.values()) {
-      LogSummary earlier = held.log();
-      if (earlier != null
-          && earlier.baseIndex() < log.baseIndex()
-          && earlier.commonIndex(log) >= 0) {
-        return leadsBackTo(end, log.extendedBackBy(earlier));
-      }
-    }
-    return false;
-  }
-
-  private LogSummary logOf(Member life) {
-    return Objects.requireNonNull(of(life).log());
-  }
-
-  private EntryId endOf(Member life) {
-    Holding held = holdings.get(life);
-    return held == null || !held.usable()
-        ? EntryId.START
-        : new EntryId(held.lastTerm(), held.lastIndex());
-  }
-
-  private EntryId keptFrom(Member host) {
-    return standInAfter(host)
-        .map(this::logOf)
-        .map(log -> new EntryId(log.lastTerm(), log.lastIndex()))
-        .orElse(endOf(host));
-  }
-
   /** The last entry that a recovery would keep. */
   EntryId kept() {
-    return source().map(this::keptFrom).orElse(EntryId.START);
+    return source().map(host -> Continuation.from(host, holdings).kept()).orElse(EntryId.START);
   }
 
   List<Integer> absent() {

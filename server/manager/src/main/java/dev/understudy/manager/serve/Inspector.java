@@ -16,17 +16,27 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Asks the live nodes what they hold of some partitions. */
+/** Asks the nodes what they hold of some partitions, for as long as any of them is answering. */
 final class Inspector {
-  static final long INSPECTION_NANOS = 500_000_000L;
+  static final long CHECK_NANOS = 500_000_000L;
+
+  /** Outlasts a collector's pause and a redial. */
+  private static final long PATIENCE_NANOS = 3_000_000_000L;
+
+  /** More at a time would keep a node's loop from its calls and heartbeats. */
+  private static final int MOST_OPEN_QUESTIONS = 500;
 
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
   private final Orders orders;
   private final Pusher pusher;
-  private final List<Map<Integer, Inspection>> inspecting = new ArrayList<>();
+  private final long ledSinceNanos;
+
+  /** For each inspection that is under way, by node. */
+  private final List<Map<Integer, Interview>> inspecting = new ArrayList<>();
 
   /** For each partition, the nodes that may hold a forgotten history of it, named or not. */
   private final Map<Integer, Set<Integer>> keepers = new TreeMap<>();
@@ -37,44 +47,133 @@ final class Inspector {
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
+    ledSinceNanos = agenda.now();
   }
 
   void alsoAsk(int partition, Collection<Integer> nodes) {
     keepers.computeIfAbsent(partition, unused -> new TreeSet<>()).addAll(nodes);
   }
 
+  /** Nothing may be decided on an inspection that has {@link Inspection#overdue} nodes. */
   void inspect(Collection<Integer> partitions, Consumer<List<Inspection>> then) {
-    Map<Integer, Inspection> inspections = new TreeMap<>();
-    inspecting.add(inspections);
-    for (int partition : partitions) {
+    List<Inspection> found = new ArrayList<>();
+    Map<Integer, Interview> interviews = new TreeMap<>();
+    for (int partition : new TreeSet<>(partitions)) {
       Config config = state.config(partition);
       Set<Integer> asked = new TreeSet<>(config.nodes());
       asked.addAll(orders.unnamedKeepers(partition));
-      inspections.put(partition, new Inspection(config, List.copyOf(asked)));
+      Inspection inspection = new Inspection(config, List.copyOf(asked));
+      found.add(inspection);
       asked.addAll(keepers.getOrDefault(partition, Set.of()));
-      for (int node : asked) {
-        NodeView view = fleet.find(node);
-        NodeLink link = view == null ? null : fleet.link(view);
-        if (view != null && link != null) {
-          pusher.hurry(view);
-          link.send(new ReportMessage.Inspect(partition));
-        }
-      }
+      asked.forEach(
+          node -> interviews.computeIfAbsent(node, Interview::new).subjects.add(inspection));
     }
+    inspecting.add(interviews);
+    await(interviews, () -> then.accept(found));
+  }
+
+  private void await(Map<Integer, Interview> interviews, Runnable then) {
+    interviews.values().forEach(Interview::ask);
     agenda.after(
-        INSPECTION_NANOS,
+        CHECK_NANOS,
         () -> {
-          inspecting.remove(inspections);
-          then.accept(List.copyOf(inspections.values()));
+          List<Interview> owed = interviews.values().stream().filter(Interview::isOwed).toList();
+          if (owed.stream().allMatch(Interview::hasStalled)) {
+            inspecting.remove(interviews);
+            owed.forEach(Interview::giveUp);
+            then.run();
+          } else {
+            await(interviews, then);
+          }
         });
   }
 
   void onHolding(NodeView node, ReportMessage.Holding holding) {
-    for (Map<Integer, Inspection> inspections : inspecting) {
-      Inspection inspection = inspections.get(holding.partition());
-      if (inspection != null && node.health().isAlive()) {
-        inspection.add(node.life(), holding);
+    for (Map<Integer, Interview> interviews : inspecting) {
+      Interview interview = interviews.get(node.node());
+      if (interview != null) {
+        interview.onAnswer(node, holding);
       }
+    }
+  }
+
+  /**
+   * A verdict alone does not tell. Peers call a busy node down, and nobody misses a dead one that
+   * has no peers.
+   */
+  private boolean isUp(NodeView view) {
+    if (hasStoppedDisk(view)) {
+      return false;
+    } else if (!view.health().isAlive()) {
+      return fleet.link(view) != null && fleet.isHeard(view);
+    }
+    long lately = agenda.now() - fleet.reportIntervalNanos() - PATIENCE_NANOS;
+    return ledSinceNanos > lately || fleet.wasHeardSince(view, lately);
+  }
+
+  /** No partition could go on there. */
+  private static boolean hasStoppedDisk(NodeView view) {
+    ReportMessage.Report report = view.report();
+    return report != null && report.diskStopped();
+  }
+
+  /** The questions for one node, which answers them in order. */
+  private final class Interview {
+    private final int node;
+    private final List<Inspection> subjects = new ArrayList<>();
+    private @Nullable NodeLink askedOn;
+    private int asked;
+    private int answered;
+    private long progressNanos = agenda.now();
+
+    Interview(int node) {
+      this.node = node;
+    }
+
+    void ask() {
+      NodeView view = fleet.find(node);
+      NodeLink link = view == null ? null : fleet.link(view);
+      if (view == null || link == null) {
+        return;
+      }
+      if (link != askedOn) {
+        if (askedOn != null && !askedOn.life().equals(link.life())) {
+          subjects.forEach(each -> each.forget(node));
+          answered = 0;
+        }
+        askedOn = link;
+        asked = answered;
+        pusher.hurry(view);
+      }
+      while (asked < Math.min(subjects.size(), answered + MOST_OPEN_QUESTIONS)) {
+        link.send(new ReportMessage.Inspect(subjects.get(asked++).config.partition()));
+      }
+    }
+
+    void onAnswer(NodeView view, ReportMessage.Holding holding) {
+      if (answered == asked || subjects.get(answered).config.partition() != holding.partition()) {
+        return;
+      }
+      if (!hasStoppedDisk(view)) {
+        subjects.get(answered).add(view.life(), holding);
+      }
+      progressNanos = agenda.now();
+      if (++answered == asked) {
+        ask();
+      }
+    }
+
+    boolean isOwed() {
+      NodeView view = fleet.find(node);
+      return answered < subjects.size() && view != null && isUp(view);
+    }
+
+    boolean hasStalled() {
+      return agenda.now() - progressNanos > fleet.reportIntervalNanos() + PATIENCE_NANOS;
+    }
+
+    void giveUp() {
+      subjects.subList(answered, subjects.size()).forEach(each -> each.overdue.add(node));
     }
   }
 }

@@ -3,7 +3,6 @@ package dev.understudy.manager.serve;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -17,8 +16,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Offers {
   private static final int KEPT = 4;
-  private static final Comparator<EntryId> BY_END =
-      Comparator.comparingLong(EntryId::term).thenComparingLong(EntryId::index);
 
   private final Map<Integer, TreeMap<Long, Offer>> byPartition = new TreeMap<>();
   private final Map<Integer, Long> lapsedThrough = new TreeMap<>();
@@ -54,7 +51,7 @@ final class Offers {
     offers.merge(
         version,
         new Offer(dryRun.kept(), dryRun.config.evidence().floor(), silent, nanos),
-        (one, other) -> BY_END.compare(one.kept, other.kept) < 0 ? other : one);
+        (one, other) -> Continuation.BY_END.compare(one.kept, other.kept) < 0 ? other : one);
     if (offers.size() > KEPT) {
       offers.pollFirstEntry();
     }

@@ -322,7 +322,8 @@ public final class Pusher implements Planner.Replies {
             state.plan().partitions(),
             state.addresses(configs),
             withSchema ? state.enabledSchema() : new byte[0],
-            fromVersion == 0 ? view.record().provenBoots() : List.of()));
+            fromVersion == 0 ? view.record().provenBoots() : List.of(),
+            state.level()));
   }
 
   private Outbox outbox(int node) {

@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Stream;
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 final class Recoveries {
 
   /** More would make a batch long enough to start an election. */
-  private static final int MAX_AT_ONCE = 10_000;
+  private static final int MAX_PER_BATCH = 500;
 
   /** The managers may be trying another primary just when a partition is forced. */
   private static final int FORCE_ATTEMPTS = 3;
@@ -84,6 +85,7 @@ final class Recoveries {
       run(
           List.of(partition),
           accepted,
+          reply,
           (found, version) -> reply.accept(outcome(found.get(0), version, accepted != 0)));
     }
   }
@@ -94,7 +96,6 @@ final class Recoveries {
         accepted == 0
             ? view.unavailable().stream()
                 .filter(config -> !isOnlyCutOff(config))
-                .limit(MAX_AT_ONCE)
                 .map(Config::partition)
                 .toList()
             : offers.partitionsAt(accepted);
@@ -104,6 +105,7 @@ final class Recoveries {
       run(
           partitions,
           accepted,
+          reply,
           (found, version) -> reply.accept(summary(found, version, accepted)));
     }
   }
@@ -177,11 +179,20 @@ final class Recoveries {
 
   /** Inspects the partitions, and then makes a dry run or carries out the one that is accepted. */
   private void run(
-      List<Integer> partitions, long accepted, ObjLongConsumer<List<Inspection>> then) {
+      List<Integer> partitions,
+      long accepted,
+      Consumer<Reply> refuse,
+      ObjLongConsumer<List<Inspection>> then) {
     inspector.inspect(
         partitions,
         found -> {
-          if (accepted == 0) {
+          List<Integer> overdue = found.stream().flatMap(each -> each.overdue.stream()).toList();
+          if (!overdue.isEmpty()) {
+            refuse.accept(
+                new Refused(
+                    "no answer came from %s, which is up and may hold more; repeat the command, or stop it"
+                        .formatted(MachineNames.of(overdue, ", "))));
+          } else if (accepted == 0) {
             orders.afterFreshCommit(() -> then.accept(found, offer(found)));
           } else if (found.stream()
               .anyMatch(each -> mayForce(each, accepted) && mayBeOutdated(each))) {
@@ -204,8 +215,9 @@ final class Recoveries {
             .filter(each -> mayForce(each, accepted))
             .map(each -> each.config.partition())
             .toList();
-    orders.still(
+    inBatches(
         due,
+        orders::still,
         () ->
             inspector.inspect(
                 due,
@@ -255,18 +267,37 @@ final class Recoveries {
       then.run();
       return;
     }
-    for (Inspection each : due) {
-      int partition = each.config.partition();
-      orders.force(
-          each.restartFrom(hostOf(each), state.config(partition).version(), "an operator"));
+    inBatches(
+        due,
+        (batch, next) -> {
+          batch.stream().filter(each -> mayForce(each, accepted)).forEach(this::restart);
+          orders.afterCommit(next);
+        },
+        () -> force(due, accepted, attempts - 1, then));
+  }
+
+  private void restart(Inspection found) {
+    long version = state.config(found.config.partition()).version();
+    orders.force(found.restartFrom(hostOf(found), version, "an operator"));
+  }
+
+  /** The step calls back once its batch is committed. */
+  private static <T> void inBatches(
+      List<T> all, BiConsumer<List<T>, Runnable> step, Runnable then) {
+    Runnable rest = then;
+    for (int end = all.size(); end > 0; end -= MAX_PER_BATCH) {
+      List<T> batch = all.subList(Math.max(0, end - MAX_PER_BATCH), end);
+      Runnable next = rest;
+      rest = () -> step.accept(batch, next);
     }
-    orders.afterCommit(() -> force(due, accepted, attempts - 1, then));
+    rest.run();
   }
 
   private boolean mayForce(Inspection found, long accepted) {
     Config config = state.config(found.config.partition());
     Offers.Offer offer = offers.find(accepted, config.partition());
     return offer != null
+        && found.overdue.isEmpty()
         && offer.standsFor(config, fleet)
         && offer.isMetBy(found.kept())
         && !isRecovered(found, accepted)
@@ -282,7 +313,7 @@ final class Recoveries {
   }
 
   private boolean hasJustChanged(NodeView node) {
-    return node.changedNanos() > agenda.now() - 2 * Inspector.INSPECTION_NANOS;
+    return node.changedNanos() > agenda.now() - 2 * Inspector.CHECK_NANOS;
   }
 
   /** For an empty start, one of the partition's own nodes if it can be, or else the emptiest. */

@@ -133,12 +133,18 @@ public final class StatusView {
   }
 
   private Standby standby() {
-    return state.entries().stream()
-        .map(entry -> reportOf(entry.record().node()))
-        .filter(Objects::nonNull)
-        .map(ReportMessage.Report::standby)
-        .filter(Objects::nonNull)
-        .reduce(Standby.NONE, Standby::plus);
+    return state.entries().stream().map(this::standbyOf).reduce(Standby.NONE, Standby::plus);
+  }
+
+  /** A silent node's partitions are known to have come only as far as it last said. */
+  private Standby standbyOf(NodeEntry entry) {
+    NodeView view = fleet == null ? null : fleet.find(entry.record().node());
+    ReportMessage.Report report = view == null ? null : view.report();
+    Standby said = report == null ? null : report.standby();
+    if (fleet == null || view == null || said == null || entry.primaries() == 0) {
+      return Standby.NONE;
+    }
+    return said.after(fleet.stalenessNanos(view) / 1_000_000);
   }
 
   private LaterCalls laterCalls() {

@@ -54,14 +54,18 @@ public final class Doubts {
 
   /** Returns the version to go on from. */
   long raise(Raised raised, long from, long raftTerm, Collection<Integer> nodes) {
-    long term = Math.max(raftTerm, RebuiltState.raftTermOf(from)) + LEAP_TERMS;
-    long to = (term << ClusterState.INDEX_BITS) + Math.max(1, raised.wallMillis());
+    long to =
+        versionAfterLeap(Math.max(raftTerm, RebuiltState.raftTermOf(from)), raised.wallMillis());
     leaps.add(new Leap(from, to));
     if (leaps.size() > KEPT_LEAPS) {
       leaps.remove(0);
     }
     unheard.addAll(nodes);
     return to;
+  }
+
+  static long versionAfterLeap(long raftTerm, long wallMillis) {
+    return ((raftTerm + LEAP_TERMS) << ClusterState.INDEX_BITS) + Math.max(1, wallMillis);
   }
 
   /** The version that was last leapt to, or 0. */

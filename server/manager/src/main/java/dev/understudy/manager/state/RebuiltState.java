@@ -198,11 +198,22 @@ public final class RebuiltState {
     return config(partition, List.of(), formers, List.of(), none, null);
   }
 
-  /** Makes a batch that holds every node and configuration the whole state. */
-  public void complete(Outcomes batch) {
+  /**
+   * Makes a batch that holds every node and configuration the whole state.
+   *
+   * @param wallMillis sets the later versions apart from those of a rebuild that other nodes
+   *     answered, and that may have got the same epoch
+   */
+  public void complete(Outcomes batch, long wallMillis) {
     batch.plan = plan;
     List<Long> lastChanges = Collections.nCopies(batch.nodes.size(), version);
-    batch.totals = new Outcomes.Totals(version, version, 0, plan.partitions(), lastChanges);
+    batch.totals =
+        new Outcomes.Totals(
+            Doubts.versionAfterLeap(raftTermOf(version), wallMillis),
+            version,
+            0,
+            plan.partitions(),
+            lastChanges);
   }
 
   private Member doubted(Config last, int node, long disk) {

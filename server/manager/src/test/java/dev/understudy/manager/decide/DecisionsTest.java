@@ -90,7 +90,9 @@ class DecisionsTest {
       table
           .planner
           .orders()
-          .force(new Orders.Restart(0, version, source, source, FLOOR, List.of(source), "a test"));
+          .force(
+              new Orders.Restart(
+                  0, version, source, false, source, FLOOR, List.of(source), "a test"));
       assertEquals(before, table.decide());
     }
   }

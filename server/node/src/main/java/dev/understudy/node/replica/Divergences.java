@@ -2,6 +2,7 @@ package dev.understudy.node.replica;
 
 import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.StoredConfig;
 import java.util.List;
 import java.util.Set;
@@ -30,13 +31,10 @@ final class Divergences {
     }
     int self = node.self.node();
     PartitionLog log = node.parts.log().partition(config.partition());
-    long lastTerm = log.summary().lastTerm();
-    // A recovery may go on from the same term, and then only the stored version shows the gap.
-    return config.hasForgotten(self, lastTerm)
-        || (config.forcedAt() > lastTerm
-            && log.lastIndex() > 0
-            && log.note().length > 0
-            && config.hasForgotten(self, StoredConfig.fromBytes(log.note()).config().version()));
+    return config.hasForgotten(
+        self,
+        new EntryId(log.summary().lastTerm(), log.lastIndex()),
+        () -> log.note().length == 0 ? null : StoredConfig.fromBytes(log.note()).config());
   }
 
   /** Raises an alarm if the log here has committed writes that the history has lost (rule 7). */

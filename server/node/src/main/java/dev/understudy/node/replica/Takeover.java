@@ -162,19 +162,19 @@ final class Takeover {
     return awaitHolders();
   }
 
-  /** Follows a log back past its base, through any logs that match it, until it meets this one. */
   private LogSummary tracedBack(LogSummary best, LogSummary own) {
-    LogSummary history = best;
-    for (boolean extended = true; extended && own.commonIndex(history) < 0; ) {
-      extended = false;
-      for (Follower holder : primary.followers) {
-        LogSummary theirs = holder.isFenced() ? holder.opened().log() : history;
-        if (theirs.baseIndex() < history.baseIndex() && theirs.commonIndex(history) >= 0) {
-          replica.node.parts.env().reached("a former bridges the gap to a member's base");
-          history = history.extendedBackBy(theirs);
-          extended = true;
-        }
+    if (own.commonIndex(best) >= 0) {
+      return best;
+    }
+    List<LogSummary> heard = new ArrayList<>();
+    for (Follower holder : primary.followers) {
+      if (holder.isFenced()) {
+        heard.add(holder.opened().log());
       }
+    }
+    LogSummary history = best.tracedBackTo(own, heard);
+    if (history.baseIndex() < best.baseIndex()) {
+      replica.node.parts.env().reached("a former bridges the gap to a member's base");
     }
     return history;
   }

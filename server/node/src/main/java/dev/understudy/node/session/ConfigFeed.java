@@ -64,6 +64,7 @@ final class ConfigFeed {
       return;
     }
     partitions = synced.partitions();
+    node.onLevel(synced.level());
     heard.raise(synced.toVersion());
     boolean gapless = synced.whole() || (registered && synced.fromVersion() <= receivedVersion);
     if (registered || synced.whole()) {

@@ -1,6 +1,7 @@
 package dev.understudy.node.session;
 
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Suspicion;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +16,11 @@ final class Leave {
   private final Reporter reporter;
   private final ConfigFeed feed;
   private final List<Runnable> leavers = new ArrayList<>();
+
+  /**
+   * Only a leader can tell a peer that was stopped from one that was lost. Until it does, these are
+   * the peers that were missing when this node was asked to stop.
+   */
   private List<Integer> failedPeers = List.of();
 
   Leave(Environment env, ManagerGroup group, Reporter reporter, ConfigFeed feed) {
@@ -34,6 +40,12 @@ final class Leave {
   void onGranted(ReportMessage.MayStop word) {
     failedPeers = word.failedPeers();
     releaseLeavers();
+  }
+
+  void onSuspicions(List<Suspicion> suspicions) {
+    if (leavers.isEmpty()) {
+      failedPeers = suspicions.stream().map(each -> each.suspect()).toList();
+    }
   }
 
   boolean hasFailed(int peer) {

@@ -19,7 +19,6 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -116,6 +115,7 @@ public final class ManagerSession implements Managers {
             env,
             switchboard,
             distinct,
+            session.readiness()::onNoManagerRuns,
             appointment -> {
               session.group.setFleetSize(appointment.fleetSize());
               distinct.forEach(session.group::add);
@@ -141,6 +141,7 @@ public final class ManagerSession implements Managers {
   @Override
   public void suspect(List<Suspicion> suspicions, boolean isNews) {
     petitions.suspect(suspicions, isNews);
+    leave.onSuspicions(suspicions);
   }
 
   @Override
@@ -314,19 +315,22 @@ public final class ManagerSession implements Managers {
   }
 
   private ReportMessage.Holding holding(int partition) {
-    boolean held = Collections.binarySearch(log.partitions(), partition) >= 0;
-    if (!held) {
-      return new ReportMessage.Holding(partition, false, 0, 0, null, null);
+    if (!log.holds(partition)) {
+      return new ReportMessage.Holding(partition, false, 0, 0, null, null, 0);
     }
     Position end = state.partition(partition).recoverableEnd();
     byte[] note = log.partition(partition).note();
+    long settled =
+        Math.max(
+            log.partition(partition).committedIndex(), state.partition(partition).appliedIndex());
     return new ReportMessage.Holding(
         partition,
         end != null,
         end == null ? 0 : end.term(),
         end == null ? 0 : end.index(),
         log.partition(partition).isDamaged() ? null : log.partition(partition).summary(),
-        note.length == 0 ? null : StoredConfig.fromBytes(note).config());
+        note.length == 0 ? null : StoredConfig.fromBytes(note).config(),
+        end == null ? 0 : Math.max(0, end.index() - settled));
   }
 
   /** What one manager says. */
@@ -403,6 +407,7 @@ public final class ManagerSession implements Managers {
         env.halt("the managers refused this node: " + rejected.reason());
       }
       if (newLeader) {
+        readiness().onLeader();
         petitions.onNewLeader(link);
         if (!(message instanceof ReportMessage.Reported)) {
           reporter.onNewLeader();

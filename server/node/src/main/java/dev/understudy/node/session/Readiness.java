@@ -12,6 +12,7 @@ public final class Readiness {
   private final Disk disk;
   private Stage stage;
   private Debt debt = Debt.COPIES;
+  private boolean awaitsManagers;
 
   Readiness(Disk disk, boolean blank) {
     this.disk = disk;
@@ -24,12 +25,22 @@ public final class Readiness {
 
   /** A node that waits for its peers cannot serve, and they may start only once it is ready. */
   public boolean isReady(boolean serving) {
-    return debt == Debt.DEFERRED || (debt == Debt.NONE && serving);
+    return awaitsManagers || debt == Debt.DEFERRED || (debt == Debt.NONE && serving);
   }
 
   /** The managers may be a new cluster, in which a replacement would be ready with no data. */
   void onRejected() {
+    awaitsManagers = false;
     debt = Debt.COPIES;
+  }
+
+  /** The managers may start only once this node is ready. A new directory stays unready. */
+  void onNoManagerRuns() {
+    awaitsManagers = stage != Stage.NEW;
+  }
+
+  void onLeader() {
+    awaitsManagers = false;
   }
 
   Stage stage() {

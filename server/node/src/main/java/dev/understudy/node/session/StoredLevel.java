@@ -13,6 +13,9 @@ public final class StoredLevel {
   private final SealedFile file;
   private int level = Levels.FIRST;
 
+  /** Until the managers' first word. Its first write must not come before the level. */
+  private boolean isNewDirectory;
+
   public StoredLevel(Environment env) {
     this.env = env;
     file = new SealedFile(env, "level", 1);
@@ -35,6 +38,7 @@ public final class StoredLevel {
   public void applyTo(Switchboard switchboard) {
     switchboard.enableLevel(level);
     switchboard.obeyManagers();
+    isNewDirectory = switchboard.cluster() == 0;
   }
 
   /** Takes the managers' word, which they repeat with each answer to a report. */
@@ -43,8 +47,12 @@ public final class StoredLevel {
       level = enabled;
       file.set(out -> out.putVar(enabled));
       file.write(() -> switchboard.enableLevel(enabled));
+      if (isNewDirectory) {
+        switchboard.enableLevel(enabled);
+      }
     } else if (enabled > level || file.isStored()) {
       switchboard.enableLevel(enabled);
     }
+    isNewDirectory = false;
   }
 }
