@@ -85,7 +85,7 @@ final class Call {
         lane.partition,
         relay,
         deadline,
-        chained == null ? write : write.at(chained.place()));
+        chained == null ? write : write.at(chained.place(explicit)));
   }
 
   /** The outcome if the client stops trying now. */

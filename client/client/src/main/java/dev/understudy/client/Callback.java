@@ -9,6 +9,9 @@ public interface Callback {
   /** Comes just before {@link #onDone} if the call ends because its request id has expired. */
   default void onExpired() {}
 
+  /** The same if it ends because the write that it must follow has not run. */
+  default void onEarly() {}
+
   /** Once this is false the call is not sent, or not again, and ends without an answer. */
   default boolean isWanted() {
     return true;

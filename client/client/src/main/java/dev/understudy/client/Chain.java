@@ -1,19 +1,22 @@
 package dev.understudy.client;
 
+import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.Place;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Calls on one key that take effect in the order made, although they are open together. None takes
- * effect unless all before it have. The exception is a write whose given id has expired: it closes
- * the key, in every chain, to the given ids made until then. Each call is logged, even a read.
+ * effect until all before it are settled. Behind a write whose given id has expired, those with
+ * given ids are {@linkplain Condition#isLate late}. Each call is logged, even a read.
  */
 public final class Chain {
-  private final long id;
+  private long id;
   private long keyHash;
   private long last;
   private long lastAnswered;
   private long firstFailed = Long.MAX_VALUE;
+  private long firstExpired = Long.MAX_VALUE;
 
   Chain(long id) {
     this.id = id;
@@ -24,24 +27,42 @@ public final class Chain {
     return new Chain(Place.ALONE);
   }
 
+  /** Whether a write with a given id that joined it now would be late. */
+  public boolean hasExpiredCall() {
+    return firstExpired != Long.MAX_VALUE;
+  }
+
   /** The place of one more call. */
-  Member add(String key, boolean reads) {
+  Member add(String key, boolean reads, @Nullable Condition condition) {
     keyHash = last == 0 ? Partitioning.hashOf(key) : keyHash;
-    return new Member(++last, reads);
+    return new Member(++last, reads, condition);
   }
 
   final class Member {
     private final long position;
     final boolean reads;
+    private final @Nullable Condition condition;
     private boolean settled;
 
-    private Member(long position, boolean reads) {
+    private Member(long position, boolean reads, @Nullable Condition condition) {
+      this.condition = condition;
       this.position = position;
       this.reads = reads;
     }
 
-    Place place() {
-      return new Place(id, keyHash, position, lastAnswered >= position - 1, reads);
+    Place place(boolean hasGivenId) {
+      boolean isLate = hasGivenId && !reads && position > firstExpired;
+      Condition now = condition != null && isLate ? condition.lateWithTheRest() : condition;
+      return new Place(id, keyHash, position, lastAnswered >= position - 1, reads, now);
+    }
+
+    void onExpired() {
+      if (position < firstExpired && condition != null) {
+        firstExpired = position;
+        // Attempts that are under way do not say that they are late, and must find no turn.
+        id++;
+      }
+      onSettled();
     }
 
     void onDone(Outcome outcome) {

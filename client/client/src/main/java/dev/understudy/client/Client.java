@@ -4,12 +4,14 @@ import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.routes.Directory;
 import dev.understudy.protocol.routes.RouteMessage;
 import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.routes.Routes;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -44,6 +46,7 @@ public final class Client {
   private @Nullable Runnable whenReady;
 
   // These are replaced together when the cluster has handed over to a standby.
+  private Switchboard switchboard;
   private Routes routes;
   private Directory directory;
   private Dispatcher dispatcher;
@@ -73,6 +76,7 @@ public final class Client {
     identity = env.random().nextLong();
     explicitIdentity = env.random().nextLong();
     Contact first = new Contact(managers, settings.cluster());
+    switchboard = first.switchboard;
     routes = first.routes;
     directory = first.directory;
     dispatcher = first.dispatcher;
@@ -95,6 +99,16 @@ public final class Client {
   /** The enabled schema as last heard. The array is replaced when it changes: do not modify it. */
   public byte[] schema() {
     return schema;
+  }
+
+  /** The enabled feature level, as of its latest connection to a server. */
+  public int level() {
+    return switchboard.heardLevel();
+  }
+
+  /** The cluster's time, which it knows a message's travel late. */
+  public long clusterMillis() {
+    return clock.millis(env.nanos());
   }
 
   /** Asks for the schema again, which grows when a new version has reached every node. */
@@ -196,9 +210,15 @@ public final class Client {
     return new Chain(env.random().nextLong());
   }
 
-  /** As {@link #start}, for a call that takes effect only after the chain's earlier ones. */
+  /**
+   * As {@link #start}, for a call that takes effect only after the chain's earlier ones.
+   *
+   * @param condition {@link Condition#NONE} until the {@link #level} is the second
+   * @param id null for a new one. A read's result is remembered under it too.
+   */
   public void startIn(
       Chain chain,
+      Condition condition,
       boolean write,
       @Nullable RequestId id,
       String key,
@@ -206,10 +226,13 @@ public final class Client {
       Callback callback,
       long madeNanos) {
     long now = env.nanos();
-    Chain.Member member = chain.add(key, !write);
-    RequestId given = write ? id : null;
-    RequestId used = given == null ? nextId(now) : given;
-    submit(used, given != null, member, key, command, callback, madeNanos, now);
+    Chain.Member member =
+        chain.add(
+            key,
+            !write,
+            level() < Levels.SECOND && condition.equals(Condition.NONE) ? null : condition);
+    submit(
+        id == null ? nextId(now) : id, id != null, member, key, command, callback, madeNanos, now);
   }
 
   private RequestId nextId(long now) {
@@ -297,6 +320,7 @@ public final class Client {
       successor = null;
       directory.close();
       Dispatcher old = dispatcher;
+      switchboard = next.switchboard;
       routes = next.routes;
       directory = next.directory;
       dispatcher = next.dispatcher;

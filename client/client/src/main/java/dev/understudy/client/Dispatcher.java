@@ -2,6 +2,7 @@ package dev.understudy.client;
 
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage;
+import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.routes.Directory;
@@ -237,7 +238,13 @@ final class Dispatcher implements NodeConnection.Listener {
     }
     switch (response.status()) {
       case INVALID -> giveUp(call, new String(response.body(), StandardCharsets.UTF_8));
-      case EXPIRED -> onExpired(call, link, response.body());
+      case EXPIRED -> {
+        if (Condition.saysEarly(response.body())) {
+          onEarly(call);
+        } else {
+          onExpired(call, link, response.body());
+        }
+      }
       case OVERLOADED -> {
         overloadListener.accept(env.nanos() - call.sentNanos);
         if (response.isCrowded()) {
@@ -277,6 +284,13 @@ final class Dispatcher implements NodeConnection.Listener {
     }
   }
 
+  private void onEarly(Call call) {
+    call.lane.onSuccess(call, links.recentNanos);
+    Objects.requireNonNull(call.chained).onSettled();
+    call.callback.onEarly();
+    giveUp(call, "the write that it must follow has not run");
+  }
+
   /** A write that is known never to have been applied can safely take a later time of issue. */
   private void onExpired(Call call, NodeConnection link, byte[] horizon) {
     long horizonMillis = horizon.length >= Long.BYTES ? ByteBuffer.wrap(horizon).getLong() : 0;
@@ -289,7 +303,7 @@ final class Dispatcher implements NodeConnection.Listener {
       String cause =
           ": the clocks have been put back, and the partition takes ids dated now again in %d s";
       if (call.explicit && call.chained != null) {
-        call.chained.onSettled();
+        call.chained.onExpired();
       }
       call.callback.onExpired();
       giveUp(

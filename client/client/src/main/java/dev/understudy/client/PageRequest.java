@@ -49,13 +49,21 @@ public final class PageRequest implements Watches.Request {
     this.reader = reader;
   }
 
-  /** Runs a task, perhaps at once, when it has found nothing yet. It does not if it ends first. */
+  /**
+   * Runs a task, perhaps at once, when it has found nothing yet. It does not if it ends first. A
+   * look from before its pushes last broke does not count.
+   */
   public void onceLooked(Runnable task) {
     if (hasLooked) {
       task.run();
     } else {
       whenLooked = task;
     }
+  }
+
+  /** Whether {@link #onceLooked} would run its task at once. */
+  public boolean hasLooked() {
+    return hasLooked;
   }
 
   /** Once it has looked: that behind which it waits. */
@@ -156,6 +164,7 @@ public final class PageRequest implements Watches.Request {
   }
 
   void onPushesBroken() {
+    hasLooked = false;
     isCovered = false;
   }
 

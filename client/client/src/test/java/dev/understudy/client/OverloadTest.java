@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
+import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.Route;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -109,7 +110,8 @@ class OverloadTest {
       Callback noted = (outcome, body) -> chained.set(at, outcome);
       // The first calls of each millisecond find the room that the last one's answers left.
       write(2 * PEAK);
-      client.startIn(chain, true, null, "k", COMMAND, noted, cluster.clientEnv.nanos());
+      client.startIn(
+          chain, Condition.NONE, true, null, "k", COMMAND, noted, cluster.clientEnv.nanos());
       world.runFor(ofMillis(1));
     }
     world.runFor(ofSeconds(1));

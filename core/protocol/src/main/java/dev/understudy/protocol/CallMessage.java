@@ -29,7 +29,7 @@ public sealed interface CallMessage {
     UNCERTAIN,
     /**
      * The id is too old to be checked. It was not applied now, but may have been earlier. The body
-     * is the time of issue that a new id must exceed, in 8 bytes.
+     * is the time of issue that a new id must exceed, in 8 bytes. See also {@link Condition#early}.
      */
     EXPIRED;
 
@@ -57,7 +57,7 @@ public sealed interface CallMessage {
 
     private void encode(Encoder out) {
       Place place = write.place();
-      write.encode(RequestHead.encode(this, place != null, out));
+      write.encode(RequestHead.encode(this, place, out));
       if (place != null) {
         place.encode(out);
       }
@@ -71,7 +71,7 @@ public sealed interface CallMessage {
           head.partition(),
           head.relay(),
           head.deadline(),
-          head.chained() ? write.at(Place.decode(in)) : write);
+          head.chained() ? write.at(Place.decode(in, head.conditional())) : write);
     }
   }
 
@@ -164,7 +164,7 @@ public sealed interface CallMessage {
           .frozen(
               2,
               ReadRequest.class,
-              (m, out) -> RequestHead.encode(m, false, out).putBytes(m.command),
+              (m, out) -> RequestHead.encode(m, null, out).putBytes(m.command),
               ReadRequest::decode)
           .frozen(3, Locate.class, LocateCodecs::encodeLocate, LocateCodecs::decodeLocate)
           .frozen(4, Located.class, LocateCodecs::encodeLocated, LocateCodecs::decodeLocated)

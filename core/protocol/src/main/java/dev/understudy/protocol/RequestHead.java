@@ -3,20 +3,25 @@ package dev.understudy.protocol;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
+import org.jspecify.annotations.Nullable;
 
 /** What reads and writes both begin with on the wire. */
-record RequestHead(long tag, int partition, boolean relay, boolean chained, long deadline) {
+record RequestHead(
+    long tag, int partition, boolean relay, boolean chained, boolean conditional, long deadline) {
   private static final int RELAY = 1;
   private static final int TIMED = 4;
 
   /** Not 2, with which earlier gateways send a {@link Place} of another form. */
   private static final int CHAINED = 8;
 
-  static Encoder encode(CallMessage.Request request, boolean chained, Encoder out) {
+  private static final int CONDITIONAL = 16;
+
+  static Encoder encode(CallMessage.Request request, @Nullable Place place, Encoder out) {
+    int placeFlags = place == null ? 0 : CHAINED | (place.condition() == null ? 0 : CONDITIONAL);
     boolean timed = request.deadline() != ConnectionClock.NEVER;
     out.putVar(request.tag())
         .putVar(request.partition())
-        .putByte((request.relay() ? RELAY : 0) | (chained ? CHAINED : 0) | (timed ? TIMED : 0));
+        .putByte((request.relay() ? RELAY : 0) | placeFlags | (timed ? TIMED : 0));
     return timed ? out.putVar(request.deadline()) : out;
   }
 
@@ -24,10 +29,16 @@ record RequestHead(long tag, int partition, boolean relay, boolean chained, long
     long tag = in.getVar();
     int partition = in.getVarInt();
     int flags = in.getByte();
-    if ((flags & ~(RELAY | TIMED | CHAINED)) != 0) {
+    if ((flags & ~(RELAY | TIMED | CHAINED | CONDITIONAL)) != 0) {
       throw new MalformedException("a request of another release: upgrade the gateway or client");
     }
     long deadline = (flags & TIMED) == 0 ? ConnectionClock.NEVER : in.getVar();
-    return new RequestHead(tag, partition, (flags & RELAY) != 0, (flags & CHAINED) != 0, deadline);
+    return new RequestHead(
+        tag,
+        partition,
+        (flags & RELAY) != 0,
+        (flags & CHAINED) != 0,
+        (flags & CONDITIONAL) != 0,
+        deadline);
   }
 }

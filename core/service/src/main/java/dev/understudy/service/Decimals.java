@@ -10,14 +10,20 @@ final class Decimals {
   static final Comparator<BigDecimal> EXACT_ORDER =
       Comparator.<BigDecimal>naturalOrder().thenComparingInt(BigDecimal::scale);
 
+  private static final int LIMIT = 1000;
+
   private Decimals() {}
 
   /** Adding 1 to 1e999999999 would hold up every replica for minutes. */
   static BigDecimal ofCaller(String text) {
-    if (text.length() > 1000 || Math.abs((long) new BigDecimal(text).scale()) > 1000) {
+    BigDecimal number = text.length() > LIMIT ? null : new BigDecimal(text);
+    // It travels in its normal form, which can be longer, and which a node checks again.
+    if (number == null
+        || Math.abs((long) number.scale()) > LIMIT
+        || number.toString().length() > LIMIT) {
       throw new IllegalArgumentException();
     }
-    return new BigDecimal(text);
+    return number;
   }
 
   /** Undoes {@code toString}, whose exponent can be past what Java 17's constructor takes. */

@@ -60,7 +60,7 @@ final class Plain {
       case STRING -> Scalars.writeArgument(Kind.STRING, as(String.class, shape, value), out);
       case ENUM -> {
         if (!shape.hasPart(value.toString())) {
-          throw mismatch(shape, value);
+          throw new UnknownPart(mismatch(shape, value));
         }
         out.putString(value.toString());
       }
@@ -90,8 +90,7 @@ final class Plain {
   private static void writeRecord(Shape shape, Map<?, ?> fields, Encoder out) {
     for (Object name : fields.keySet()) {
       if (!shape.hasPart(String.valueOf(name))) {
-        throw new IllegalArgumentException(
-            Scalars.quote(String.valueOf(name)) + " is not a field of " + shape);
+        throw new UnknownPart(Scalars.quote(String.valueOf(name)) + " is not a field of " + shape);
       }
     }
     List<@Nullable Object> values = new ArrayList<>();
@@ -118,14 +117,13 @@ final class Plain {
 
   private static <T> T as(Class<T> type, Shape shape, Object value) {
     if (!type.isInstance(value)) {
-      throw mismatch(shape, value);
+      throw new IllegalArgumentException(mismatch(shape, value));
     }
     return type.cast(value);
   }
 
-  private static IllegalArgumentException mismatch(Shape shape, Object value) {
-    return new IllegalArgumentException(
-        Scalars.quote(value.toString()) + " is not a valid " + shape);
+  private static String mismatch(Shape shape, Object value) {
+    return Scalars.quote(value.toString()) + " is not a valid " + shape;
   }
 
   static @Nullable Object read(Shape shape, Decoder in) {
@@ -172,6 +170,7 @@ final class Plain {
     private static final ObjectMapper MAPPER =
         new ObjectMapper()
             .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+            .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
             .registerModule(numerals());
 
     /** A number as it was written, since no one Java type holds both -0.0 and 1.50. */

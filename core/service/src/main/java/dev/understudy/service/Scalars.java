@@ -10,6 +10,8 @@ import java.time.Instant;
 import java.util.Base64;
 import java.util.Map;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The values that have no parts: their Java types, their bytes and their text. */
@@ -29,6 +31,10 @@ final class Scalars {
           Map.entry(BigDecimal.class, Kind.DECIMAL),
           Map.entry(UUID.class, Kind.UUID),
           Map.entry(Instant.class, Kind.INSTANT));
+
+  /** The JDK also takes blanks around it, and a letter behind it. The group has its digits. */
+  private static final Pattern FLOATING =
+      Pattern.compile("[+-]?(?:NaN|Infinity|([0-9.]+)(?:[eE][+-]?[0-9]+)?)");
 
   private Scalars() {}
 
@@ -66,7 +72,8 @@ final class Scalars {
       case STRING -> Strings.read(in);
       case BYTES -> in.getBytes();
       case DECIMAL -> Decimals.read(in.getString());
-      case UUID, INSTANT -> parse(kind, in.getString());
+      case UUID -> UUID.fromString(in.getString());
+      case INSTANT -> parse(kind, in.getString());
       default -> kind;
     };
   }
@@ -111,12 +118,12 @@ final class Scalars {
         case SHORT -> Short.valueOf(text);
         case INT -> Integer.valueOf(text);
         case LONG -> Long.valueOf(text);
-        case FLOAT -> Float.valueOf(text);
-        case DOUBLE -> Double.valueOf(text);
+        case FLOAT -> requireInRange(Float.valueOf(text), text);
+        case DOUBLE -> requireInRange(Double.valueOf(text), text);
         case CHAR -> parseChar(text);
         case BYTES -> Base64.getDecoder().decode(text);
         case DECIMAL -> Decimals.ofCaller(text);
-        case UUID -> UUID.fromString(text);
+        case UUID -> parseUuid(text);
         case INSTANT -> Instant.parse(text);
         default -> text;
       };
@@ -136,6 +143,28 @@ final class Scalars {
       case "false", "0" -> false;
       default -> throw new IllegalArgumentException();
     };
+  }
+
+  /** A number is rounded to its type, but never to zero or infinity. */
+  private static Number requireInRange(Number parsed, String text) {
+    Matcher form = FLOATING.matcher(text);
+    if (!form.matches()) {
+      throw new IllegalArgumentException();
+    }
+    boolean hasSize = form.group(1) != null && form.group(1).chars().anyMatch(digit -> digit > '0');
+    if (hasSize && (parsed.doubleValue() == 0 || Double.isInfinite(parsed.doubleValue()))) {
+      throw new IllegalArgumentException();
+    }
+    return parsed;
+  }
+
+  /** The JDK pads a group that is too short, and cuts one that is too long. */
+  private static UUID parseUuid(String text) {
+    UUID uuid = UUID.fromString(text);
+    if (!uuid.toString().equalsIgnoreCase(text)) {
+      throw new IllegalArgumentException();
+    }
+    return uuid;
   }
 
   private static char parseChar(String text) {

@@ -194,7 +194,7 @@ public final class Gateway implements AutoCloseable {
 
   private static void turnAway(Channel channel, String detail) {
     ByteBuf out = channel.alloc().buffer();
-    Replies.write(Reply.Failure.usage("max number of clients reached" + detail), false, out);
+    Replies.write(Reply.Failure.usage("max number of clients reached" + detail), out);
     channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE);
   }
 }

@@ -6,11 +6,11 @@ import dev.understudy.gateway.pipeline.Reply.Failure;
 import dev.understudy.gateway.pipeline.Reply.Result;
 import dev.understudy.gateway.pipeline.Reply.Status;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.ResultParts;
 import dev.understudy.service.Shape;
 import dev.understudy.service.events.StoredEvent;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
-import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -19,45 +19,117 @@ import org.jspecify.annotations.Nullable;
  * Writes replies. Netty's encoder knows only RESP2, and newer clients ask for RESP3, which differs
  * here in its null and its maps.
  */
-final class Replies {
-  private Replies() {}
+final class Replies extends ResultParts {
+  private static final long LARGEST_SAFE_IN_A_DOUBLE = (1L << 53) - 1;
 
-  /** Writes a {@link Reply}, a plain value or bytes. */
-  static void write(@Nullable Object reply, boolean resp3, ByteBuf out) {
-    if (reply == null) {
+  private final boolean resp3;
+  private final ByteBuf out;
+  private final long lastIndex;
+  private boolean largeLongsAsText;
+
+  private static final class TooLong extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
+  private Replies(boolean resp3, ByteBuf out, long mostBytes) {
+    this.resp3 = resp3;
+    this.out = out;
+    lastIndex = out.writerIndex() + mostBytes;
+  }
+
+  /**
+   * Writes a {@link Reply}, a plain value or bytes.
+   *
+   * @param mostBytes an error replaces a longer reply. Each record repeats its fields' names, so
+   *     the limit on results does not bound it.
+   */
+  static void write(Object reply, boolean resp3, long mostBytes, ByteBuf out) {
+    int start = out.writerIndex();
+    Failure instead;
+    try {
+      new Replies(resp3, out, mostBytes).onValue(reply);
+      return;
+    } catch (ServiceException thrown) {
+      instead = new Failure("THROWN", String.valueOf(thrown.getMessage()));
+    } catch (MalformedException | IllegalArgumentException bad) {
+      instead = new Failure("UNKNOWN", "the result cannot be read: " + bad.getMessage());
+    } catch (TooLong tooLong) {
+      instead = Failure.ranBut("its reply is over this gateway's limit of " + mostBytes + " bytes");
+    }
+    write(instead, out.writerIndex(start).capacity(start));
+  }
+
+  static void write(Failure failure, ByteBuf out) {
+    line('-', failure.code() + " " + failure.text().replaceAll("[\r\n]", " "), out);
+  }
+
+  @Override
+  protected void onValue(@Nullable Object reply) {
+    if (out.writerIndex() > lastIndex) {
+      throw new TooLong();
+    } else if (reply == null) {
       line(resp3 ? '_' : '$', resp3 ? "" : "-1", out);
     } else if (reply instanceof Result result) {
-      write(decode(result), resp3, out);
+      writeResult(result);
     } else if (reply instanceof Reply.Streams streams) {
-      writeStreams(streams, resp3, out);
-    } else if (reply instanceof Long number) {
+      writeStreams(streams);
+    } else if (reply instanceof Long number && !(largeLongsAsText && isLarge(number))) {
       line(':', number.toString(), out);
     } else if (reply instanceof Boolean truth) {
       line(':', truth ? "1" : "0", out);
     } else if (reply instanceof Status status) {
       line('+', status.word(), out);
     } else if (reply instanceof Failure failure) {
-      line('-', failure.code() + " " + failure.text().replaceAll("[\r\n]", " "), out);
+      write(failure, out);
     } else if (reply instanceof List<?> items) {
-      line('*', Integer.toString(items.size()), out);
-      items.forEach(item -> write(item, resp3, out));
+      onList(items.size());
+      items.forEach(this::onValue);
     } else if (reply instanceof Map<?, ?> fields) {
-      line(resp3 ? '%' : '*', Integer.toString(fields.size() * (resp3 ? 1 : 2)), out);
+      onMap(fields.size());
       fields.forEach(
           (name, value) -> {
-            write(name, resp3, out);
-            write(value, resp3, out);
+            onValue(name);
+            onValue(value);
           });
     } else {
-      byte[] bytes =
-          reply instanceof byte[] raw ? raw : reply.toString().getBytes(StandardCharsets.UTF_8);
-      line('$', Integer.toString(bytes.length), out);
-      out.writeBytes(bytes).writeByte('\r').writeByte('\n');
+      onBytes(
+          reply instanceof byte[] raw ? raw : reply.toString().getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  private static boolean isLarge(long number) {
+    return number > LARGEST_SAFE_IN_A_DOUBLE || number < -LARGEST_SAFE_IN_A_DOUBLE;
+  }
+
+  @Override
+  protected void onBytes(byte[] bytes) {
+    line('$', Integer.toString(bytes.length), out);
+    out.writeBytes(bytes).writeByte('\r').writeByte('\n');
+  }
+
+  @Override
+  protected void onList(int items) {
+    line('*', Integer.toString(items), out);
+  }
+
+  @Override
+  protected void onMap(int entries) {
+    line(resp3 ? '%' : '*', Integer.toString(entries * (resp3 ? 1 : 2)), out);
+  }
+
+  private void writeResult(Result result) {
+    largeLongsAsText = result.largeLongsAsText();
+    if (result.method().result().kind() == Shape.Kind.VOID) {
+      // It throws if the method did.
+      var unused = result.method().plainResult(result.encoded());
+      onValue(Reply.OK);
+    } else {
+      read(result.method(), result.encoded());
     }
   }
 
   /** RESP2 has a null of its own for an array, and here has a pair for each key. */
-  private static void writeStreams(Reply.Streams streams, boolean resp3, ByteBuf out) {
+  private void writeStreams(Reply.Streams streams) {
     if (streams.keys().isEmpty()) {
       line(resp3 ? '_' : '*', resp3 ? "" : "-1", out);
       return;
@@ -65,33 +137,14 @@ final class Replies {
     line(resp3 ? '%' : '*', Integer.toString(streams.keys().size()), out);
     for (List<StoredEvent> events : streams.keys()) {
       if (!resp3) {
-        line('*', "2", out);
+        onList(2);
       }
-      write(events.get(0).key(), resp3, out);
-      line('*', Integer.toString(events.size()), out);
+      onValue(events.get(0).key());
+      onList(events.size());
       for (StoredEvent event : events) {
-        write(List.of(event.cursor(), streams.type().fieldsOf(event.value())), resp3, out);
+        onValue(List.of(event.cursor(), streams.type().fieldsOf(event.value())));
       }
     }
-  }
-
-  private static @Nullable Object decode(Result result) {
-    try {
-      return withBytes(result.method().result(), result.method().plainResult(result.encoded()));
-    } catch (ServiceException thrown) {
-      return new Failure("THROWN", String.valueOf(thrown.getMessage()));
-    } catch (MalformedException | IllegalArgumentException bad) {
-      return new Failure("UNKNOWN", "the result cannot be read: " + bad.getMessage());
-    }
-  }
-
-  /** The protocol carries bytes as they are, so a result that is only bytes needs no Base64. */
-  private static @Nullable Object withBytes(Shape shape, @Nullable Object value) {
-    return switch (shape.required().kind()) {
-      case VOID -> Reply.OK;
-      case BYTES -> value == null ? null : Base64.getDecoder().decode((String) value);
-      default -> value;
-    };
   }
 
   private static void line(char type, String text, ByteBuf out) {

@@ -5,6 +5,7 @@ import dev.understudy.gateway.pipeline.Command;
 import dev.understudy.gateway.pipeline.Pipeline;
 import dev.understudy.gateway.pipeline.Reply;
 import dev.understudy.gateway.pipeline.Wire;
+import dev.understudy.protocol.Write;
 import dev.understudy.runtime.SendBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -18,6 +19,7 @@ import io.netty.handler.codec.DecoderException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Joins one socket to its {@link Pipeline}. */
@@ -32,6 +34,7 @@ final class Session extends ChannelInboundHandlerAdapter
   private final EpollSocketChannel channel;
   private final Environment env;
   private final SendBudget unsent;
+  private final long mostReplyBytes;
   private final Pipeline pipeline;
   private final PipelineReader readAhead;
   private @Nullable ByteBuf batch;
@@ -43,6 +46,7 @@ final class Session extends ChannelInboundHandlerAdapter
     this.channel = channel;
     env = loop.backend.env;
     unsent = loop.unsent;
+    mostReplyBytes = Math.max(2L * Write.MAX_COMMAND_BYTES, loop.commands.limit());
     pipeline = new Pipeline(loop.backend, this);
     readAhead = new PipelineReader(env, channel, loop, deafness, this);
   }
@@ -68,7 +72,7 @@ final class Session extends ChannelInboundHandlerAdapter
     if (batch == null) {
       batch = channel.alloc().buffer();
     }
-    Replies.write(reply, resp3, batch);
+    Replies.write(reply, resp3, mostReplyBytes, batch);
     if (batch.readableBytes() >= BATCH_BYTES) {
       flush();
     }
@@ -86,6 +90,11 @@ final class Session extends ChannelInboundHandlerAdapter
     if (backlogBytes() > 0) {
       unsent.onQueued(this, bytes);
     }
+  }
+
+  @Override
+  public long inputAgeNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(channel.tcpInfo().lastDataRecv());
   }
 
   @Override
@@ -170,7 +179,7 @@ final class Session extends ChannelInboundHandlerAdapter
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof ChannelInputShutdownEvent) {
+    if (event instanceof ChannelInputShutdownEvent && channel.isOpen()) {
       pipeline.onInputEnded();
     }
   }

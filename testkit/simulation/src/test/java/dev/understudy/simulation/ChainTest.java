@@ -1,12 +1,15 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.ServiceException;
 import dev.understudy.client.Chain;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Condition;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.simulation.StoryClient.Pending;
 import java.time.Duration;
@@ -58,7 +61,7 @@ class ChainTest {
   }
 
   @Test
-  void anExpiredIdClosesItsKeyToTheIdsMadeUntilThenInEveryChainAndTerm() {
+  void aWriteBehindAnExpiredOneRunsInNoChainOrTerm() {
     try (Story story = new Story(1, "settings.id_window", "10s")) {
       RequestId old = story.client.client.newId();
       story.client.append("first");
@@ -66,23 +69,19 @@ class ChainTest {
       RequestId used = story.client.client.newId();
       story.client.sendAppend(used, "used").result();
       RequestId near = story.client.client.newId();
-      RequestId late = story.client.client.newId();
-      RequestId unchained = story.client.client.newId();
+      RequestId other = story.client.client.newId();
 
       Chain chain = story.client.client.newChain();
       Pending expired = append(story, chain, old, "expired");
-      assertEquals(Outcome.UNKNOWN, append(story, chain, near, "near").await());
+      Pending repeated = append(story, chain, used, "used");
+      assertThrows(ServiceException.class, append(story, chain, near, "near")::result);
       assertEquals(Outcome.UNKNOWN, expired.await());
+      assertEquals(2L, repeated.result());
       story.stop(story.primary(), Machine::kill);
-      story.run(Duration.ofMillis(1100));
 
-      RequestId fresh = story.client.client.newId();
-      assertEquals(Outcome.UNKNOWN, append(story, Chain.ofOne(), late, "late").await());
-      assertEquals(2L, append(story, Chain.ofOne(), used, "used").result());
-      append(story, Chain.ofOne(), fresh, "fresh").result();
-      story.client.sendAppend(unchained, "unchained").result();
-      assertEquals(
-          Set.of("first", "used", "fresh", "unchained"), Set.copyOf(story.client.bodies()));
+      assertThrows(ServiceException.class, append(story, Chain.ofOne(), near, "near")::result);
+      append(story, Chain.ofOne(), other, "other").result();
+      assertEquals(Set.of("first", "used", "other"), Set.copyOf(story.client.bodies()));
     }
   }
 
@@ -108,7 +107,8 @@ class ChainTest {
     StoryClient caller = story.client;
     Pending call = caller.new Pending(method);
     boolean write = method.signature().write();
-    caller.client.startIn(chain, write, id, Story.USER, command, call, caller.env.nanos());
+    caller.client.startIn(
+        chain, Condition.NONE, write, id, Story.USER, command, call, caller.env.nanos());
     return call;
   }
 

@@ -7,6 +7,7 @@ import dev.understudy.client.Chain;
 import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Condition;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import java.time.Duration;
@@ -45,7 +46,14 @@ class HeapOnSlowDisksTest {
       List<Outcome> outcomes = new ArrayList<>();
       for (int i = 0; i < COMMANDS; i++) {
         client.startIn(
-            chain, true, null, "key", add, (ended, body) -> outcomes.add(ended), env.nanos());
+            chain,
+            Condition.NONE,
+            true,
+            null,
+            "key",
+            add,
+            (ended, body) -> outcomes.add(ended),
+            env.nanos());
       }
       rig.world.runFor(Story.LIMIT);
       assertEquals(Collections.nCopies(COMMANDS, Outcome.OK), outcomes);

@@ -41,6 +41,7 @@ public final class Switchboard {
   private long cluster;
   private Member self;
   private int level = Levels.FIRST;
+  private int heardLevel = Levels.FIRST;
   private boolean obeysManagers;
 
   /** The cluster is 0 until it is known. */
@@ -65,6 +66,13 @@ public final class Switchboard {
     return level;
   }
 
+  /**
+   * The highest that a server has called enabled in its greeting, which is how clients learn it.
+   */
+  public int heardLevel() {
+    return heardLevel;
+  }
+
   /** Keeps older builds out from now on, or stops this process if it is one. */
   public void enableLevel(int enabled) {
     if (enabled > env.buildLevel()) {
@@ -81,6 +89,9 @@ public final class Switchboard {
 
   /** Takes the greeting of a listener whose certificate allows it to serve what was dialled. */
   void onAnswered(Hello.Purpose dialed, Hello hello) {
+    if (!isForeign(hello)) {
+      heardLevel = Math.max(heardLevel, hello.levels().enabled());
+    }
     if (obeysManagers
         && dialed.isServedBy(Rights.MANAGER)
         && !isForeign(hello)

@@ -18,6 +18,9 @@ public final class Budget {
   /** Results that wait for earlier replies, or for their client to read. */
   final Pool results;
 
+  /** What connections remember of their keys' order. */
+  final Pool dates;
+
   /** The connections that have taken from {@link #results}. */
   final Set<ResultHolder> resultHolders = new LinkedHashSet<>();
 
@@ -35,6 +38,7 @@ public final class Budget {
   Budget(long bytesEach) {
     commands = new Pool(bytesEach);
     results = new Pool(bytesEach);
+    dates = new Pool(bytesEach / 2);
   }
 
   /**

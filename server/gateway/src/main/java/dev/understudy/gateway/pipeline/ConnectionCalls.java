@@ -3,6 +3,10 @@ package dev.understudy.gateway.pipeline;
 import dev.understudy.client.Callback;
 import dev.understudy.client.Chain;
 import dev.understudy.client.Outcome;
+import dev.understudy.client.RequestId;
+import dev.understudy.protocol.Condition;
+import dev.understudy.protocol.wire.Levels;
+import dev.understudy.service.LateWrite;
 import dev.understudy.service.Signature;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -26,13 +30,23 @@ final class ConnectionCalls {
       Reply.Failure.refused("an earlier command has failed, and this connection is closing");
 
   private static final String ABOUT_EXPIRY =
-      "; it is too old, or dates from before an id that was too old failed on this key, or within a second of that."
-          + " Only an earlier copy of this write can have run";
+      "; it is too old, or the one after AFTER is. Only an earlier copy of this command can have run";
+
+  private static final String MISSED =
+      "a later write on its key came first, or an earlier one had expired";
+
+  private static final Reply.Failure LATE =
+      new Reply.Failure("LATE", "this write has not run, and never will under its id: " + MISSED);
+
+  /** At the first feature level, a partition cannot be asked whether a write has run. */
+  private static final Reply.Failure PERHAPS_LATE =
+      new Reply.Failure("UNKNOWN", "only an earlier copy of this write can have run: " + MISSED);
 
   private final Backend backend;
   private final Budget budget;
   private final Supplier<Chain> newChain;
   private final Exchanges exchanges;
+  private final WriteOrder order;
   private final Pipeline pipeline;
   private final Map<String, KeyQueue<Call>> queues = new HashMap<>();
 
@@ -55,7 +69,8 @@ final class ConnectionCalls {
 
   private Reply.Failure refusal = BEHIND_FAILURE;
 
-  ConnectionCalls(Backend backend, Exchanges exchanges, Pipeline pipeline) {
+  ConnectionCalls(Backend backend, Exchanges exchanges, WriteOrder order, Pipeline pipeline) {
+    this.order = order;
     this.backend = backend;
     this.exchanges = exchanges;
     this.pipeline = pipeline;
@@ -68,11 +83,30 @@ final class ConnectionCalls {
       exchange.leaveUnsettled(refusal);
       return;
     }
+    boolean overtaken = isOvertaken(invocation);
+    if (overtaken && backend.client.level() < Levels.SECOND) {
+      exchange.reply = PERHAPS_LATE;
+      return;
+    }
     exchange.key = invocation.key();
     exchanges.expectResult(exchange, budget.expectedResultBytes(invocation.method()));
     KeyQueue<Call> queue = queues.computeIfAbsent(invocation.key(), absent -> new KeyQueue<>());
-    queue.add(new Call(exchange, invocation, queue));
+    queue.add(new Call(exchange, invocation, queue, overtaken));
     advance(invocation.key(), queue);
+  }
+
+  /** Takes note of a command that has come. One that names its predecessor needs no dates. */
+  private boolean isOvertaken(ServiceCommands.Invocation invocation) {
+    RequestId id = invocation.id();
+    if (id == null || !invocation.method().write()) {
+      return false;
+    }
+    order.onArrived(id.issuedMillis());
+    if (invocation.after() != null) {
+      return false;
+    }
+    order.onPlaced(invocation.key(), id.issuedMillis());
+    return order.isOvertaken(invocation.key(), id.issuedMillis());
   }
 
   /** The commands before it go on, since their replies are still due. */
@@ -133,13 +167,20 @@ final class ConnectionCalls {
     private final ServiceCommands.Invocation invocation;
     private final Signature method;
     private final KeyQueue<Call> queue;
+    private final boolean overtaken;
     private long likelyResultBytes;
     private boolean sharesChain;
     private boolean untried;
     private boolean repeatable;
     private boolean expired;
+    private boolean early;
 
-    Call(Exchange exchange, ServiceCommands.Invocation invocation, KeyQueue<Call> queue) {
+    Call(
+        Exchange exchange,
+        ServiceCommands.Invocation invocation,
+        KeyQueue<Call> queue,
+        boolean overtaken) {
+      this.overtaken = overtaken;
       this.exchange = exchange;
       this.invocation = invocation;
       this.queue = queue;
@@ -168,7 +209,7 @@ final class ConnectionCalls {
     }
 
     void start(@Nullable Chain shared) {
-      // Only in a chain does an expired id close its key, and is a closed key heeded.
+      // Only in a chain has a write a condition, and a read an id.
       boolean needsOne = shared == null && invocation.id() != null;
       Chain chain = needsOne ? Chain.ofOne() : shared;
       sharesChain = shared != null;
@@ -185,8 +226,22 @@ final class ConnectionCalls {
         backend.client.start(writes(), invocation.id(), key, invocation.command(), this, now);
       } else {
         backend.client.startIn(
-            chain, writes(), invocation.id(), key, invocation.command(), this, now);
+            chain, condition(), writes(), invocation.id(), key, invocation.command(), this, now);
       }
+    }
+
+    private Condition condition() {
+      RequestId id = invocation.id();
+      if (id == null || !writes() || backend.client.level() < Levels.SECOND) {
+        return Condition.NONE;
+      }
+      RequestId after = invocation.after();
+      return new Condition(
+          overtaken || order.isBehindExpiry(invocation.key(), id.issuedMillis()),
+          false,
+          after == null
+              ? null
+              : new Condition.Predecessor(after.client(), after.sequence(), after.issuedMillis()));
     }
 
     @Override
@@ -201,13 +256,26 @@ final class ConnectionCalls {
     }
 
     @Override
+    public void onEarly() {
+      early = true;
+    }
+
+    @Override
     public void onDone(Outcome outcome, byte[] body) {
       untriedReads -= untried ? 1 : 0;
       comingResultBytes -= likelyResultBytes;
       try {
-        if (outcome == Outcome.OK) {
+        if (outcome == Outcome.OK && LateWrite.isIn(body)) {
+          exchange.reply = LATE;
+          end();
+        } else if (outcome == Outcome.OK) {
           onResult(body);
+        } else if (early) {
+          exchange.reply =
+              new Reply.Failure("EARLY", text(body) + ": send both again, under the same ids");
+          end();
         } else if (expired) {
+          exchange.whenTold = order.onExpired(invocation.key());
           exchange.reply = new Reply.Failure("UNKNOWN", text(body) + ABOUT_EXPIRY);
           end();
         } else {
@@ -237,6 +305,9 @@ final class ConnectionCalls {
     }
 
     private void onResult(byte[] result) {
+      if (invocation.after() != null) {
+        order.onPlaced(invocation.key(), Objects.requireNonNull(invocation.id()).issuedMillis());
+      }
       repeatsKeys |= sharesChain;
       budget.onResult(method, result.length);
       if (writes()) {

@@ -28,6 +28,9 @@ final class Exchange {
   /** For a read whose result found no room: runs it again, once its reply can go straight out. */
   @Nullable Runnable postponed;
 
+  /** Runs when its reply is sent. */
+  @Nullable Runnable whenTold;
+
   /** Null unless its call is open. */
   @Nullable String key;
 

@@ -31,11 +31,9 @@ final class Exchanges implements Budget.ResultHolder {
   }
 
   boolean hasRoom() {
-    return open.size() < MOST_COMMANDS && pipelinedBytes < MOST_BYTES && !hasItsShare();
-  }
-
-  boolean hasItsShare() {
-    return !budget.allowsAnother(open.size());
+    return open.size() < MOST_COMMANDS
+        && pipelinedBytes < MOST_BYTES
+        && budget.allowsAnother(open.size());
   }
 
   Exchange add(Command command) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,9 +20,15 @@ final class Housekeeping {
   /** What redis-benchmark asks for. */
   private static final Map<String, String> SETTINGS = Map.of("save", "", "appendonly", "yes");
 
+  private static final Set<String> GREETINGS = Set.of("HELLO", "CLIENT", "INFO", "SELECT", "PING");
+
+  /** They read every integer into a double. */
+  private static final List<String> JAVASCRIPT_LIBRARIES = List.of("IOREDIS", "NODE-REDIS");
+
   private final Client client;
   private final ServiceCommands catalog;
   private boolean resp3;
+  private boolean roundsLongs;
 
   /** A client sends a whole transaction before it reads that MULTI was refused. */
   private boolean inTransaction;
@@ -29,6 +36,11 @@ final class Housekeeping {
   Housekeeping(Client client, ServiceCommands catalog) {
     this.client = client;
     this.catalog = catalog;
+  }
+
+  /** Whether libraries send it as they connect. */
+  static boolean isGreeting(String name) {
+    return GREETINGS.contains(name);
   }
 
   boolean speaksResp3() {
@@ -62,13 +74,34 @@ final class Housekeeping {
       case "PING" -> command.size() > 1 ? command.words().get(1) : new Reply.Status("PONG");
       case "ECHO" -> command.size() == 2 ? command.words().get(1) : wrongUse(name);
       case "SELECT" -> first.equals("0") ? Reply.OK : wrongUse(name);
-      case "CLIENT" -> first.startsWith("SET") ? Reply.OK : wrongUse(name);
+      case "CLIENT" -> first.startsWith("SET") ? noteLibrary(command) : wrongUse(name);
+      case "TIME" -> time();
       case "INFO" -> "# Server\r\nserver_name:understudy\r\nloading:0\r\n";
       case "CONFIG" ->
           first.equals("GET") && command.size() > 2 ? settings(command) : wrongUse(name);
       case "COMMAND" -> describeCommands(first, command);
       default -> null;
     };
+  }
+
+  private Object noteLibrary(Command command) {
+    if (command.size() == 4 && command.isKeyword(2, "LIB-NAME")) {
+      roundsLongs = JAVASCRIPT_LIBRARIES.stream().anyMatch(command.keyword(3)::startsWith);
+    }
+    return Reply.OK;
+  }
+
+  /** A reply in a form that this connection's library does not change. */
+  Object fitted(Object reply) {
+    return roundsLongs && reply instanceof Reply.Result result
+        ? new Reply.Result(result.method(), result.encoded(), true)
+        : reply;
+  }
+
+  /** Seconds and microseconds, as Redis gives them. */
+  private List<String> time() {
+    long millis = client.clusterMillis();
+    return List.of(Long.toString(millis / 1000), Long.toString(millis % 1000 * 1000));
   }
 
   private static Map<String, String> settings(Command command) {

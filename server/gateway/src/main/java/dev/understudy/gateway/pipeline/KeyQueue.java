@@ -62,7 +62,7 @@ final class KeyQueue<T extends KeyQueue.Member> {
       if (open == 0) {
         untried = fits && expectsMore && latestWriteResultBytes == 0;
         chain = fits && (expectsMore || waiting.size() > 1) ? newChain.get() : null;
-      } else if (chain == null || !fits || !hasRoomFor(next)) {
+      } else if (chain == null || chain.hasExpiredCall() || !fits || !hasRoomFor(next)) {
         return true;
       }
       open++;

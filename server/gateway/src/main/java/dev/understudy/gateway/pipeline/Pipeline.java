@@ -1,6 +1,7 @@
 package dev.understudy.gateway.pipeline;
 
 import dev.understudy.env.Environment;
+import dev.understudy.service.UnknownPart;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,7 @@ public final class Pipeline {
   private final Housekeeping housekeeping;
   private final Exchanges exchanges;
   private final ConnectionCalls calls;
+  private final WriteOrder order;
   private final Xreads streams;
   private final long openedNanos;
 
@@ -40,7 +42,7 @@ public final class Pipeline {
   private final ArrayDeque<Command> unstarted = new ArrayDeque<>();
 
   private long unstartedBytes;
-  private long lastTrafficNanos;
+  private long lastReplyNanos;
   private boolean proceedDue;
   private boolean wroteWithId;
   private boolean wroteWithoutId;
@@ -80,9 +82,11 @@ public final class Pipeline {
     budget = backend.budget;
     housekeeping = new Housekeeping(backend.client, catalog);
     exchanges = new Exchanges(budget);
-    calls = new ConnectionCalls(backend, exchanges, this);
+    order = new WriteOrder(backend.client::clusterMillis, budget.dates);
+    calls = new ConnectionCalls(backend, exchanges, order, this);
     streams = new Xreads(backend);
     openedNanos = env.nanos();
+    lastReplyNanos = openedNanos;
   }
 
   /** Takes the next command, and with it the room that it holds in the budget. */
@@ -91,7 +95,6 @@ public final class Pipeline {
       budget.commands.giveBack(command.bytes());
       return;
     }
-    lastTrafficNanos = env.nanos();
     unstarted.add(command);
     unstartedBytes += command.bytes();
     startCommands();
@@ -147,12 +150,10 @@ public final class Pipeline {
   /**
    * The client sends no more. TCP does not say whether it still reads. A program such as nc closes
    * its half right behind its commands, and one that closes after a wait has given up on them.
-   * Under overload, one that has to wait counts as such too.
    */
   public void onInputEnded() {
     boolean hasWaited =
-        env.nanos() - lastTrafficNanos >= GIVEN_UP_NANOS
-            || (!unstarted.isEmpty() && exchanges.hasItsShare());
+        Math.min(wire.inputAgeNanos(), env.nanos() - lastReplyNanos) >= GIVEN_UP_NANOS;
     if (!isOver() && takesReplies() && hasWaited) {
       breakOff(0);
     } else {
@@ -165,6 +166,7 @@ public final class Pipeline {
     drain();
     stage = Stage.OVER;
     calls.startNoMore("the connection has closed");
+    order.close();
   }
 
   /** Sends the replies that are due and starts what has room, at the end of this turn. */
@@ -232,12 +234,15 @@ public final class Pipeline {
     try {
       Object reply = name.equals("QUIT") ? quit() : housekeeping.answer(name, command);
       if (reply != null) {
+        if (Housekeeping.isGreeting(name)) {
+          order.onGreeting();
+        }
         answer(command, reply);
         return;
       }
       call = catalog.parse(name, command);
     } catch (IllegalArgumentException bad) {
-      onInvalid(command, bad.getMessage(), covered);
+      onInvalid(command, bad, covered);
       return;
     }
     Reply.Failure objection = catalog.objectionTo(call, command);
@@ -267,8 +272,9 @@ public final class Pipeline {
   }
 
   /** The command may belong to a version of the service that has just been rolled out. */
-  private void onInvalid(Command command, @Nullable String reason, boolean newsWasAskedFor) {
-    boolean mayBeNew = catalog.mayBeNew(command);
+  private void onInvalid(Command command, IllegalArgumentException bad, boolean newsWasAskedFor) {
+    String reason = bad.getMessage();
+    boolean mayBeNew = UnknownPart.isBehind(bad);
     if (mayBeNew && !newsWasAskedFor) {
       retryAfterNews(command);
     } else if (mayBeNew && !newsCame && ServiceCommands.mayHaveId(command)) {
@@ -305,8 +311,11 @@ public final class Pipeline {
         onUnsettled((Reply.Failure) due.reply);
       }
       if (!isOver()) {
-        wire.write(due.reply, due.resp3);
-        lastTrafficNanos = env.nanos();
+        wire.write(housekeeping.fitted(due.reply), due.resp3);
+        lastReplyNanos = env.nanos();
+      }
+      if (due.whenTold != null) {
+        due.whenTold.run();
       }
       exchanges.removeFirst();
     }

@@ -21,13 +21,21 @@ public final class Reply {
       return new Failure("REFUSED", reason);
     }
 
-    static Failure ranBut(String trouble) {
+    public static Failure ranBut(String trouble) {
       return new Failure("UNKNOWN", "the command ran, but " + trouble);
     }
   }
 
-  /** A service's result. It stays encoded until it is written, as values take far more memory. */
-  public record Result(Signature method, byte[] encoded) {}
+  /**
+   * A service's result. It stays encoded until it is written, as values take far more memory.
+   *
+   * @param largeLongsAsText whether a whole number that a double cannot hold goes as text
+   */
+  public record Result(Signature method, byte[] encoded, boolean largeLongsAsText) {
+    Result(Signature method, byte[] encoded) {
+      this(method, encoded, false);
+    }
+  }
 
   /** What XREAD has found: for each key that has any, its events. */
   public record Streams(EventType type, List<List<StoredEvent>> keys) {}

@@ -4,10 +4,12 @@ import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.EventType;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Shape;
 import dev.understudy.service.Signature;
+import dev.understudy.service.UnknownPart;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,9 +26,15 @@ final class ServiceCommands {
   /**
    * A call that is ready to be made.
    *
-   * @param id null for a read, and for a write that came without one
+   * @param id null if it came without one
+   * @param after the id of the write that this write must follow, if it names one
    */
-  record Invocation(Signature method, String key, byte[] command, @Nullable RequestId id) {}
+  record Invocation(
+      Signature method,
+      String key,
+      byte[] command,
+      @Nullable RequestId id,
+      @Nullable RequestId after) {}
 
   final SchemaNews news;
 
@@ -82,16 +90,16 @@ final class ServiceCommands {
     return EventType.of(schema);
   }
 
+  /** See {@link Schema#requireUsualSpelling}. */
+  void requireUsualSpelling(String key) {
+    schema.requireUsualSpelling(key);
+  }
+
   /** A line for each method. */
   List<String> help() {
     List<String> lines = new ArrayList<>();
     methods.forEach((name, method) -> lines.add(name + ": " + method));
     return lines;
-  }
-
-  /** Whether a later version of the service could take a command that this one does not. */
-  boolean mayBeNew(Command command) {
-    return command.keyword(startsWithId(command) ? 2 : 0).startsWith(commandName(""));
   }
 
   /** Whether a command that cannot be parsed may have an id. */
@@ -103,6 +111,14 @@ final class ServiceCommands {
     return command.size() > 2 && command.isKeyword(0, "ID");
   }
 
+  private static boolean hasAfter(Command command) {
+    return command.size() > 4 && startsWithId(command) && command.isKeyword(2, "AFTER");
+  }
+
+  private static int namePosition(Command command) {
+    return hasAfter(command) ? 4 : startsWithId(command) ? 2 : 0;
+  }
+
   private static boolean endsWithId(Command command) {
     return command.size() > 2 && command.isKeyword(command.size() - 2, "ID");
   }
@@ -111,19 +127,45 @@ final class ServiceCommands {
   Invocation parse(String firstWord, Command command) {
     if (startsWithId(command)) {
       RequestId id = command.isKeyword(1, "NONE") ? null : parseId(command.text(1));
-      return invocation(method(command.keyword(2)), command, 3, command.size() - 3, id);
+      int first = namePosition(command) + 1;
+      Signature method = method(command.keyword(first - 1));
+      RequestId after = hasAfter(command) ? parseAfter(command.text(3), method, id) : null;
+      return invocation(method, command, first, command.size() - first, id, after);
     }
     Signature method = method(firstWord);
     int count = command.size() - 1;
     if (count - 2 < method.requiredArguments() || !endsWithId(command)) {
-      return invocation(method, command, 1, count, null);
-    } else if (count <= method.parameters().size() && takesText(method, count - 2)) {
+      return invocation(method, command, 1, count, null, null);
+    } else if (count <= method.parameters().size()
+        && takesText(method, count - 2)
+        && !endsWithNeededId(method, command)) {
       throw new IllegalArgumentException(
           ("the last two words could be a request id or arguments of %s, so put the id first:"
                   + " ID id %s ARG..., or ID NONE %s ARG...")
               .formatted(method.name(), firstWord, firstWord));
     }
-    return invocation(method, command, 1, count - 2, parseId(command.text(count)));
+    return invocation(method, command, 1, count - 2, parseId(command.text(count)), null);
+  }
+
+  private @Nullable RequestId parseAfter(String text, Signature method, @Nullable RequestId id) {
+    if (id == null || !method.write()) {
+      throw new IllegalArgumentException("only a write with an id can have AFTER");
+    } else if (client.level() < Levels.SECOND) {
+      throw new IllegalArgumentException("AFTER needs feature level 2, which is not yet enabled");
+    }
+    RequestId after = text.equalsIgnoreCase("NONE") ? null : parseId(text);
+    if (id.equals(after)) {
+      throw new IllegalArgumentException("a write cannot come after itself");
+    }
+    return after;
+  }
+
+  /**
+   * Whether a write ends as the manual has it, and would be refused if those words were arguments.
+   * Its meaning must not change when a new version adds optional parameters.
+   */
+  private boolean endsWithNeededId(Signature method, Command command) {
+    return method.write() && !writesWithoutId && command.text(command.size() - 2).equals("ID");
   }
 
   /** Whether the word ID, in some case, could be that argument. */
@@ -139,16 +181,26 @@ final class ServiceCommands {
   private Signature method(String name) {
     Signature method = methods.get(name);
     if (method == null) {
-      throw new IllegalArgumentException(
+      String text =
           "unknown command '%.60s'; the service has %s"
-              .formatted(name, String.join(", ", methods.keySet())));
+              .formatted(name, String.join(", ", methods.keySet()));
+      throw name.startsWith(commandName(""))
+          ? new UnknownPart(text)
+          : new IllegalArgumentException(text);
     }
     return method;
   }
 
   private static Invocation invocation(
-      Signature method, Command command, int first, int count, @Nullable RequestId id) {
-    method.checkCount(count);
+      Signature method,
+      Command command,
+      int first,
+      int count,
+      @Nullable RequestId id,
+      @Nullable RequestId after) {
+    if (count > method.parameters().size()) {
+      throw new UnknownPart("wrong number of arguments (" + count + ") for " + method);
+    }
     List<@Nullable Object> arguments = new ArrayList<>(count);
     for (int i = 0; i < count; i++) {
       boolean raw = method.parameters().get(i).shape().required().kind() == Shape.Kind.BYTES;
@@ -156,7 +208,7 @@ final class ServiceCommands {
           raw ? command.words().get(first + i) : method.plainArgument(i, command.text(first + i)));
     }
     byte[] encoded = method.encodePlain(arguments);
-    return new Invocation(method, method.key(encoded), encoded, method.write() ? id : null);
+    return new Invocation(method, method.key(encoded), encoded, id, after);
   }
 
   /** The error for a write that has neither an id nor its sender's word that it needs none. */

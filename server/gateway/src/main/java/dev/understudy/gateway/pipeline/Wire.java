@@ -11,6 +11,9 @@ public interface Wire {
   /** Sends what has been written. */
   void flush();
 
+  /** How long ago the client's last byte reached this machine, whenever it was read. */
+  long inputAgeNanos();
+
   /** Says that {@link Pipeline#hasRoom} may have changed. */
   void adjustReading();
 

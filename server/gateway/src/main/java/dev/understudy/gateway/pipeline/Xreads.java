@@ -32,6 +32,9 @@ final class Xreads {
   /** It cannot say that there is nothing until every key has answered. */
   private static final long LOOK_NANOS = 30_000_000_000L;
 
+  /** A look that takes longer may have passed over events that came after a {@code $}. */
+  private static final long PROMPT_NANOS = 20_000_000;
+
   private static final long LINGER_NANOS = 5_000_000_000L;
   private static final long LONGEST_BLOCK_MILLIS = TimeUnit.DAYS.toMillis(36_525);
 
@@ -115,6 +118,7 @@ final class Xreads {
   /** It replies as soon as it knows what there is. */
   void stopBlocking() {
     if (blocks && then != null) {
+      sources.forEach(Source::awaitLook);
       blocks = false;
       if (unknown > 0) {
         after(LOOK_NANOS, () -> fail(Reply.Failure.refused("a key's partition does not answer")));
@@ -158,21 +162,40 @@ final class Xreads {
     hasJustFound = !keys.isEmpty();
     endCommand();
     after(LINGER_NANOS, this::cancel);
-    EventType type = Objects.requireNonNull(knownType);
-    for (List<StoredEvent> events : keys) {
-      if (!events.stream().allMatch(event -> type.holdsAllOf(event.value()))) {
-        // In the middle of an upgrade, only the new version knows all of its events' fields.
+    replyWhole(Objects.requireNonNull(knownType), keys, 0, caller);
+  }
+
+  /**
+   * In the middle of an upgrade, only the new version knows all of its events' fields. So this asks
+   * the primary of each key, from that position on, whose events have more than the type.
+   */
+  private void replyWhole(
+      EventType type, List<List<StoredEvent>> keys, int from, Consumer<Object> caller) {
+    for (int at = from; at < keys.size(); at++) {
+      if (!keys.get(at).stream().allMatch(event -> type.holdsAllOf(event.value()))) {
+        int next = at + 1;
         backend.client.read(
-            events.get(0).key(),
+            keys.get(at).get(0).key(),
             Schema.question(),
-            (outcome, own) ->
-                caller.accept(
-                    new Reply.Streams(
-                        outcome == Outcome.OK ? type.orLater(Schema.decode(own)) : type, keys)));
+            (outcome, own) -> {
+              EventType later = outcome == Outcome.OK ? type.orLater(Schema.decode(own)) : type;
+              keys.get(next - 1).stream()
+                  .filter(event -> !later.holdsAllOf(event.value()))
+                  .findFirst()
+                  .ifPresentOrElse(
+                      event -> caller.accept(unreadable(event)),
+                      () -> replyWhole(later, keys, next, caller));
+            });
         return;
       }
     }
     caller.accept(new Reply.Streams(type, keys));
+  }
+
+  private static Reply.Failure unreadable(StoredEvent event) {
+    return Reply.Failure.refused(
+        "the event %s of '%.60s' has parts of a version that its primary does not run"
+            .formatted(event.cursor(), event.key()));
   }
 
   /** One key, from one cursor. */
@@ -184,6 +207,7 @@ final class Xreads {
     private final @Nullable Cursor after;
     private List<StoredEvent> events = List.of();
     private Watches.Request request;
+    private @Nullable PageRequest wait;
     private boolean waits;
     private boolean isKnown = true;
 
@@ -192,12 +216,42 @@ final class Xreads {
       keyWord = query.keyWord(position);
       cursorWord = query.cursorWord(position);
       key = query.key(position);
+      backend.catalog.requireUsualSpelling(key);
       after = query.cursor(position);
-      PageRequest wait = blocks ? backend.client.watches().await(key, after, limit(), this) : null;
+      wait = blocks ? await(after) : null;
       request = wait == null ? read(after) : wait;
       waits = blocks;
       setKnown(false);
       if (wait != null) {
+        long askedNanos = backend.env.nanos();
+        wait.onceLooked(after == null ? () -> onEndFound(askedNanos) : this::onCaughtUp);
+      }
+    }
+
+    private PageRequest await(@Nullable Cursor from) {
+      return backend.client.watches().await(key, from, limit(), this);
+    }
+
+    /** {@code $} means when the command came, which only a time can tell after a wait. */
+    private void onEndFound(long askedNanos) {
+      long waitedNanos = backend.env.nanos() - askedNanos;
+      long askedMillis =
+          backend.client.clusterMillis() - TimeUnit.NANOSECONDS.toMillis(waitedNanos);
+      if (waitedNanos > PROMPT_NANOS
+          && Objects.requireNonNull(wait).cursor().millis() >= askedMillis) {
+        request.cancel();
+        wait = await(new Cursor(Math.max(0, askedMillis), 0));
+        request = wait;
+        wait.onceLooked(this::onCaughtUp);
+      } else {
+        onCaughtUp();
+      }
+    }
+
+    /** Silence says that there is nothing only while the key's events are being pushed. */
+    void awaitLook() {
+      if (wait != null && waits && isKnown && events.isEmpty() && !wait.hasLooked()) {
+        setKnown(false);
         wait.onceLooked(this::onCaughtUp);
       }
     }

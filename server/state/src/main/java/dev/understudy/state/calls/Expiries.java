@@ -1,6 +1,5 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
@@ -15,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps what was sent behind an expired write from taking effect, on one primary. The sender is
  * told of that failure, and the rest of its pipeline may then come at any time, through any
- * gateway. So the partition closes the key to the ids that have been made so far.
+ * gateway. So the partition closes the key to the ids that have been made so far. That serves only
+ * the first feature level, at which a sender cannot mark its writes as late.
  */
 final class Expiries {
   /** By how much the clock that dates a sender's ids may be ahead. */
@@ -29,19 +29,16 @@ final class Expiries {
 
   private record Logged(long index, long throughMillis) {}
 
-  /** Whether a chain may go on behind a write: it has taken effect, or has closed its key. */
-  static boolean settles(Effect effect) {
-    return effect.status() == Status.OK || Closing.in(effect) != null;
-  }
-
-  /** As {@link PartitionMachine#preview}, and it heeds and makes closings. */
-  @Nullable Effect preview(PartitionMachine machine, Request request) {
+  /** Takes what the ids say of a write, and heeds and makes closings. */
+  @Nullable Effect review(PartitionMachine machine, Request request, @Nullable Effect known) {
     Write write = request.write();
     long wallMillis = request.entry().wallMillis();
-    Effect known = machine.preview(write, wallMillis);
     Place place = write.place();
     boolean hasGivenId = write.confirmedBelow() == 0;
-    if (place == null || !hasGivenId || (known != null && known.kind() != Effect.Kind.EXPIRED)) {
+    if (place == null
+        || place.condition() != null
+        || !hasGivenId
+        || (known != null && known.kind() != Effect.Kind.EXPIRED)) {
       return known;
     }
     long through = closedThroughMillis(machine, place.key());

@@ -4,6 +4,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
+import dev.understudy.protocol.Write;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.UnknownConstant;
 import dev.understudy.service.VersionGap;
@@ -78,10 +79,26 @@ final class Runner {
 
   /** The outcome of a request that must not run, or null if it may. */
   @Nullable Effect screen(PartitionMachine machine, Request request) {
-    return screen(machine, request, false);
+    Effect outcome = screen(machine, request, false);
+    if (outcome != null || !request.isWrite() || request.write().place() == null) {
+      return outcome;
+    }
+    return Conditions.objectionTo(
+        request.write(), other -> known(machine, other, request.entry().wallMillis()));
   }
 
-  /** The same for a write that may follow its chain's previous call within one group. */
+  /** What a copy of that write would get now, or null if it would run. */
+  @Nullable Effect known(PartitionMachine machine, Write write, long wallMillis) {
+    byte[] first = pending.resultOf(write);
+    return first != null
+        ? new Effect(Effect.Kind.REPEATED, first)
+        : machine.preview(write, wallMillis);
+  }
+
+  /**
+   * As the other {@code screen}, but for a write's condition. The write may follow its chain's
+   * previous call within one group.
+   */
   @Nullable Effect screen(PartitionMachine machine, Request request, boolean followsInGroup) {
     if (request.handler() != null) {
       Effect outcome = request.handler().screen(this, machine, request);
@@ -99,11 +116,9 @@ final class Runner {
           && !shared.chains.isNext(partition, request.entry().term(), place)) {
         return NO_ROOM;
       }
-      byte[] first = pending.resultOf(request.write());
       Effect known =
-          first != null
-              ? new Effect(Effect.Kind.REPEATED, first)
-              : expiries.preview(machine, request);
+          expiries.review(
+              machine, request, known(machine, request.write(), request.entry().wallMillis()));
       if (known != null) {
         return known;
       }
@@ -274,7 +289,7 @@ final class Runner {
 
   private void advanceChain(Request request, Effect effect) {
     Place place = request.write().place();
-    if (place != null && Expiries.settles(effect)) {
+    if (place != null && Conditions.letsChainGoOn(place, effect)) {
       shared.chains.onTaken(partition, request.entry().term(), place);
     }
   }

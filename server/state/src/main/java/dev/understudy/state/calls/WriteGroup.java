@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,10 @@ final class WriteGroup extends HeapJob {
       Id id = new Id(write.client(), write.sequence());
       boolean hasId = request.handler() == null;
       Integer first = hasId ? runs.get(id) : null;
+      if (known == null && first == null) {
+        long wallMillis = request.entry().wallMillis();
+        known = Conditions.objectionTo(write, other -> known(machine, runs, other, wallMillis));
+      }
       if (known != null && known.kind() != Effect.Kind.RAN) {
         plans.add(new Plan(known, 0, false));
       } else if (first != null) {
@@ -78,7 +83,7 @@ final class WriteGroup extends HeapJob {
           running.add(each);
         }
       }
-      if (place != null && (known == null || Expiries.settles(known))) {
+      if (place != null && (known == null || Conditions.letsChainGoOn(place, known))) {
         chains.onTaken(0, 0, place);
       }
     }
@@ -87,6 +92,16 @@ final class WriteGroup extends HeapJob {
       return null;
     }
     return running.stream().map(Waiting::request).toList();
+  }
+
+  /** As {@link Runner#known}, and a write that is planned in this group counts as having run. */
+  private @Nullable Effect known(
+      PartitionMachine machine, Map<Id, Integer> runs, Write write, long wallMillis) {
+    Integer planned = runs.get(new Id(write.client(), write.sequence()));
+    return planned == null
+        ? by.known(machine, write, wallMillis)
+        : Objects.requireNonNullElse(
+            plans.get(planned).known, new Effect(Effect.Kind.RAN, NOTHING));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.understudy.simulation.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import dev.understudy.client.RequestId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 public final class OnceAndInOrder {
   private final Map<String, Long> ids = new HashMap<>();
   private long latestId;
+  private long latestDateMillis;
+  private boolean hasHadExpiry;
+  private boolean wasLastLost;
 
   /** A command behind which no write may have taken effect. */
   private @Nullable Sent failed;
@@ -61,8 +65,24 @@ public final class OnceAndInOrder {
 
   private void onWrite(Sent write, @Nullable Long id) {
     require(write.result == null || write.result.equals(id), write, "is stored as " + id);
+    boolean hasId = !write.words.get(1).equals("NONE");
+    long dateMillis = hasId ? RequestId.parse(write.words.get(1)).issuedMillis() : 0;
+    latestDateMillis = Math.max(latestDateMillis, dateMillis);
+    hasHadExpiry |= write.hasExpired;
+    if (write.error.equals("LATE")) {
+      require(id == null, write, "took effect");
+      boolean followsLoss = namesPredecessor(write) && wasLastLost;
+      require(dateMillis < latestDateMillis || hasHadExpiry || followsLoss, write, "was in order");
+    }
+    require(
+        id == null || !wasLastLost || !namesPredecessor(write),
+        write,
+        "ran without its predecessor");
+    wasLastLost = id == null;
     if (id == null) {
-      if (!write.expired || write.words.contains("NONE")) {
+      if (write.wasLate) {
+        return;
+      } else if (!write.expired || !hasId) {
         failed = write;
       } else if (expired == null) {
         expired = write;
@@ -72,13 +92,18 @@ public final class OnceAndInOrder {
     require(!write.error.equals("REFUSED"), write, "took effect");
     require(failed == null, write, "took effect behind " + failed);
     require(id > latestId, write, "passed an earlier command");
-    // The failure cannot have been found before it was sent.
+    // The failure cannot have been found before it was sent. A connection that it was not sent on
+    // began after the program had been told of it.
     require(
-        expired == null || write.madeStep > expired.firstSentStep,
+        expired == null || write.madeStep > expired.firstSentStep || write.socket != expired.socket,
         write,
         "took effect behind " + expired);
     expired = null;
     latestId = id;
+  }
+
+  private static boolean namesPredecessor(Sent write) {
+    return write.words.get(2).equals("AFTER") && !write.words.get(3).equals("NONE");
   }
 
   private static void require(boolean holds, Sent command, String otherwise) {

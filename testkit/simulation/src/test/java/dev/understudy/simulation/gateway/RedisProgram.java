@@ -2,7 +2,12 @@ package dev.understudy.simulation.gateway;
 
 import dev.understudy.client.RequestId;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +29,11 @@ public final class RedisProgram {
     IOREDIS,
     /** Has one pipeline at a time, and sends all of it again, also after 5 s without a reply. */
     REDIS_PY,
+    /**
+     * Sends them again in any order. Its program names each write's predecessor, and repeats a
+     * write that was early.
+     */
+    SHUFFLES,
     /** Gives them up, and so may write with ID NONE. */
     SENDS_ONCE
   }
@@ -31,6 +41,10 @@ public final class RedisProgram {
   final Library library;
   final List<Sent> made = new ArrayList<>();
 
+  /** What has been made, in the order in which it is sent. */
+  private final List<Sent> queue = new ArrayList<>();
+
+  private final Map<String, Sent> lastWrites = new HashMap<>();
   private final EmulatedGateway gateway;
   private final RandomGenerator random;
   private final Supplier<RequestId> ids;
@@ -55,7 +69,7 @@ public final class RedisProgram {
   }
 
   public boolean isDone() {
-    return answered == made.size();
+    return answered == queue.size();
   }
 
   /** Sends and reads a little. Only one that is busy makes new commands, and pauses. */
@@ -65,7 +79,7 @@ public final class RedisProgram {
       return;
     }
     int allowed = library == Library.REDIS_PY ? 0 : MOST_UNANSWERED;
-    if (busy && made.size() - answered <= allowed && random.nextInt(100) == 0) {
+    if (busy && queue.size() - answered <= allowed && random.nextInt(100) == 0) {
       makePipeline();
     }
     socket = socket == null ? gateway.connect() : socket;
@@ -81,7 +95,9 @@ public final class RedisProgram {
     pipelineStart = made.size();
     for (int left = 1 << random.nextInt(8); left > 0; left--) {
       String user = users().get(random.nextInt(users().size()));
-      if (random.nextInt(4) == 0) {
+      if (library == Library.SHUFFLES) {
+        makeFollower(user);
+      } else if (random.nextInt(4) == 0) {
         made.add(new Sent(List.of("INBOX.UNREAD", user), null, steps));
       } else {
         String id = library == Library.SENDS_ONCE ? "NONE" : ids.get().toString();
@@ -89,18 +105,38 @@ public final class RedisProgram {
         made.add(new Sent(List.of("ID", id, "INBOX.APPEND", user, body), body, steps));
       }
     }
+    queue.addAll(made.subList(pipelineStart, made.size()));
+  }
+
+  private void makeFollower(String user) {
+    Sent last = lastWrites.get(user);
+    boolean isOpen =
+        queue.subList(answered, queue.size()).stream().anyMatch(each -> each.words.contains(user));
+    String after = last != null && (isOpen || last.copies == 0) ? last.words.get(1) : "NONE";
+    String body = "m" + made.size();
+    made.add(
+        new Sent(
+            List.of("ID", ids.get().toString(), "AFTER", after, "INBOX.APPEND", user, body),
+            body,
+            steps));
+    lastWrites.put(user, made.get(made.size() - 1));
   }
 
   private void exchange(Socket open) {
-    for (int left = random.nextInt(20); left > 0 && sent < made.size(); left--) {
-      Sent next = made.get(sent++);
+    for (int left = random.nextInt(20); left > 0 && sent < queue.size(); left--) {
+      Sent next = queue.get(sent++);
       next.firstSentStep = next.copies++ == 0 ? steps : next.firstSentStep;
       next.socket = open;
-      open.commands.add(next.words);
+      open.send(next.words);
     }
     silentSteps = isDone() || !open.replies.isEmpty() ? 0 : silentSteps + 1;
     while (!open.replies.isEmpty()) {
-      made.get(answered++).onReply(open.replies.remove());
+      Sent command = queue.get(answered++);
+      command.onReply(open.replies.remove());
+      if (command.error.equals("EARLY")) {
+        queue.add(command);
+        queue.subList(sent, queue.size()).sort(Comparator.comparingInt(made::lastIndexOf));
+      }
     }
     if (open.closedByGateway || (library == Library.REDIS_PY && silentSteps > TIMEOUT_STEPS)) {
       onEnd(open);
@@ -110,10 +146,12 @@ public final class RedisProgram {
   private void onEnd(Socket ended) {
     if (library == Library.SENDS_ONCE) {
       String meaning = ended.endedInOrder ? "REFUSED" : "UNKNOWN";
-      made.subList(answered, sent).forEach(unanswered -> unanswered.error = meaning);
+      queue.subList(answered, sent).forEach(unanswered -> unanswered.error = meaning);
       answered = sent;
     } else if (library == Library.REDIS_PY && !isDone()) {
       answered = pipelineStart;
+    } else if (library == Library.SHUFFLES) {
+      Collections.shuffle(queue.subList(answered, queue.size()), new Random(random.nextLong()));
     }
     sent = answered;
     silentSteps = 0;

@@ -26,6 +26,11 @@ final class Sent {
   /** Whether it was told that its id has expired. */
   boolean expired;
 
+  /** Whether any of its copies was told that, or that it was late. */
+  boolean hasExpired;
+
+  boolean wasLate;
+
   Sent(List<String> words, @Nullable String body, long madeStep) {
     this.madeStep = madeStep;
     this.words = words;
@@ -34,10 +39,13 @@ final class Sent {
 
   void onReply(Object reply) {
     if (reply instanceof Reply.Result told) {
+      error = "";
       result = (Long) told.method().plainResult(told.encoded());
     } else {
       error = ((Reply.Failure) reply).code();
       expired = ((Reply.Failure) reply).text().contains("has expired");
+      hasExpired |= expired;
+      wasLate |= error.equals("LATE");
     }
   }
 

@@ -26,10 +26,21 @@ final class Socket implements Wire {
   private boolean reading = true;
   private boolean dropping;
   private boolean wasFull;
+  private long lastInputNanos;
 
   Socket(Backend backend) {
     this.backend = backend;
     pipeline = new Pipeline(backend, this);
+  }
+
+  void send(List<String> words) {
+    commands.add(words);
+    lastInputNanos = backend.env.nanos();
+  }
+
+  @Override
+  public long inputAgeNanos() {
+    return backend.env.nanos() - lastInputNanos;
   }
 
   /** One turn of the gateway, in which up to that many commands arrive together. */

@@ -1,0 +1,52 @@
+package dev.understudy.protocol;
+
+import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When a write in a chain may run. One that has run gets its first result whatever this says. It
+ * needs the second feature level.
+ *
+ * @param isLate whether its place has passed. It then does not run, and that becomes its id's
+ *     result, so that no other copy runs either.
+ * @param restIsLate whether every later write of its chain that has a given id is late too
+ * @param after the write that must have run before it, in the same partition
+ */
+public record Condition(boolean isLate, boolean restIsLate, @Nullable Predecessor after) {
+  public static final Condition NONE = new Condition(false, false, null);
+
+  private static final byte[] EARLY = {1};
+
+  /** The parts of a request id. */
+  public record Predecessor(long client, long sequence, long issuedMillis) {}
+
+  /** The effect of a write whose predecessor has not run. It leaves the id unused. */
+  public static Effect early() {
+    return new Effect(Effect.Kind.EXPIRED, EARLY);
+  }
+
+  /** Tells that from an expired id, by the result. */
+  public static boolean saysEarly(byte[] result) {
+    return Arrays.equals(result, EARLY);
+  }
+
+  public Condition lateWithTheRest() {
+    return new Condition(true, true, after);
+  }
+
+  void encode(Encoder out) {
+    out.putBoolean(isLate).putBoolean(restIsLate).putBoolean(after != null);
+    if (after != null) {
+      out.putLong(after.client).putVar(after.sequence).putLong(after.issuedMillis);
+    }
+  }
+
+  static Condition decode(Decoder in) {
+    return new Condition(
+        in.getBoolean(),
+        in.getBoolean(),
+        in.getBoolean() ? new Predecessor(in.getLong(), in.getVar(), in.getLong()) : null);
+  }
+}

@@ -1,0 +1,90 @@
+package dev.understudy.gateway.pipeline;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Finds the writes of one connection that have missed their place on their key, by the dates of
+ * their ids. A library can mix up only what it held before it was connected. Whatever is made later
+ * comes as it was sent, and threads that share the connection may send in any order.
+ */
+final class WriteOrder {
+  /** By how much the clock that dates a sender's ids may be ahead. */
+  private static final long CLOCK_ERROR_MILLIS = 1000;
+
+  private final LongSupplier clusterMillis;
+
+  /** The date of the latest write on each key. */
+  private final KeyDates written;
+
+  /** When the sender was last told that a write on a key had expired. */
+  private final KeyDates toldOfExpiry;
+
+  /** How many expired writes on each key it has yet to be told of. */
+  private final Map<String, Integer> untold = new HashMap<>();
+
+  private long beganMillis;
+  private boolean hasWritten;
+
+  /** By how much the sender's clock has been seen to be ahead. */
+  private long aheadMillis;
+
+  WriteOrder(LongSupplier clusterMillis, Budget.Pool room) {
+    this.clusterMillis = clusterMillis;
+    written = new KeyDates(room);
+    toldOfExpiry = new KeyDates(room);
+    beganMillis = clusterMillis.getAsLong();
+  }
+
+  /** A library counts as connected only once its opening commands are answered. */
+  void onGreeting() {
+    if (!hasWritten) {
+      beganMillis = clusterMillis.getAsLong();
+    }
+  }
+
+  /** Takes the date of each write's id, as it comes. */
+  void onArrived(long issuedMillis) {
+    long now = clusterMillis.getAsLong();
+    aheadMillis = Math.max(aheadMillis, Math.min(CLOCK_ERROR_MILLIS, issuedMillis - now));
+    if (!hasWritten && isFromBefore(issuedMillis)) {
+      // The library has a backlog, to which it may have added until it began to send.
+      beganMillis = now;
+    }
+    hasWritten = true;
+  }
+
+  private boolean isFromBefore(long issuedMillis) {
+    return issuedMillis - aheadMillis < beganMillis;
+  }
+
+  /** The ids of one millisecond have no order, since many makers fill the rest at random. */
+  boolean isOvertaken(String key, long issuedMillis) {
+    return isFromBefore(issuedMillis) && issuedMillis < written.get(key);
+  }
+
+  /** A write has taken its place, or is sure to if any later one does. */
+  void onPlaced(String key, long issuedMillis) {
+    written.raise(key, issuedMillis);
+  }
+
+  /** Whether it was made before its sender could know that an earlier one has expired. */
+  boolean isBehindExpiry(String key, long issuedMillis) {
+    return untold.containsKey(key) || issuedMillis - aheadMillis < toldOfExpiry.get(key);
+  }
+
+  /** Returns what to run when the error is sent. */
+  Runnable onExpired(String key) {
+    untold.merge(key, 1, Integer::sum);
+    return () -> {
+      untold.computeIfPresent(key, (same, count) -> count == 1 ? null : count - 1);
+      toldOfExpiry.raise(key, clusterMillis.getAsLong());
+    };
+  }
+
+  void close() {
+    written.close();
+    toldOfExpiry.close();
+  }
+}

@@ -1,0 +1,141 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.simulation.gateway.Conversation;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What becomes of one key's writes when a Redis library sends them out of order. */
+class WriteOrderTest {
+  private static final String UNREAD = "INBOX.UNREAD bob";
+
+  private static String append(String id) {
+    return "ID %s INBOX.APPEND bob %s".formatted(id, id);
+  }
+
+  private static String append(String id, String after) {
+    return "ID %s AFTER %s INBOX.APPEND bob %s".formatted(id, after, id);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "key", "heap"})
+  void aResentWriteBehindALaterOneNeverRunsUnlessItHas(String state) {
+    try (GatewayStory the = new GatewayStory("settings.inbox_state", state)) {
+      String ran = the.newId();
+      String lost = the.newId();
+      String later = the.newId();
+      assertEquals("1", the.ask(the.connect(), append(ran)));
+      assertEquals(
+          "2 1 LATE 2", the.ask(the.connect(), append(later), append(ran), append(lost), UNREAD));
+
+      the.story.stop(the.story.config("bob").primary().node(), Machine::kill);
+      String follower = the.newId();
+      assertEquals(
+          "LATE LATE 2", the.ask(the.connect(), append(lost), append(follower, lost), UNREAD));
+    }
+  }
+
+  @Test
+  void idsThatWereMadeWhileConnectedMayComeInAnyOrder() {
+    try (GatewayStory the = new GatewayStory()) {
+      Conversation shared = the.connect();
+      the.story.run(Duration.ofMillis(5));
+      String first = the.newId();
+      String second = the.newId();
+      assertEquals("1 2", the.ask(shared, append(second), append(first)));
+    }
+  }
+
+  @Test
+  void otherKeysAndOtherConnectionsMakeNoWriteLate() {
+    try (GatewayStory the = new GatewayStory()) {
+      String first = the.newId();
+      String elsewhere = "ID %s INBOX.APPEND ann hi".formatted(the.newId());
+      assertEquals("1", the.ask(the.connect(), append(the.newId())));
+      assertEquals("1 2", the.ask(the.connect(), elsewhere, append(first)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "key", "heap"})
+  void aWriteThatNamesItsPredecessorRunsOnlyBehindIt(String state) {
+    try (GatewayStory the = new GatewayStory("settings.inbox_state", state)) {
+      String a = the.newId();
+      String b = the.newId();
+      String c = the.newId();
+      assertEquals(
+          "EARLY EARLY 1 EARLY 2 3 2",
+          the.ask(
+              the.connect(),
+              append(c, b),
+              append(b, a),
+              append(a, "NONE"),
+              append(c, b),
+              append(b, a),
+              append(c, b),
+              append(b, a)));
+      assertEquals("4", the.ask(the.connect(), append(the.newId(), c)));
+      assertEquals("ERR ERR", the.ask(the.connect(), append(a, a), append("NONE", a)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "key", "heap"})
+  void anExpiredIdStopsItsOwnPipelineAndNoOtherClient(String state) {
+    try (GatewayStory the =
+        new GatewayStory("settings.id_window", "5s", "settings.inbox_state", state)) {
+      String old = expiredId(the);
+      String before = the.newId();
+      String behind = the.newId();
+      Conversation slow = the.connect();
+      assertEquals("3 UNKNOWN LATE", the.ask(slow, append(before), append(old), append(behind)));
+      assertEquals("4", the.ask(the.connect(), append(the.newId())));
+      assertEquals("5 UNKNOWN", the.ask(slow, append(the.newId()), append(the.newId(), old)));
+    }
+  }
+
+  @Test
+  void noWritePassesAnExpiredOneWhoseErrorIsUntold() {
+    try (GatewayStory the = new GatewayStory("settings.id_window", "5s")) {
+      String old = expiredId(the);
+      Conversation deaf = the.connect();
+      // Their replies fill the socket, so the error has to wait in the gateway.
+      for (int i = 0; i < 49; i++) {
+        deaf.send("ECHO x");
+      }
+      the.story.run(Duration.ofSeconds(1));
+      Runnable mend = the.story.world.cut(the.story.nodes(), List.of(the.machine));
+      deaf.send(UNREAD, append(old));
+      the.story.run(Duration.ofMillis(100));
+      mend.run();
+      the.story.run(Duration.ofSeconds(4));
+      deaf.send(append(the.newId()));
+      assertEquals(50, deaf.read().size());
+      the.story.await(() -> deaf.unreadReplies() == 2);
+      assertEquals(List.of("UNKNOWN", "LATE"), deaf.read());
+    }
+  }
+
+  /** It leaves two messages in the inbox. */
+  private static String expiredId(GatewayStory the) {
+    String old = the.newId();
+    the.ask(the.connect(), append(the.newId()));
+    the.story.run(Duration.ofSeconds(7));
+    the.ask(the.connect(), append(the.newId()));
+    return old;
+  }
+
+  @Test
+  void aResentReadWithAnIdSeesNoLaterWrite() {
+    try (GatewayStory the = new GatewayStory()) {
+      String[] pipeline = {"ID " + the.newId() + " " + UNREAD, append(the.newId())};
+      assertEquals("0 1", the.ask(the.connect(), pipeline));
+      assertEquals("0 1", the.ask(the.connect(), pipeline));
+    }
+  }
+}
