@@ -6,6 +6,7 @@ import dev.understudy.cli.backup.Reopener;
 import dev.understudy.cli.backup.Restorer;
 import dev.understudy.cli.backup.Saver;
 import dev.understudy.cli.options.ClusterOptions;
+import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
 import dev.understudy.process.support.Ranges;
 import java.io.BufferedOutputStream;
@@ -121,9 +122,17 @@ final class BackupCommands {
       Duration archiving = archive == null ? null : durationOf(archive);
       try (Partitions partitions = FOREVER.equals(archiving) ? connect(FOREVER) : connect()) {
         Saver saver = new Saver(partitions, directory, copiesAtOnce(partitions));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> print(saver.stopArchiving())));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(saver)));
         print(saver.save(resume, archiving));
         return 0;
+      }
+    }
+
+    private void stop(Saver saver) {
+      try {
+        print(saver.stopArchiving());
+      } catch (Failure lost) {
+        System.err.println(lost.getMessage());
       }
     }
 
@@ -200,6 +209,12 @@ final class BackupCommands {
           var source = new dev.understudy.cli.backup.SavedBackup(from)) {
         Restorer restorer = new Restorer(partitions, source, time, atOnce(16));
         Restorer.Report restored = restorer.restore();
+        if (time != null && Instant.parse(restored.through()).plusSeconds(1).isBefore(time)) {
+          System.err.println(
+              "Clocks disagreed, so writes from "
+                  + restored.through()
+                  + " until --at may be missing.");
+        }
         if (restorer.pausesTimers()) {
           System.err.println("No timer fires until you run `resume-timers`.");
         }

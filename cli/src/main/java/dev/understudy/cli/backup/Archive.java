@@ -13,13 +13,17 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
 
-/** The log that follows a backup, as far as it was last synced. Opening it checks all of that. */
+/**
+ * The log that follows a backup, as far as it was last synced or copied. Opening it checks all of
+ * that.
+ */
 final class Archive {
   static final Codec<Run> RUN = Records.codec(Run.class);
   static final Codec<Arrival> ARRIVAL = Records.codec(Arrival.class);
@@ -29,12 +33,17 @@ final class Archive {
   private static final Arrival UNKNOWN = new Arrival(Long.MIN_VALUE, Long.MAX_VALUE, new byte[0]);
 
   final End end;
+
+  /** Whether it lacks bytes that were synced, as a copy does that was made while it grew. */
+  final boolean isShort;
+
   private final Path file;
   private final List<List<Leg>> legs = new ArrayList<>();
 
   /**
    * A block of the archive. From format 2 on, an {@link Arrival} follows it in the block. From
-   * format 3 on, one without entries begins a {@link Leg}, whose saved state comes last.
+   * format 3 on, one without entries begins a {@link Leg}, whose saved state follows. Last may come
+   * the time through which the blocks before it have every write.
    */
   record Run(int partition, Entries entries) {}
 
@@ -61,13 +70,19 @@ final class Archive {
           new ArrayList<>(List.of(new Leg(backup.parts().get(at), backup.starts().get(at), null))));
     }
     Path endFile = directory.archiveEnd(backup);
+    End synced;
     try (InputStream in = open(endFile)) {
-      end = END.fromBytes(next(in, endFile));
+      synced = END.fromBytes(next(in, endFile));
     }
+    long offset = 0;
+    long throughMillis = Instant.parse(backup.began()).toEpochMilli();
     try (InputStream in = new BufferedInputStream(open(file), 1 << 20)) {
       byte[] schema = backup.schema();
-      for (long offset = 0; offset < end.bytes; ) {
-        byte[] block = next(in, file);
+      while (offset < synced.bytes) {
+        byte[] block = Blocks.next(in, file);
+        if (block == null) {
+          break;
+        }
         Decoder fields = new Decoder(block);
         Run run = RUN.decode(fields);
         Arrival arrival = fields.remaining() == 0 ? UNKNOWN : ARRIVAL.decode(fields);
@@ -79,9 +94,12 @@ final class Archive {
         } else {
           add(run, offset, whole);
         }
+        throughMillis = fields.remaining() == 0 ? throughMillis : fields.getLong();
         offset += Blocks.HEADER_BYTES + block.length;
       }
     }
+    isShort = offset < synced.bytes;
+    end = isShort ? new End(offset, throughMillis) : synced;
   }
 
   private static InputStream open(Path file) throws IOException {
@@ -107,15 +125,15 @@ final class Archive {
     leg.lineage.add(run.entries);
   }
 
-  static byte[] block(Run run, Arrival arrival) {
-    return encoded(run, arrival).toBytes();
+  static byte[] block(Run run, Arrival arrival, long throughMillis) {
+    return encoded(run, arrival).putLong(throughMillis).toBytes();
   }
 
   /** The block that begins a leg. */
-  static byte[] block(int partition, Manifest.Part saved, Arrival gap) {
+  static byte[] block(int partition, Manifest.Part saved, Arrival gap, long throughMillis) {
     Encoder out = encoded(new Run(partition, new Entries(0, 0, 0, new byte[0])), gap);
     PART.encode(saved, out);
-    return out.toBytes();
+    return out.putLong(throughMillis).toBytes();
   }
 
   private static Encoder encoded(Run run, Arrival arrival) {

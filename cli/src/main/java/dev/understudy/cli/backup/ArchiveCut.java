@@ -4,8 +4,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Admissions;
-import dev.understudy.state.machine.RestoreStep;
-import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.ids.Restoration;
 import java.io.IOException;
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +23,15 @@ final class ArchiveCut {
   private final int partition;
   private final long savedIndex;
   private final long atMillis;
-  private final boolean keepsWrites;
+
   private long index;
+  private long coveredIndex;
   private long throughMillis;
   private byte[] schema;
-  private boolean isWithinRestore;
+
+  /** Null unless a restored entry closes or opens the partition. */
+  private @Nullable Boolean isLoading;
+
   private @Nullable Entry firstLater;
 
   /** Without a time, it keeps every write. */
@@ -40,10 +43,7 @@ final class ArchiveCut {
     throughMillis = Math.min(atMillis, backup.usedThroughMillis());
     schema = backup.savedSchema(partition);
     backup.forEachArchived(partition, this::take);
-    if (isWithinRestore) {
-      throw withinRestore(partition);
-    }
-    keepsWrites = index > savedIndex;
+    coveredIndex = firstLater == null ? backup.lastIndex(partition) : firstLater.index() - 1;
     // Entries after the last write age the request ids, and an earlier release restored them too.
     index = at == null ? backup.lastIndex(partition) : index;
   }
@@ -57,12 +57,23 @@ final class ArchiveCut {
               .formatted(partition));
     }
     index = entryIndex - 1;
+    coveredIndex = index;
     throughMillis = Math.min(throughMillis, wallMillis);
   }
 
-  /** Whether any archived write is restored. */
-  boolean keepsWrites() {
-    return keepsWrites;
+  /** Refuses rows that a restore or a standby was still loading, given how they were saved. */
+  void requireWhole(boolean wasSavedLoading) {
+    if (isLoading == null ? wasSavedLoading : isLoading) {
+      throw new IllegalArgumentException(
+          ("partition %d was itself being restored, or was a standby's, at that point of the backup. Choose another time"
+                  + " with --at, or use a backup of the cluster that its rows came from")
+              .formatted(partition));
+    }
+  }
+
+  /** Nothing ran between the last entry to restore and this one, so the rows are as of either. */
+  long coveredIndex() {
+    return coveredIndex;
   }
 
   /** The last entry to restore. */
@@ -92,6 +103,10 @@ final class ArchiveCut {
         throw savedTooLate(partition, atMillis);
       }
       firstLater = firstLater == null ? entry : firstLater;
+      if (arrival.byMillis() <= atMillis && entry.wallMillis() - arrival.byMillis() > SKEW_MILLIS) {
+        // By the archive's clock it came earlier, and nothing tells which clock was right.
+        throughMillis = Math.min(throughMillis, arrival.afterMillis());
+      }
     } else if (firstLater != null) {
       if (firstLater.wallMillis() - entry.wallMillis() > SKEW_MILLIS) {
         throw wrongClock(
@@ -102,8 +117,10 @@ final class ArchiveCut {
     } else if (entry.index() > savedIndex) {
       index = entry.index();
       schema = Admissions.newer(schema, arrival.schema());
-      isWithinRestore =
-          write != null && SystemCommand.in(write) instanceof RestoreStep step && !step.last();
+      Restoration.Stage stage = RoleChanges.stageAfter(entry);
+      if (stage != null) {
+        isLoading = stage == Restoration.Stage.LOADING;
+      }
     }
   }
 
@@ -116,13 +133,6 @@ final class ArchiveCut {
           "entry %d was logged at %s, and archived at about %s"
               .formatted(entry.index(), timeOf(entry), Instant.ofEpochMilli(seen)));
     }
-  }
-
-  static IllegalArgumentException withinRestore(int partition) {
-    return new IllegalArgumentException(
-        ("partition %d was itself being restored at that point of the backup. Choose another time"
-                + " with --at, or use the backup that it was restored from")
-            .formatted(partition));
   }
 
   static IllegalArgumentException savedTooLate(int partition, long atMillis) {

@@ -3,13 +3,10 @@ package dev.understudy.cli.backup;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.env.Address;
-import dev.understudy.process.support.Blocks;
 import dev.understudy.process.support.Waiting;
-import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.runtime.DurableFiles;
 import dev.understudy.runtime.Halt;
@@ -17,13 +14,9 @@ import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.machine.Station;
-import dev.understudy.state.machine.SystemCommand;
-import dev.understudy.state.machine.Transition;
 import dev.understudy.state.reach.Whereabouts;
-import java.io.ByteArrayOutputStream;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -37,10 +30,13 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -50,23 +46,43 @@ import org.jspecify.annotations.Nullable;
 /** Writes the partitions' logs to an archive, from where a backup began. */
 final class Archiver implements LogTail.Listener, AutoCloseable {
   private static final long SYNC_MILLIS = 250;
+  private static final int MANIFEST = -1;
   private static final long LAST_SYNC_SECONDS = 5;
 
+  /** It looks for the saved partitions at every so many syncs, since there may be thousands. */
+  private static final int SYNCS_PER_LOOK = 40;
+
   private final Partitions partitions;
-  private final Path endFile;
-  private final FileOutputStream out;
+  private final BackupDirectory directory;
+  private final ArchiveFile file;
+
+  /** The saved state that each partition's entries follow, and the {@link #MANIFEST}. */
+  private final Map<Integer, Path> savedFiles = new ConcurrentHashMap<>();
+
   private final RealEnvironment env;
   private final Mender mender;
   private final Queue<Gap> gaps = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> syncing;
   private final AtomicLong lastGapEndMillis = new AtomicLong();
   private volatile Archive.End synced;
+  private volatile long syncedNanos = System.nanoTime();
   private volatile @Nullable RuntimeException failure;
   private volatile boolean hasForked;
   private volatile boolean closed;
 
+  /** Why the files do not hold what was written. No end is vouched for then. */
+  private volatile @Nullable Failure loss;
+
+  /** Until the cluster is known to serve its own keys, its quiet logs do not move the end. */
+  private volatile boolean isServing;
+
   // These belong to the loop.
   private final long[] throughMillis;
+
+  /** The same by this machine's clock alone. */
+  private final long[] ownThroughMillis;
+
+  private final long[] caughtUpNanos;
   private final boolean[] located;
   private final List<ArchivedTerms> lineages;
   private final Map<Integer, Position> saved = new HashMap<>();
@@ -86,25 +102,29 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     void mend(List<Gap> gaps, Archiver archiver);
   }
 
-  /** Goes on from where an earlier one was last synced, if there is one. */
+  /**
+   * Goes on from where an earlier one was last synced, if there is one.
+   *
+   * @param unsaved the partitions whose saved state the earlier one has lost
+   */
   Archiver(
       Partitions partitions,
       BackupDirectory directory,
       Manifest plan,
       @Nullable Archive earlier,
+      Set<Integer> unsaved,
       Mender mender)
       throws IOException {
     this.partitions = partitions;
     this.mender = mender;
-    endFile = directory.archiveEnd(plan);
+    this.directory = directory;
+    isServing = earlier == null;
     synced =
         earlier == null
             ? new Archive.End(0, Instant.parse(plan.began()).toEpochMilli())
             : earlier.end;
     bytes = synced.bytes();
-    out = new FileOutputStream(directory.archive(plan).toFile(), true);
-    out.getChannel().truncate(bytes);
-    writeEnd(synced);
+    file = new ArchiveFile(directory, plan, synced);
     throughMillis = new long[partitions.count];
     List<Position> starts =
         earlier == null
@@ -115,17 +135,41 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     lineages = new ArrayList<>(starts.stream().map(ArchivedTerms::new).toList());
     located = new boolean[partitions.count];
     Arrays.fill(throughMillis, synced.throughMillis());
+    ownThroughMillis = throughMillis.clone();
+    caughtUpNanos = new long[partitions.count];
+    Arrays.fill(caughtUpNanos, System.nanoTime());
     env =
         RealEnvironment.start(
             RuntimeOptions.client("archiver", partitions.security, Halt::process));
     Switchboard switchboard = new Switchboard(env, partitions.cluster, Member.NOBODY);
     whereabouts = env.call(() -> new Whereabouts(env, switchboard, partitions.managers)).join();
-    tail = env.call(() -> LogTail.start(env, switchboard, starts, this)).join();
+    tail = env.call(() -> LogTail.start(env, switchboard, List.of(), this)).join();
+    for (int at = 0; at < partitions.count; at++) {
+      int partition = at;
+      if (unsaved.contains(partition)) {
+        gaps.add(new Gap(partition, starts.get(partition)));
+        continue;
+      } else if (earlier != null) {
+        relyOn(partition, earlier.lastLeg(partition).saved.position());
+      }
+      env.execute(() -> tail.accept(starts.get(partition), partition));
+    }
     syncing = Waiting.inBackground("archive-sync", this::keepSyncing);
+  }
+
+  private void relyOn(int partition, Position position) {
+    savedFiles.put(partition, directory.file(partition, position).path());
+  }
+
+  /** Comes once the backup is whole. It lets the end of a resumed archive move on. */
+  void onServing() {
+    savedFiles.put(MANIFEST, directory.finished());
+    isServing = true;
   }
 
   /** Takes the position at which a partition was saved, which its entries must pass through. */
   void onSaved(int partition, Position position) {
+    relyOn(partition, position);
     env.execute(
         () -> {
           saved.put(partition, position);
@@ -135,10 +179,12 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
 
   /** Begins a new leg from a state that is synced, and that was saved before it was traced. */
   void onSavedAgain(int partition, Manifest.Part part, LogMessage.Traced traced) {
+    relyOn(partition, part.position());
     env.execute(
         () -> {
           long byMillis = Math.max(env.wallMillis(), traced.wallMillis() + ArchiveCut.SKEW_MILLIS);
-          append(Archive.block(partition, part, arrival(partition, byMillis, traced.schema())));
+          Archive.Arrival gap = arrival(throughMillis[partition], byMillis, traced.schema());
+          append(Archive.block(partition, part, gap, synced.throughMillis()));
           lineages.set(partition, new ArchivedTerms(part.position()));
           saved.remove(partition);
           lastGapEndMillis.accumulateAndGet(byMillis, Math::max);
@@ -196,7 +242,16 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   Instant stop() {
     closed = true;
     syncing.copy().completeOnTimeout(null, LAST_SYNC_SECONDS, TimeUnit.SECONDS).join();
+    requireNoLoss();
     return Instant.ofEpochMilli(synced.throughMillis());
+  }
+
+  private void requireNoLoss() {
+    Failure cause = loss;
+    if (cause != null) {
+      throw new Failure(
+          "the backup is no longer whole: " + cause.getMessage() + ". Make a new backup.");
+    }
   }
 
   /** Returns once it has every write of so much more time, and with the time that it reaches. */
@@ -205,20 +260,52 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     return stop();
   }
 
-  /** The same, but it goes on. */
+  /** The same, but it goes on. A wall clock may jump, so it waits for positions. */
   void await(Duration lasting) {
-    long untilMillis = System.currentTimeMillis() + lasting.toMillis();
+    long beganNanos = System.nanoTime();
+    keepUpUntil(() -> System.nanoTime() - beganNanos >= lasting.toNanos());
+    List<Position> ends =
+        new Sweep(partitions.count)
+            .run(
+                "asking the primaries",
+                Sweep.QUESTIONS_AT_ONCE,
+                at -> partitions.standing(at).position());
+    keepUpUntil(() -> env.call(() -> hasReached(ends)).join());
+    // The first word of each partition may answer a poll from before now.
+    for (int round = 0; round < 2; round++) {
+      long nowNanos = System.nanoTime();
+      keepUpUntil(() -> allCaughtUpNanos() > nowNanos);
+    }
+    Archive.End reached = env.call(this::written).join();
+    keepUpUntil(
+        () ->
+            synced.bytes() >= reached.bytes()
+                && synced.throughMillis()
+                    >= Math.max(reached.throughMillis(), lastGapEndMillis.get()));
+  }
+
+  private boolean hasReached(List<Position> ends) {
+    return IntStream.range(0, ends.size())
+        .allMatch(at -> lineages.get(at).last().index() >= ends.get(at).index());
+  }
+
+  private long allCaughtUpNanos() {
+    return env.call(() -> Arrays.stream(caughtUpNanos).min().orElseThrow()).join();
+  }
+
+  private void keepUpUntil(BooleanSupplier isDone) {
     ProgressLine line = new ProgressLine();
-    long movedNanos = System.nanoTime();
-    for (long seenMillis = 0;
-        synced.throughMillis() < Math.max(untilMillis, lastGapEndMillis.get());
-        Waiting.millis(SYNC_MILLIS)) {
-      Archive.End end = synced;
-      if ((failure == null && mendGaps()) || end.throughMillis() != seenMillis) {
-        seenMillis = end.throughMillis();
-        movedNanos = System.nanoTime();
+    for (long sinceNanos = System.nanoTime();
+        !isDone.getAsBoolean();
+        Waiting.millis(SYNC_MILLIS / 2)) {
+      if (failure == null && mendGaps()) {
+        sinceNanos = System.nanoTime();
       }
-      String reached = "It has every write from before " + Instant.ofEpochMilli(seenMillis) + ".";
+      requireNoLoss();
+      Archive.End end = synced;
+      String reached =
+          "It has every write from before " + Instant.ofEpochMilli(end.throughMillis()) + ".";
+      long heardNanos = allCaughtUpNanos();
       if (failure != null) {
         throw new Failure(
             "the archive cannot go on: "
@@ -226,7 +313,8 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
                 + ". "
                 + reached
                 + " Make a new backup.");
-      } else if (System.nanoTime() - movedNanos > partitions.patience.toNanos()) {
+      } else if (System.nanoTime() - Math.max(sinceNanos, heardNanos)
+          > partitions.patience.toNanos()) {
         throw new Failure(
             "some partition has not answered for %d s, so the archive ends. %s"
                 .formatted(partitions.patience.toSeconds(), reached));
@@ -236,37 +324,45 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
               Locale.ROOT,
               "archiving: %d MB, %.1f s behind",
               end.bytes() / 1_000_000,
-              (System.currentTimeMillis() - seenMillis) / 1000.0));
+              (System.nanoTime() - syncedNanos) / 1e9));
     }
   }
 
   private boolean keepSyncing() {
     try {
-      syncUntilClosed();
+      for (long syncs = 1; !closed; syncs++) {
+        sync(syncs % SYNCS_PER_LOOK == 0);
+        Waiting.millis(SYNC_MILLIS);
+      }
+      sync(true);
+    } catch (Failure lost) {
+      loss = lost;
+      failure = lost;
     } catch (IOException | RuntimeException unsynced) {
-      failure = new Failure(endFile + " cannot be written: " + unsynced.getMessage());
+      failure = new Failure(directory.path() + " cannot be written: " + unsynced.getMessage());
     }
     return true;
   }
 
-  private void syncUntilClosed() throws IOException {
-    for (; !closed; Waiting.millis(SYNC_MILLIS)) {
-      Archive.End end =
-          env.call(() -> new Archive.End(bytes, Arrays.stream(throughMillis).min().orElseThrow()))
-              .join();
-      if (!end.equals(synced)) {
-        out.getFD().sync();
-        writeEnd(end);
-        synced = end;
+  private void sync(boolean looksForAll) throws IOException {
+    for (Path each : looksForAll ? savedFiles.values() : List.<Path>of()) {
+      if (!DurableFiles.exists(each)) {
+        throw new Failure(each + " is missing");
       }
     }
+    long heardNanos = allCaughtUpNanos();
+    Archive.End end = env.call(this::written).join();
+    if (looksForAll || !end.equals(synced)) {
+      file.sync(end);
+      synced = end;
+    }
+    syncedNanos = heardNanos;
   }
 
-  private void writeEnd(Archive.End end) throws IOException {
-    ByteArrayOutputStream framed = new ByteArrayOutputStream();
-    byte[] block = Archive.END.toBytes(end);
-    Blocks.append(framed, block, block.length);
-    DurableFiles.replace(endFile, framed.toByteArray());
+  private Archive.End written() {
+    return new Archive.End(
+        bytes,
+        isServing ? Arrays.stream(throughMillis).min().orElseThrow() : synced.throughMillis());
   }
 
   @Override
@@ -281,37 +377,28 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
       lineages.get(partition).add(run);
       compare(partition);
     }
-    append(
-        Archive.block(
-            new Archive.Run(partition, run), arrival(partition, env.wallMillis(), covering)));
-    if (failure == null && LogMessage.entriesOf(run).stream().anyMatch(Archiver::handsOver)) {
-      failure = new Failure("the cluster has handed over to a standby");
+    Archive.Arrival arrival = arrival(ownThroughMillis[partition], env.wallMillis(), covering);
+    append(Archive.block(new Archive.Run(partition, run), arrival, synced.throughMillis()));
+    for (Entry entry : LogMessage.entriesOf(run)) {
+      String ending = failure == null ? RoleChanges.endOfArchive(entry) : null;
+      if (ending != null) {
+        failure = new Failure(ending);
+      }
     }
   }
 
-  private static boolean handsOver(Entry entry) {
-    Write write = entry.write();
-    Effect effect = entry.effect();
-    return write != null
-        && effect != null
-        && effect.kind() == Effect.Kind.RAN
-        && SystemCommand.isIn(write, Transition.Seal.class)
-        && !Station.CODEC.fromBytes(effect.result()).successor().isEmpty();
-  }
-
-  private Archive.Arrival arrival(int partition, long byMillis, byte[] covering) {
+  private Archive.Arrival arrival(long afterMillis, long byMillis, byte[] covering) {
     byte[] before = schema;
     schema = covering;
     return new Archive.Arrival(
-        throughMillis[partition], byMillis, Arrays.equals(before, schema) ? new byte[0] : schema);
+        afterMillis, byMillis, Arrays.equals(before, schema) ? new byte[0] : schema);
   }
 
   /** After a failed write, the end stays where it was. */
   private void append(byte[] block) {
     try {
       if (failure == null) {
-        Blocks.append(out, block, block.length);
-        bytes += Blocks.HEADER_BYTES + block.length;
+        bytes += file.append(block);
       }
     } catch (IOException unwritten) {
       failure = new UncheckedIOException(unwritten.getMessage(), unwritten);
@@ -319,9 +406,11 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   }
 
   @Override
-  public void onCaughtUp(int partition, long wallMillis) {
+  public void onCaughtUp(int partition, PollTime time) {
     if (failure == null) {
-      throughMillis[partition] = Math.max(throughMillis[partition], wallMillis);
+      throughMillis[partition] = Math.max(throughMillis[partition], time.earlierMillis());
+      ownThroughMillis[partition] = time.ownMillis();
+      caughtUpNanos[partition] = System.nanoTime();
     }
   }
 
@@ -343,7 +432,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     } finally {
       env.close();
 
-      out.close();
+      file.close();
     }
   }
 }

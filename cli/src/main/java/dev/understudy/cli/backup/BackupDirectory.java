@@ -6,6 +6,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,18 @@ import java.util.stream.Stream;
 record BackupDirectory(Path path) {
   private static final Pattern SNAPSHOT =
       Pattern.compile("partition-([0-9]{1,9})-([0-9]{1,18})-([0-9a-f]{1,16})\\.snapshot");
+
+  /** A backup has all of a cluster's data, so its files are for their owner alone. */
+  static final FileAttribute<?> PRIVATE =
+      PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
+  /** Makes what is missing. Pieces of full copies lie in {@link #incoming}, so that is private. */
+  void create() throws IOException {
+    DurableFiles.createDirectories(path);
+    Files.createDirectories(
+        incoming(),
+        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+  }
 
   /** The manifest of the last backup that was finished. */
   Path finished() {

@@ -42,14 +42,15 @@ final class CommonCut {
     boolean isDeepEnough = false;
     for (long depth = FIRST_DEPTH; !isDeepEnough; depth *= 8) {
       long back = depth;
-      long[] floors = cuts.stream().mapToLong(cut -> cut.index() - back).toArray();
+      long[] floors = cuts.stream().mapToLong(cut -> cut.coveredIndex() - back).toArray();
       CommonCut common = new CommonCut(cuts);
       for (int partition = 0; partition < cuts.size(); partition++) {
         common.collect(backup, partition, floors);
       }
       common.settle();
       isDeepEnough =
-          IntStream.range(0, floors.length).allMatch(at -> cuts.get(at).index() >= floors[at]);
+          IntStream.range(0, floors.length)
+              .allMatch(at -> cuts.get(at).coveredIndex() >= floors[at]);
     }
   }
 
@@ -96,7 +97,7 @@ final class CommonCut {
       int needed = moved.pollFirst();
       for (Link link : needing.get(needed)) {
         ArchiveCut cut = cuts.get(link.partition);
-        if (link.neededIndex > cuts.get(needed).index() && link.index <= cut.index()) {
+        if (link.neededIndex > cuts.get(needed).coveredIndex() && link.index <= cut.index()) {
           cut.stopBefore(link.index, link.wallMillis);
           moved.add(link.partition);
         }

@@ -15,6 +15,8 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.Frames;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -23,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -156,12 +159,14 @@ final class Fetcher implements AutoCloseable {
       long offset = bytes;
       Encoder frame = new Encoder(block.length + Long.BYTES);
       Frames.append(frame, offset, out -> out.putRaw(block, 0, block.length));
-      try {
-        Files.write(
-            draft,
-            frame.toBytes(),
-            StandardOpenOption.CREATE,
-            offset == 0 ? StandardOpenOption.TRUNCATE_EXISTING : StandardOpenOption.APPEND);
+      Set<StandardOpenOption> options =
+          Set.of(
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE,
+              offset == 0 ? StandardOpenOption.TRUNCATE_EXISTING : StandardOpenOption.APPEND);
+      try (OutputStream out =
+          Channels.newOutputStream(Files.newByteChannel(draft, options, BackupDirectory.PRIVATE))) {
+        out.write(frame.toBytes());
       } catch (IOException failure) {
         done.completeExceptionally(failure);
         return;

@@ -46,7 +46,7 @@ record Manifest(
   }
 
   void write(Path file) throws IOException {
-    Json.write(file, new Sealed(FORMAT, checksum(), this));
+    Json.write(file, new Sealed(FORMAT, checksum(), this), BackupDirectory.PRIVATE);
   }
 
   /** Tells this backup from others, and is never 0. */

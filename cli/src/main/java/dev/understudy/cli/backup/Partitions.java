@@ -22,9 +22,11 @@ import dev.understudy.service.Schema;
 import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.ids.Restoration;
+import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
+import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.reach.Primaries;
 import java.time.Duration;
@@ -130,9 +132,28 @@ public final class Partitions implements AutoCloseable {
     return await((then, failed) -> primaries.read(partition, command, then, failed));
   }
 
+  /** As {@link #end}, but it refuses a partition whose callers' writes go to another cluster. */
+  Position servedEnd(int partition) {
+    Standing standing = standing(partition);
+    if (standing.stage() == Restoration.Stage.SEALED) {
+      String successor =
+          Station.CODEC.fromBytes(read(partition, new AskStation(false))).successor();
+      if (!successor.isEmpty()) {
+        throw new Failure(
+            ("the cluster has handed over to a standby, and lacks every write since. Back up %s,"
+                    + " into another directory. `export` shows what this one holds.")
+                .formatted(successor));
+      }
+    }
+    return endOf(partition, standing);
+  }
+
   /** The position that a saved state must reach. */
   Position end(int partition) {
-    Standing standing = standing(partition);
+    return endOf(partition, standing(partition));
+  }
+
+  private static Position endOf(int partition, Standing standing) {
     if (standing.stage() == Restoration.Stage.LOADING) {
       throw beingRestored(partition);
     }

@@ -178,8 +178,9 @@ public final class Restorer {
             });
     reading.moved(saved.part().bytes());
     ArchiveCut cut = source.cut(partition, time);
-    if (saved.isHalfRestored() && !cut.keepsWrites()) {
-      throw ArchiveCut.withinRestore(partition);
+    cut.requireWhole(saved.isHalfRestored());
+    if (partitions.schema.hasOutbox()) {
+      source.requireArchivedThroughSaved(partition);
     }
     requireService(cut.schema());
     if (owners != null) {

@@ -55,7 +55,12 @@ public final class SavedBackup implements AutoCloseable {
    * @param areTied whether partitions depend on each other, so that all need legs of one moment
    */
   void aimAt(@Nullable Instant at, boolean areTied) {
-    if (at == null && !areTied) {
+    if (at == null && archive != null && archive.isShort) {
+      throw new IllegalArgumentException(
+          ("%s is damaged, or was copied while it grew: it ends early. It has every write from before"
+                  + " %s. Restore those with --at %2$s")
+              .formatted(directory.archive(manifest), through()));
+    } else if (at == null && !areTied) {
       return;
     }
     long millis = at == null ? through().toEpochMilli() : at.toEpochMilli();
@@ -130,7 +135,7 @@ public final class SavedBackup implements AutoCloseable {
   /** Tells what a restore through that time loads from what any other does. It is never 0. */
   long id(@Nullable Instant at) {
     long cut =
-        archive == null ? 0 : 31 * archive.end.bytes() + (at == null ? 0 : 37 * at.toEpochMilli());
+        archive == null ? 0 : 31 * archive.end.bytes() + (at == null ? 0 : 41 * at.toEpochMilli());
     return manifest.id() + 2 * cut;
   }
 
@@ -180,6 +185,19 @@ public final class SavedBackup implements AutoCloseable {
         position(partition).index(), isSpliced(partition) ? 0 : leg(partition).lastIndex());
   }
 
+  /** Otherwise nothing shows which of other partitions' entries the saved state depends on. */
+  void requireArchivedThroughSaved(int partition) {
+    if (!isArchivedThroughSaved(partition)) {
+      throw new IllegalArgumentException(
+          "the archive ends before partition %d was saved, so messages could be lost or doubled. Use another backup"
+              .formatted(partition));
+    }
+  }
+
+  private boolean isArchivedThroughSaved(int partition) {
+    return leg(partition).lineage.last().index() >= position(partition).index();
+  }
+
   /** Format 1 let a partition be saved from another history than its archive's. */
   boolean isSpliced(int partition) {
     return archive != null && leg(partition).lineage.contradicts(position(partition));
@@ -206,7 +224,7 @@ public final class SavedBackup implements AutoCloseable {
       throw new IllegalArgumentException(
           "--at must be from %s to %s, where the archive ends"
               .formatted(manifest.began(), through()));
-    } else if (leg(partition).lineage.last().index() < position(partition).index()) {
+    } else if (!isArchivedThroughSaved(partition)) {
       throw ArchiveCut.savedTooLate(partition, at.toEpochMilli());
     }
     return new ArchiveCut(this, partition, at);

@@ -5,16 +5,14 @@ import dev.understudy.runtime.DurableFiles;
 import dev.understudy.service.Admissions;
 import dev.understudy.service.Schema;
 import dev.understudy.state.archive.LogMessage;
-import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.machine.Station;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.time.temporal.ChronoUnit;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,6 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a backup. The one before it in the directory stays whole until this one is. */
@@ -74,15 +73,17 @@ public final class Saver {
   }
 
   private Report resumeArchive(Duration lasting) throws IOException {
-    DurableFiles.createDirectories(directory.incoming());
+    directory.create();
     try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
       Predecessor.requireSameCluster(partitions, directory);
       Manifest backup = Manifest.read(directory.finished());
-      kept.set(partitions.count);
+
       directory.unshare(directory.archive(backup));
+      Archive earlier = new Archive(directory, backup);
       try (Archiver archiver =
           new Archiver(
-              partitions, directory, backup, new Archive(directory, backup), menderWith(fetcher))) {
+              partitions, directory, backup, earlier, unsavedIn(earlier), menderWith(fetcher))) {
+        askForEnds();
         return goOnArchiving(backup, archiver, lasting);
       } finally {
         ending = null;
@@ -90,13 +91,43 @@ public final class Saver {
     }
   }
 
-  private Report goOnArchiving(Manifest backup, Archiver archiver, Duration lasting) {
-    String successor =
-        Station.CODEC.fromBytes(partitions.read(0, new AskStation(false))).successor();
-    if (!successor.isEmpty() && !lasting.isZero()) {
-      throw new Failure(
-          "the backup is saved, but the cluster takes no more writes. Archive " + successor);
+  /** The partitions whose last saved state is missing or damaged. */
+  private Set<Integer> unsavedIn(Archive archive) {
+    List<Boolean> intact =
+        sweep.run(
+            "checking the backup",
+            Sweep.QUESTIONS_AT_ONCE,
+            at -> isIntact(at, archive.lastLeg(at).saved));
+    kept.set(Collections.frequency(intact, true));
+    return IntStream.range(0, intact.size())
+        .filter(at -> !intact.get(at))
+        .boxed()
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isIntact(int partition, Manifest.Part listed) throws IOException {
+    SnapshotFile file = directory.file(partition, listed.position());
+    SnapshotFile.Contents contents = contentsOf(file);
+    boolean isIntact = contents != null && contents.part().equals(listed);
+    if (!isIntact) {
+      System.err.println(
+          file.path() + " is missing or damaged, so earlier times cannot be restored.");
     }
+    return isIntact;
+  }
+
+  /** Null if it is missing or damaged. */
+  private static SnapshotFile.@Nullable Contents contentsOf(SnapshotFile file) throws IOException {
+    try {
+      return DurableFiles.exists(file.path()) ? file.check() : null;
+    } catch (SnapshotFile.Damaged damaged) {
+      System.err.println(damaged.getMessage() + ". The partition is fetched again.");
+      return null;
+    }
+  }
+
+  private Report goOnArchiving(Manifest backup, Archiver archiver, Duration lasting) {
+    archiver.onServing();
     ending = () -> report(backup, archiver.stop().toString());
     System.err.println("The archive goes on.");
     return report(backup, archiver.follow(lasting).toString());
@@ -119,12 +150,13 @@ public final class Saver {
     SnapshotFile draft =
         fetcher.fetch(
             partition,
-            partitions.end(partition),
+            partitions.servedEnd(partition),
             position -> requireHeld(partition, position),
             () -> {});
     SnapshotFile twin = directory.file(partition, draft.position());
     // An earlier leg may list that very file, and another replica's bytes would differ.
-    Manifest.Part part = DurableFiles.exists(twin.path()) ? twin.check().part() : putInPlace(draft);
+    SnapshotFile.Contents there = contentsOf(twin);
+    Manifest.Part part = there == null ? putInPlace(draft) : there.part();
     DurableFiles.sync(directory.path());
     savedAgain.add(twin.path());
     archiver.onSavedAgain(partition, part, requireHeld(partition, gap.last()));
@@ -132,7 +164,7 @@ public final class Saver {
   }
 
   private Report saveAs(boolean resume, @Nullable Duration archiving) throws IOException {
-    DurableFiles.createDirectories(directory.incoming());
+    directory.create();
     try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
       Predecessor predecessor = new Predecessor(partitions, directory);
       boolean resumed = resume && DurableFiles.exists(directory.unfinished());
@@ -145,7 +177,7 @@ public final class Saver {
       try (Archiver archiver =
           archiving == null
               ? null
-              : new Archiver(partitions, directory, plan, null, menderWith(fetcher))) {
+              : new Archiver(partitions, directory, plan, null, Set.of(), menderWith(fetcher))) {
         Manifest backup = saveAll(fetcher, plan, usable, archiver);
         if (Schema.decode(backup.schema()).hasOutbox()) {
           awaitCommonMoment(backup.archived() ? archiver : null);
@@ -159,8 +191,7 @@ public final class Saver {
                       + " without it, with every write from before %s.")
                   .formatted(archiver.trouble(), backup.began()));
         }
-        System.err.println(
-            "The partitions were saved by " + Instant.now().truncatedTo(ChronoUnit.MILLIS) + ".");
+        System.err.println("The partitions were saved by " + clusterTime() + ".");
         return goOnArchiving(backup, archiver, archiving);
       } finally {
         ending = null;
@@ -247,14 +278,18 @@ public final class Saver {
   private Manifest plan(boolean archived) {
     // A restore can leave out, or refuse to, only the writes that the archive has.
     List<Position> starts = archived ? askForEnds() : List.of();
-    String began = Instant.now().truncatedTo(ChronoUnit.MILLIS).toString();
+    String began = clusterTime().toString();
     List<Manifest.Part> ends =
         askForEnds().stream().map(end -> new Manifest.Part(end, 0, "")).toList();
     return new Manifest(partitions.clusterId(), began, schema, ends, starts);
   }
 
+  private Instant clusterTime() {
+    return Instant.ofEpochMilli(partitions.trace(0, Position.EMPTY).wallMillis());
+  }
+
   private List<Position> askForEnds() {
-    return sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::end);
+    return sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::servedEnd);
   }
 
   /** After a forced recovery, a file with a higher index and a lower term lacks newer writes. */
@@ -269,15 +304,11 @@ public final class Saver {
 
   private Manifest.@Nullable Part keep(List<SnapshotFile> candidates) throws IOException {
     for (SnapshotFile candidate : candidates) {
-      try {
-        SnapshotFile.Contents contents = candidate.check();
-        if (!contents.isHalfRestored()) {
-          kept.incrementAndGet();
-          sweep.moved(contents.part().bytes());
-          return contents.part();
-        }
-      } catch (SnapshotFile.Damaged damaged) {
-        System.err.println(damaged.getMessage() + ". The partition is fetched again.");
+      SnapshotFile.Contents contents = contentsOf(candidate);
+      if (contents != null && !contents.isHalfRestored()) {
+        kept.incrementAndGet();
+        sweep.moved(contents.part().bytes());
+        return contents.part();
       }
     }
     return null;

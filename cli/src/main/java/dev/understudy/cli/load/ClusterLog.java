@@ -21,6 +21,7 @@ import dev.understudy.simulation.check.Verdicts;
 import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
@@ -203,8 +204,8 @@ final class ClusterLog implements Reruns, LogTail.Listener {
   }
 
   @Override
-  public synchronized void onCaughtUp(int partition, long wallMillis) {
-    throughMillis[partition] = Math.max(throughMillis[partition], wallMillis);
+  public synchronized void onCaughtUp(int partition, PollTime time) {
+    throughMillis[partition] = Math.max(throughMillis[partition], time.ownMillis());
   }
 
   @Override

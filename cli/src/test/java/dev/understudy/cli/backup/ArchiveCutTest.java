@@ -12,7 +12,9 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -59,11 +61,45 @@ class ArchiveCutTest {
   }
 
   @Test
+  void aWriteThatWasLoggedSecondsAheadShowsInTheTimeThatIsReported() throws IOException {
+    write(1, 42_000, 2000);
+    assertEquals(BEGAN + 1000, cut(START).throughMillis());
+  }
+
+  @Test
+  void aCopyThatEndsEarlyServesThroughItsLastWholeMoment() throws IOException {
+    write(1, 2000, 2000);
+    write(1, 7000, 7000);
+    write(1, 9000, 9000);
+    try (SavedBackup whole = archive.after(List.of(START), directory);
+        FileChannel file =
+            FileChannel.open(whole.directory.archive(whole.manifest), StandardOpenOption.WRITE)) {
+      file.truncate(file.size() - 1);
+    }
+    try (SavedBackup copy = new SavedBackup(directory)) {
+      Instant end = Instant.ofEpochMilli(BEGAN + 6000);
+      String advice =
+          assertThrows(IllegalArgumentException.class, () -> copy.aimAt(null, false)).getMessage();
+      assertTrue(advice.contains("--at " + end), advice);
+      assertEquals(2, copy.cut(0, end).index());
+      assertThrows(IllegalArgumentException.class, () -> copy.cut(0, end.plusMillis(1)));
+    }
+  }
+
+  @Test
   void aSmallStepBackShowsInTheTimeThatIsReported() throws IOException {
     write(1, 5002, 5100);
     write(2, 4999, 5100);
 
     assertEquals(BEGAN + 4999, cut(START).throughMillis());
+  }
+
+  @Test
+  void anArchiveThatEndsBeforeAPartitionWasSavedHasNoCommonMoment() throws IOException {
+    write(1, 1000, 1000);
+    try (SavedBackup backup = archive.after(List.of(new Position(3, 1)), directory)) {
+      assertThrows(IllegalArgumentException.class, () -> backup.requireArchivedThroughSaved(0));
+    }
   }
 
   @Test

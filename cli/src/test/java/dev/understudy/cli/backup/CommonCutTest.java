@@ -13,8 +13,10 @@ import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,6 +27,7 @@ class CommonCutTest {
   @TempDir private Path directory;
   private final HandmadeArchive archive = new HandmadeArchive();
   private final long[] last = {START.index(), START.index(), START.index()};
+  private @Nullable Instant at;
 
   @Test
   void aMessageThatWasSentDeliveredAndSettledIsKept() throws IOException {
@@ -62,6 +65,14 @@ class CommonCutTest {
     assertCuts(START.index(), START.index(), last[2]);
   }
 
+  @Test
+  void aTimeKeepsASettlementWhoseReceiptNamesAnEntryThatDidNotRun() throws IOException {
+    long delivered = deliver(1, 0, write(0));
+    settle(0, 1, log(1, NOTHING, Effect.Kind.REPEATED));
+    at = Instant.ofEpochMilli(BEGAN + 5000);
+    assertCuts(write(0), delivered, write(2));
+  }
+
   private long write(int partition) throws IOException {
     return log(partition, new byte[1]);
   }
@@ -78,9 +89,13 @@ class CommonCutTest {
   }
 
   private long log(int partition, byte[] command) throws IOException {
+    return log(partition, command, Effect.Kind.RAN);
+  }
+
+  private long log(int partition, byte[] command, Effect.Kind kind) throws IOException {
     long index = ++last[partition];
     Entry entry = new Entry(START.term(), index, BEGAN, 0, new Write(1, index, BEGAN, 0, command));
-    archive.add(partition, entry.withEffect(new Effect(Effect.Kind.RAN, NOTHING)), 0);
+    archive.add(partition, entry.withEffect(new Effect(kind, NOTHING)), 0);
     return index;
   }
 
@@ -88,7 +103,7 @@ class CommonCutTest {
     try (SavedBackup backup = archive.after(List.of(START, START, START), directory)) {
       List<ArchiveCut> cuts = new ArrayList<>();
       for (int partition = 0; partition < last.length; partition++) {
-        cuts.add(backup.cut(partition, null));
+        cuts.add(backup.cut(partition, at));
       }
       CommonCut.lower(backup, cuts);
       assertEquals(List.of(expected), cuts.stream().map(ArchiveCut::index).toList());

@@ -28,7 +28,8 @@ final class HandmadeArchive {
         blocks,
         Archive.block(
             new Archive.Run(partition, Entries.of(entry)),
-            new Archive.Arrival(by - 1000, by, NO_SCHEMA)));
+            new Archive.Arrival(by - 1000, by, NO_SCHEMA),
+            by - 1000));
   }
 
   /** Writes it as the sequel to partitions that were saved at those positions. */

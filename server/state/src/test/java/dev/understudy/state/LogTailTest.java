@@ -13,6 +13,7 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.machine.Position;
 import java.time.Duration;
 import java.util.List;
@@ -68,7 +69,7 @@ class LogTailTest implements LogTail.Listener {
   public void onEntries(int partition, Entries run, byte[] schema) {}
 
   @Override
-  public void onCaughtUp(int partition, long wallMillis) {
+  public void onCaughtUp(int partition, PollTime time) {
     caughtUp = true;
   }
 

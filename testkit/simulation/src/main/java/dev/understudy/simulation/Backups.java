@@ -13,6 +13,7 @@ import dev.understudy.protocol.Route;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.simulation.check.ArchiveCheck;
 import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.CopySettings;
 import dev.understudy.state.copy.Snapshots;
@@ -132,8 +133,8 @@ final class Backups implements LogTail.Listener, Snapshots {
   }
 
   @Override
-  public void onCaughtUp(int partition, long wallMillis) {
-    long askedNanos = machine.trueNanos() - (env.wallMillis() - wallMillis + 1) * 1_000_000;
+  public void onCaughtUp(int partition, PollTime time) {
+    long askedNanos = machine.trueNanos() - (env.wallMillis() - time.ownMillis() + 1) * 1_000_000;
     machine.tell(() -> check.onCaughtUp(partition, askedNanos));
   }
 

@@ -17,6 +17,7 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -386,7 +387,7 @@ class ArchiveTest implements LogTail.Listener {
   }
 
   @Override
-  public void onCaughtUp(int partition, long wallMillis) {
+  public void onCaughtUp(int partition, PollTime time) {
     caughtUp = true;
   }
 

@@ -117,7 +117,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
       }
       due.add(question.tag());
     }
-    send(new LogMessage.Polled(tag, due));
+    send(new LogMessage.Polled(tag, due, calls.parts.clock().wallMillis()));
     gatherMore();
     lookings.forEach(Runnable::run);
   }

@@ -5,6 +5,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.standby.Transcript;
@@ -71,7 +72,8 @@ final class Pursuit implements LogTail.Listener {
   }
 
   @Override
-  public void onCaughtUp(int partition, long wallMillis) {
+  public void onCaughtUp(int partition, PollTime time) {
+    long wallMillis = time.earlierMillis();
     if (received.equals(mirror.stored().position())) {
       throughMillis = wallMillis;
       mirror.onReached(wallMillis);

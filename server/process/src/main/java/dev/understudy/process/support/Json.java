@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileAttribute;
 import org.jspecify.annotations.Nullable;
 
 /** JSON as the commands write it, with a record's components in snake case. */
@@ -63,7 +64,9 @@ public final class Json {
     }
   }
 
-  public static void write(Path file, Object value) throws IOException {
-    DurableFiles.replace(file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value));
+  public static void write(Path file, Object value, FileAttribute<?>... attributes)
+      throws IOException {
+    DurableFiles.replace(
+        file, MAPPER.writerWithDefaultPrettyPrinter().writeValueAsBytes(value), attributes);
   }
 }

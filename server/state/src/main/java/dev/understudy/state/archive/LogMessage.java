@@ -38,8 +38,9 @@ public sealed interface LogMessage {
    * before the poll.
    *
    * @param due the tags of those that will be answered
+   * @param wallMillis the time that the node would have logged then. Earlier releases give 0.
    */
-  record Polled(long tag, List<Long> due) implements LogMessage {}
+  record Polled(long tag, List<Long> due, long wallMillis) implements LogMessage {}
 
   /**
    * The next entries, which need not reach the commit point.

@@ -15,28 +15,29 @@ final class LogStream {
   private final Consumer<Consumer<LogMessage>> poller;
   private final Map<Long, Held> held = new LinkedHashMap<>();
   private boolean isPolling;
+  private long lastClusterMillis;
 
-  /** Hears of one {@link LogMessage.Follow}. The times are by this machine's wall clock. */
+  /** Hears of one {@link LogMessage.Follow}. */
   interface Follower {
     boolean isWanted();
 
     /** No write that was acknowledged before that time comes after its position. */
-    void onQuiet(long askedMillis);
+    void onQuiet(PollTime asked);
 
     /** The node has looked after that time. */
-    void onAnswer(LogMessage answer, long askedMillis);
+    void onAnswer(LogMessage answer, PollTime asked);
   }
 
   private static final class Held {
     final long tag;
     final Follower follower;
-    long askedMillis;
+    PollTime asked;
     boolean isDue;
 
-    Held(long tag, Follower follower, long askedMillis) {
+    Held(long tag, Follower follower, PollTime asked) {
       this.tag = tag;
       this.follower = follower;
-      this.askedMillis = askedMillis;
+      this.asked = asked;
     }
   }
 
@@ -48,7 +49,7 @@ final class LogStream {
 
   /** The question with that tag has just been sent. */
   void add(long tag, Follower follower, long pauseNanos) {
-    held.put(tag, new Held(tag, follower, env.wallMillis()));
+    held.put(tag, new Held(tag, follower, new PollTime(env.wallMillis(), lastClusterMillis)));
     if (!isPolling) {
       isPolling = true;
       env.atEndOfTurn(() -> poll(pauseNanos));
@@ -62,7 +63,7 @@ final class LogStream {
       poller.accept(
           answer -> {
             if (answer instanceof LogMessage.Polled polled) {
-              onPolled(polled, askedMillis);
+              onPolled(polled, new PollTime(askedMillis, polled.wallMillis()));
             }
             env.schedule(
                 Math.max(pauseNanos, PAUSE_NANOS_PER_PARTITION * held.size()),
@@ -71,27 +72,28 @@ final class LogStream {
     }
   }
 
-  private void onPolled(LogMessage.Polled polled, long askedMillis) {
+  private void onPolled(LogMessage.Polled polled, PollTime asked) {
+    lastClusterMillis = asked.clusterMillis();
     for (long tag : polled.due()) {
       Held due = held.get(tag);
       if (due != null && !due.isDue) {
         due.isDue = true;
-        due.askedMillis = askedMillis;
+        due.asked = asked;
       }
     }
     for (Held each : List.copyOf(held.values())) {
       if (!each.follower.isWanted()) {
         held.remove(each.tag);
       } else if (!each.isDue && each.tag < polled.tag()) {
-        each.follower.onQuiet(askedMillis);
+        each.follower.onQuiet(asked);
       }
     }
   }
 
   void onAnswer(LogMessage answer) {
-    Held asked = held.remove(answer.tag());
-    if (asked != null && asked.follower.isWanted()) {
-      asked.follower.onAnswer(answer, asked.askedMillis);
+    Held answered = held.remove(answer.tag());
+    if (answered != null && answered.follower.isWanted()) {
+      answered.follower.onAnswer(answer, answered.asked);
     }
   }
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class LogTail {
   private static final long PAUSE_NANOS = 200_000_000;
   private static final long ROUTE_PAUSE_NANOS = 1_000_000_000;
+  private static final PollTime NEVER = new PollTime(0, 0);
 
   /** Then the members take turns, since restored managers can name the wrong primary. */
   private static final int TRIES_OF_THE_NAMED = 10;
@@ -46,8 +47,8 @@ public final class LogTail {
     /** The schema is that of a service that can read what the entries wrote. */
     void onEntries(int partition, Entries run, byte[] schema);
 
-    /** Every write that was acknowledged before that wall time has been given. */
-    void onCaughtUp(int partition, long wallMillis);
+    /** Every write that was acknowledged before that time has been given. */
+    void onCaughtUp(int partition, PollTime time);
 
     /** Nothing more of that partition will come. */
     void onBroken(int partition, Break cause);
@@ -121,7 +122,7 @@ public final class LogTail {
     /** A primary's commit point, and a time before it was asked for that. */
     private long goalIndex = Long.MAX_VALUE;
 
-    private long goalMillis;
+    private PollTime goalTime = NEVER;
 
     /** Takes the route that is being looked up, if one is. */
     private @Nullable Consumer<List<Address>> onRoute;
@@ -235,7 +236,7 @@ public final class LogTail {
             members.get(member),
             tag -> new LogMessage.Ask(tag, partition, at, false),
             LogLinks.PATIENCE_NANOS,
-            answer -> question.onAnswer(answer, 0));
+            answer -> question.onAnswer(answer, NEVER));
       }
     }
 
@@ -271,16 +272,16 @@ public final class LogTail {
       }
 
       @Override
-      public void onQuiet(long askedMillis) {
+      public void onQuiet(PollTime asked) {
         doubtNanos = env.nanos() + ROUTE_PAUSE_NANOS;
         failures = 0;
         lastPrimary = members.get(0);
-        listener.onCaughtUp(partition, askedMillis);
+        listener.onCaughtUp(partition, asked);
       }
 
       /** A primary that has just had a full copy lacks older entries, which another may have. */
       @Override
-      public void onAnswer(LogMessage answer, long askedMillis) {
+      public void onAnswer(LogMessage answer, PollTime asked) {
         if (!isWanted()) {
           return;
         }
@@ -290,7 +291,7 @@ public final class LogTail {
         }
         boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
         if (answer instanceof LogMessage.Found found) {
-          onFound(found, member == 0, askedMillis);
+          onFound(found, member == 0, asked);
         } else if (answer instanceof LogMessage.Forked) {
           breakOff(Break.FORKED);
         } else if ((member > 0 || gone) && member + 1 < members.size()) {
@@ -304,7 +305,7 @@ public final class LogTail {
       }
     }
 
-    private void onFound(LogMessage.Found found, boolean fromPrimary, long askedMillis) {
+    private void onFound(LogMessage.Found found, boolean fromPrimary, PollTime asked) {
       lastPrimary = fromPrimary ? members.get(0) : lastPrimary;
       covers.putIfAbsent(found.coveredTerm(), found.schema());
       for (int i = 0; i < found.runs().size() && !isStopped; i++) {
@@ -317,12 +318,12 @@ public final class LogTail {
       covers.headMap(at.term()).clear();
       if (fromPrimary && (goalIndex == Long.MAX_VALUE || at.index() >= found.committedIndex())) {
         goalIndex = found.committedIndex();
-        goalMillis = askedMillis;
+        goalTime = asked;
       }
       if (at.index() >= goalIndex && !isStopped) {
         goalIndex = Long.MAX_VALUE;
 
-        listener.onCaughtUp(partition, goalMillis);
+        listener.onCaughtUp(partition, goalTime);
       }
       if (!isStopped) {
         ask(0, true);
