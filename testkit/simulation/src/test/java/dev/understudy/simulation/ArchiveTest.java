@@ -36,6 +36,7 @@ class ArchiveTest implements LogTail.Listener {
 
   private List<Address> members = List.of();
   private boolean caughtUp;
+  private long throughMillis;
   private boolean managersAnswer = true;
   private long archivedIndex;
   private long lookUpNanos;
@@ -54,6 +55,20 @@ class ArchiveTest implements LogTail.Listener {
       assertEquals(
           1, story.count(Seen.sent(LogMessage.Found.class, found -> !found.runs().isEmpty())));
       assertTrue(caughtUp);
+    }
+  }
+
+  @Test
+  void aFastClockOfItsOwnDoesNotMoveItsEndAhead() {
+    try (Story story = new Story(1)) {
+      members = List.of(story.node(story.primary()).address());
+      Machine archiver = startArchiver(story);
+      long beganMillis = Objects.requireNonNull(archiverEnv).wallMillis();
+      archiver.clock().jump(ofSeconds(15));
+
+      story.run(ofSeconds(3));
+
+      assertEquals(2500.0, (double) (throughMillis - beganMillis), 1000);
     }
   }
 
@@ -388,6 +403,7 @@ class ArchiveTest implements LogTail.Listener {
 
   @Override
   public void onCaughtUp(int partition, PollTime time) {
+    throughMillis = time.earlierMillis();
     caughtUp = true;
   }
 
