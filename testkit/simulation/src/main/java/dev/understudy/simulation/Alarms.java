@@ -12,6 +12,7 @@ import dev.understudy.simulation.check.Configurations;
 import dev.understudy.simulation.check.Prospects;
 import dev.understudy.state.SpaceGauge;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -47,13 +48,13 @@ final class Alarms {
 
   private final Cluster cluster;
   private final Configurations configurations;
-  private final boolean hasClockJumps;
+  private final BooleanSupplier hasClockJumps;
   private final Deployment deployment;
 
   Alarms(
       Cluster cluster,
       Configurations configurations,
-      boolean hasClockJumps,
+      BooleanSupplier hasClockJumps,
       Deployment deployment) {
     this.deployment = deployment;
     this.hasClockJumps = hasClockJumps;
@@ -69,7 +70,7 @@ final class Alarms {
       return machine.drive().space() != null;
     } else if (alarm.startsWith(ClockWatch.JUMP_ALARM)
         || alarm.startsWith(ClockWatch.SPLIT_ALARM)) {
-      return hasClockJumps;
+      return hasClockJumps.getAsBoolean();
     } else if (alarm.contains(DueQueue.DROP_ALARM)) {
       return deployment.mayFailCalls();
     } else if (alarm.contains(DueQueue.NO_SPACE_ALARM)) {

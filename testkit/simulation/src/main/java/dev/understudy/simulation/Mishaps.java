@@ -37,7 +37,8 @@ final class Mishaps implements Monitor {
     this.watch = watch;
     this.tracing = tracing;
     alarms =
-        new Alarms(cluster, watch.checkers.configurations(), watch.hasClockJumps, watch.deployment);
+        new Alarms(
+            cluster, watch.checkers.configurations(), () -> watch.hasClockJumps, watch.deployment);
   }
 
   @Override

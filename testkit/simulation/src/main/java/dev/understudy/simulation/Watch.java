@@ -37,7 +37,7 @@ final class Watch {
   final Verdicts verdicts;
   final Checkers checkers;
   final Deployment deployment;
-  final boolean hasClockJumps;
+  boolean hasClockJumps;
 
   /** Null unless the run makes backups. */
   final @Nullable ArchiveCheck archive;

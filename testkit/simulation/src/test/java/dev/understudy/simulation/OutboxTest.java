@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OutboxTest {
   private static final int PARTITIONS = 6;
@@ -196,7 +197,7 @@ class OutboxTest {
   }
 
   @ParameterizedTest
-  @MethodSource("kinds")
+  @ValueSource(classes = {Post.ByKey.class, Post.OnTheHeap.class})
   void thoseThatWaitForAnotherVersionKeepTheirOrder(Class<?> kind) {
     try (HeapRig rig = rigOf(kind, 1)) {
       String from = keyLedBy(rig, 0);

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.report.ReportMessage;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,12 +20,12 @@ class OutdatedKnowledgeTest {
   @ValueSource(longs = {1, 2, 3})
   void writesPassAHorizonThatWrongClocksLeftInTheFuture(long seed) {
     try (Story story = new Story(seed, "settings.id_window", "1s")) {
-      story.nodes().forEach(node -> node.clock().jump(ofHours(1)));
+      moveTime(story, ofHours(1));
       for (int write = 0; write < 8; write++) {
         story.run(ofSeconds(1));
         new StoryClient(story).append("an hour ahead");
       }
-      story.nodes().forEach(node -> node.clock().jump(ofHours(-1)));
+      moveTime(story, ofHours(-1));
       story.run(ofSeconds(2));
       assertEquals(9, new StoryClient(story).append("on time"));
     }
@@ -38,7 +39,7 @@ class OutdatedKnowledgeTest {
         story.run(ofMillis(500));
         story.client.sendAppend(story.client.client.newId(), "the first time round").result();
       }
-      story.nodes().forEach(node -> node.clock().jump(ofSeconds(-25)));
+      moveTime(story, ofSeconds(-25));
       story.run(ofSeconds(2));
       assertEquals(61, new StoryClient(story).append("the second time round"));
     }
@@ -70,5 +71,14 @@ class OutdatedKnowledgeTest {
               .orElse(received(ReportMessage.Report.class))
               .on(story.managers().get(added)));
     }
+  }
+
+  /** The cluster follows its clocks only at an operator's word. */
+  private static void moveTime(Story story, Duration by) {
+    story.run(ofSeconds(1));
+    story.jumpClocks(story.nodes(), by);
+    story.run(ofSeconds(1));
+    new StoryOperator(story)
+        .ask(new OperatorMessage.AcceptClocks(), OperatorMessage.Progress.class);
   }
 }

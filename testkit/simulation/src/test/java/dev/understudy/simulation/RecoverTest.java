@@ -153,7 +153,7 @@ class RecoverTest {
 
       story.cluster.nodes.get(source).mayHalt = true;
       story.harms.onHarm(story.node(source), Monitor.Harm.DAMAGED);
-      story.node(source).clock().jump(Duration.ofDays(4));
+      story.jumpClocks(List.of(story.node(source)), Duration.ofDays(4));
       drive.spoilNextBlockingRead();
       operator.ask(new Recover(partition, offer.version()), Reply.class);
       assertTrue(

@@ -271,4 +271,10 @@ final class Story implements AutoCloseable {
   private static List<Machine> machines(List<Host> hosts) {
     return hosts.stream().map(host -> host.loops.get(0)).toList();
   }
+
+  /** Moves those machines' wall clocks, as a fault that the checkers know of. */
+  void jumpClocks(List<Machine> machines, Duration by) {
+    watch.hasClockJumps = true;
+    machines.forEach(machine -> machine.clock().jump(by));
+  }
 }

@@ -1,6 +1,7 @@
 package dev.understudy.state.released;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
@@ -18,10 +19,12 @@ import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapRows;
 import dev.understudy.state.snapshot.Frames;
+import dev.understudy.state.snapshot.HeapImage;
 import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
@@ -82,5 +85,33 @@ class ReplayTest {
     var last = new dev.understudy.protocol.Write(0, 99, 0, 89, increment.encode("c49"));
     assertEquals(
         RequestIds.Verdict.REPEATED, RequestIds.decode(converted.ids(), 1).preview(last, 0));
+  }
+
+  static final class Linking implements Counts, HeapState<Map<String, Long>> {
+    private Map<String, Long> counts = new TreeMap<>();
+
+    @Override
+    public long increment(String name) {
+      return counts.merge(name, 1L, Long::sum);
+    }
+
+    @Override
+    public Map<String, Long> save() {
+      return new LinkedHashMap<>(counts);
+    }
+
+    @Override
+    public void load(Map<String, Long> state) {
+      counts = state;
+    }
+  }
+
+  @Test
+  void aSortedMapThatComesBackLinkedStopsTheConversion() {
+    Replay replay =
+        new Replay(Versions.of(Services.bind(Linking.class)), StateSettings.DEFAULTS, new Course());
+    replay.load(new HeapImage(new Position(0, 0), new byte[0], new byte[0]));
+
+    assertThrows(Obstacle.class, replay::finish);
   }
 }
