@@ -11,6 +11,7 @@ import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Health;
 import dev.understudy.node.mail.PostOffice;
 import dev.understudy.node.readers.LogCalls;
+import dev.understudy.node.replica.Budget;
 import dev.understudy.node.replica.DueQueue;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.session.ManagerSession;
@@ -195,6 +196,7 @@ public final class Node {
     private final NodeLog log;
     private final NodeState state;
     private final NodeParts parts;
+    private final Budget budget = Budget.of(options.state().calls());
     private final Runnable tick = this::onTick;
     private byte[] schema = service.schema();
     private int partitions;
@@ -345,7 +347,7 @@ public final class Node {
       partitions = partitionCount;
       state.onRegistered(partitions, parts.clock()::wallMillis);
       parts.clock().onTick(options.timing().tickNanos());
-      replicas = new Replicas(parts, bootNanos, version, provenBoots, this::onRouteChanged);
+      replicas = new Replicas(parts, budget, bootNanos, version, provenBoots, this::onRouteChanged);
       Schema own = service.description();
       startWorkFor(own);
       startWorkFor(Schema.decode(schema));
@@ -447,7 +449,7 @@ public final class Node {
 
     private Health health() {
       // Each primary bounds what it sends, but together they can outrun this disk.
-      boolean logIsBehind = log.unsyncedBytes() > 2 * options.state().calls().uncommittedBytes();
+      boolean logIsBehind = log.unsyncedBytes() > budget.saturatedLogBytes();
       return logIsBehind || state.isSaturated() ? Health.SATURATED : Health.WELL;
     }
 

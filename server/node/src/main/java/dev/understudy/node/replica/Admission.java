@@ -1,17 +1,25 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.state.PartitionState;
+import java.util.function.BooleanSupplier;
 
-/** Bounds the requests that a node holds, so that overload gets refusals and not a full heap. */
+/**
+ * Bounds the requests that a node holds, so that overload gets refusals and not a full heap. The
+ * room has three equal parts: one for any request, one for partitions that hold next to nothing,
+ * and one for those that can commit while others cannot. A stuck write keeps its room, so the last
+ * part stays shut until then.
+ */
 final class Admission {
-  private static final long NODE_BYTES = 16 << 20;
   private static final long PARTITION_BYTES = 6 << 20;
 
-  /** Stuck partitions may use up the node's room, so each other one keeps this much. */
+  /** A partition that holds less may use the second part. */
   private static final long RESERVED_BYTES = 16 << 10;
 
   /** What holding a request costs beyond its command. */
   private static final int OVERHEAD_BYTES = 256;
+
+  /** Among thousands of partitions that wait, not each is visited at every tick. */
+  private static final int STUCK_TICKS = 40;
 
   /** A partition's own queue is no reason to give its callers a smaller share of the node. */
   private static final long OWN_QUEUE_NANOS = 200_000_000;
@@ -23,24 +31,57 @@ final class Admission {
 
   final HeldWrites held = new HeldWrites();
 
+  private final long partBytes;
   private long heldBytes;
+
+  /** For how many more ticks the last part is open. */
+  private int ticksBesideStuck;
+
+  Admission(long partBytes) {
+    this.partBytes = partBytes;
+  }
+
+  void onTick(long now) {
+    ticksBesideStuck = Math.max(0, ticksBesideStuck - 1);
+    held.onTick(now);
+  }
 
   /** One partition's part of the total. */
   final class Allowance {
+    private final BooleanSupplier canCommit;
     private long bytes;
+
+    Allowance(BooleanSupplier canCommit) {
+      this.canCommit = canCommit;
+    }
+
+    void onTick() {
+      if (bytes > 0 && heldBytes > partBytes && !canCommit.getAsBoolean()) {
+        ticksBesideStuck = STUCK_TICKS;
+      }
+    }
 
     long bytes() {
       return bytes;
     }
 
     boolean tryTake(int weight) {
-      boolean withinLimits = bytes + weight <= PARTITION_BYTES && heldBytes + weight <= NODE_BYTES;
-      boolean withinReserve = bytes < RESERVED_BYTES && heldBytes + weight <= 2 * NODE_BYTES;
-      if (withinLimits || withinReserve) {
+      boolean fits = hasRoomFor(weight);
+      if (fits) {
         bytes += weight;
         heldBytes += weight;
       }
-      return withinLimits || withinReserve;
+      return fits;
+    }
+
+    private boolean hasRoomFor(int weight) {
+      long total = heldBytes + weight;
+      if (bytes < RESERVED_BYTES && total <= 2 * partBytes) {
+        return true;
+      }
+      return bytes + weight <= PARTITION_BYTES
+          && (total <= partBytes
+              || (ticksBesideStuck > 0 && total <= 3 * partBytes && canCommit.getAsBoolean()));
     }
 
     void giveBack(int weight) {

@@ -42,8 +42,14 @@ final class Applier implements ReadTurns.Reader {
     if (hasTurn && (!state.exists() || state.appliedIndex() >= replica.commitIndex())) {
       hasTurn = false;
       replica.node.replays.leave(this);
-      readBack = List.of();
+      dropReadBack();
     }
+  }
+
+  /** What is still needed of it will be read again. */
+  void dropReadBack() {
+    readBack = List.of();
+    replica.node.readBacks.remove(this);
   }
 
   private boolean canApply() {
@@ -82,7 +88,7 @@ final class Applier implements ReadTurns.Reader {
       if (!reading && index > log.baseIndex()) {
         reading = true;
         hasTurn = false;
-        readBack = List.of();
+        dropReadBack();
         replica.node.replays.join(this, log.placeOf(index));
       }
       hurryIfAwaited();
@@ -120,6 +126,12 @@ final class Applier implements ReadTurns.Reader {
 
   @Override
   public void readBatch(int maxBytes, @Nullable Stretch stretch) {
+    if (replica.node.readBacks.isFull() && state.isBusy()) {
+      // It asks again when the state is ready.
+      reading = false;
+      replica.node.replays.leave(this);
+      return;
+    }
     isFarBehind = stretch != null && stretch.endPlace() < log.endPlace();
     log.readRuns(
         state.appliedIndex() + 1, maxBytes, stretch, runs -> onRead(runs, stretch != null));
@@ -136,6 +148,7 @@ final class Applier implements ReadTurns.Reader {
             .filter(run -> run.firstIndex() <= commitIndex)
             .map(run -> run.through(Math.min(run.lastIndex(), commitIndex)))
             .toList();
+    replica.node.readBacks.add(this, readBack);
     // A state that has stopped would keep its turn for good, unless a stretch's end takes it.
     if (!inStretch || readBack.isEmpty() || replica.isRemoved()) {
       replica.node.replays.leave(this);

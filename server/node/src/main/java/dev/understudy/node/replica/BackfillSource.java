@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A primary's side of a follower's {@link Backfill}, for one attachment. */
 final class BackfillSource implements CatchUps.Sender {
+  /** An answer is one message, and this leaves its frame room for the largest entry. */
+  private static final int MOST_ANSWER_BYTES = 4 << 20;
+
   private final Replica replica;
   private final PartitionLog log;
   private final Link link;
@@ -41,7 +44,7 @@ final class BackfillSource implements CatchUps.Sender {
   @Override
   public void readBatch(int maxBytes, @Nullable Stretch stretch) {
     if (hasWhatIsLacked()) {
-      log.readRuns(nextIndex, maxBytes, stretch, this::answer);
+      log.readRuns(nextIndex, Math.min(maxBytes, MOST_ANSWER_BYTES), stretch, this::answer);
     } else {
       answer(List.of());
     }

@@ -64,7 +64,11 @@ final class Backup implements Role {
   }
 
   void onMessage(PeerMessage.ToReplica message) {
-    if (message instanceof Prepare prepare) {
+    if ((message instanceof Prepare || message instanceof PeerMessage.Missed)
+        && replica.node.isLogFull()) {
+      // The primary attaches it again, and goes on from where this log ends.
+      replica.stopFollowing();
+    } else if (message instanceof Prepare prepare) {
       onPrepare(prepare);
     } else if (message instanceof PeerMessage.Commit commit && stage == Stage.ALIGNED) {
       replica.commit(Math.min(commit.commitIndex(), log.lastIndex()));

@@ -25,6 +25,7 @@ final class CatchUps {
 
   private final Environment env;
   private final WriteDelay writeDelay;
+  private final int bytesPerPeer;
   private final Map<Integer, Peer> peers = new HashMap<>();
 
   /** Reads one partition's old entries for the peer at the end of a link. */
@@ -34,16 +35,21 @@ final class CatchUps {
 
   private final class Peer {
     final Set<Follower> opening = new HashSet<>();
-    final ReadTurns turns = new ReadTurns(env, FULL_BATCHES_PER_PEER);
+    final ReadTurns turns;
 
     /** The learners that go on from their own logs, and the most that there have been. */
     final Set<Follower> returning = new HashSet<>();
 
     int mostReturning;
     final JoinTurns joins = new JoinTurns(env, writeDelay);
+
+    Peer(Link link) {
+      turns = new ReadTurns(env, FULL_BATCHES_PER_PEER, bytesPerPeer, link::backlogBytes);
+    }
   }
 
-  CatchUps(Environment env, WriteDelay writeDelay) {
+  CatchUps(Environment env, WriteDelay writeDelay, int bytesPerPeer) {
+    this.bytesPerPeer = bytesPerPeer;
     this.writeDelay = writeDelay;
     this.env = env;
   }
@@ -132,6 +138,6 @@ final class CatchUps {
   }
 
   private Peer peerAt(Link link) {
-    return peers.computeIfAbsent(link.peer(), unused -> new Peer());
+    return peers.computeIfAbsent(link.peer(), unused -> new Peer(link));
   }
 }

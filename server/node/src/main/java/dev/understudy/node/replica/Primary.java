@@ -97,7 +97,7 @@ final class Primary implements Role {
     this.replica = replica;
     this.parts = replica.node.parts;
     this.term = replica.config().term();
-    allowance = replica.node.admission.new Allowance();
+    allowance = replica.node.admission.new Allowance(this::canCommit);
     followers = new Followers(this);
     writes = new Writes(this);
     commitWait = new CommitWait(this);
@@ -147,6 +147,11 @@ final class Primary implements Role {
 
   boolean hasLightCaller() {
     return writes.hasLightCaller() || reads.hasLightCaller();
+  }
+
+  /** Whether nothing is known to keep a new write from committing. */
+  private boolean canCommit() {
+    return isServing() && allowedToCommit && followers.areRequiredWell();
   }
 
   boolean isAllowedToCommit() {
@@ -449,6 +454,7 @@ final class Primary implements Role {
       }
     }
     reads.expire(nowNanos);
+    allowance.onTick();
     commitWait.endIfOver();
     if (replica.state.appliedIndex() < replica.commitIndex()) {
       replica.node.disk.probe(nowNanos);

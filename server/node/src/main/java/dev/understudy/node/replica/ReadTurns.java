@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,11 +28,6 @@ final class ReadTurns {
 
   /** What may always be under way, however slow the consumer is. */
   private static final int LEAST_BYTES = 4 * BATCH_BYTES;
-
-  /**
-   * Each partition's share of a stretch costs as much as several entries, so long ones are cheap.
-   */
-  private static final int LONGEST_STRETCH_BYTES = 24 << 20;
 
   /** About a millisecond of the loop. */
   private static final int BYTES_PER_TURN = 384 << 10;
@@ -57,6 +53,8 @@ final class ReadTurns {
 
   private final Environment env;
   private final int leastBatches;
+  private final int mostBytes;
+  private final LongSupplier unsentBytes;
 
   /** Each with the place of its next entry. */
   private final Map<Reader, Long> waiting = new LinkedHashMap<>();
@@ -80,8 +78,16 @@ final class ReadTurns {
   /** Set while a stretch is under way. */
   private @Nullable Timer straggling;
 
-  /** So many of a few may read at once, however large their batches are. */
-  ReadTurns(Environment env, int leastBatches) {
+  /**
+   * Starts with no readers.
+   *
+   * @param leastBatches so many of a few may read at once, however large their batches are
+   * @param mostBytes the longest stretch. No further one begins while as much has yet to leave for
+   *     the consumer.
+   */
+  ReadTurns(Environment env, int leastBatches, int mostBytes, LongSupplier unsentBytes) {
+    this.mostBytes = mostBytes;
+    this.unsentBytes = unsentBytes;
     this.env = env;
     this.leastBatches = leastBatches;
   }
@@ -208,19 +214,22 @@ final class ReadTurns {
     Stretch stretch = new Stretch(end, awaited.isEmpty() ? BYTES_PER_TURN : AWAITED_BYTES_PER_TURN);
     inStretch = true;
     awaitAll();
-    within.forEach(reader -> start(reader, LONGEST_STRETCH_BYTES, stretch));
+    within.forEach(reader -> start(reader, mostBytes, stretch));
   }
 
   /** Nobody else gets a turn until those who have one are done. */
   private void awaitAll() {
     readInStretch = 0;
-    straggling =
-        env.schedule(
-            STRAGGLING_NANOS,
-            () -> {
-              reading.clear();
-              grantSoon();
-            });
+    straggling = env.schedule(STRAGGLING_NANOS, this::onStraggling);
+  }
+
+  private void onStraggling() {
+    if (unsentBytes.getAsLong() >= mostBytes) {
+      straggling = env.schedule(STRAGGLING_NANOS, this::onStraggling);
+    } else {
+      reading.clear();
+      grantSoon();
+    }
   }
 
   private void fitStretch() {
@@ -229,7 +238,7 @@ final class ReadTurns {
           readInStretch * STRETCH_NANOS / Math.max(1_000_000, env.nanos() - lastReadNanos);
       long wanted = Math.max(LEAST_BYTES, fitting);
       long next = Math.min(2 * stretchBytes, stretchBytes * wanted / readInStretch);
-      stretchBytes = Math.max(LEAST_BYTES, Math.min(LONGEST_STRETCH_BYTES, next));
+      stretchBytes = Math.max(LEAST_BYTES, Math.min(mostBytes, next));
     }
     inStretch = false;
   }

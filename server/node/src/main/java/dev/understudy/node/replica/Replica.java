@@ -264,13 +264,19 @@ final class Replica extends Warmable {
     }
   }
 
-  /** Starts following the sender, if it is the primary of the latest term known here. */
+  /**
+   * Starts following the sender, if it is the primary of the latest term known here and the log has
+   * room.
+   */
   void onOpen(Link link, PeerMessage.Open open) {
     Config theirs = open.news().config();
     if (theirs.version() < config.version()) {
       link.send(news());
     }
-    if (!isNamed() || theirs.term() != config.term() || !config.primary().equals(link.remote())) {
+    if (!isNamed()
+        || theirs.term() != config.term()
+        || !config.primary().equals(link.remote())
+        || node.isLogFull()) {
       link.send(new PeerMessage.Withdraw(partition, open.ticket()));
       return;
     }

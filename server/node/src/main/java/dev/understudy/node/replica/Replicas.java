@@ -40,7 +40,8 @@ public final class Replicas {
   final PushedConfigs pushedConfigs;
   final Arrears arrears;
   final Divergences divergences = new Divergences(this);
-  final Admission admission = new Admission();
+  final Budget budget;
+  final Admission admission;
   final LargeResults largeResults;
   final Slots<Writes.Taken> takenWrites = new Slots<>();
   final Slots<Reads.Taken> takenReads = new Slots<>();
@@ -49,6 +50,7 @@ public final class Replicas {
   final WriteDelay writeDelay;
   final CatchUps catchUps;
   final ReadTurns replays;
+  final ReadBacks readBacks;
   final HeldHistories heldHistories;
   final Stops stops = new Stops(this);
   final Waiting waiting = new Waiting();
@@ -75,12 +77,16 @@ public final class Replicas {
    */
   public Replicas(
       NodeParts parts,
+      Budget budget,
       long bootNanos,
       long registeredVersion,
       List<Long> provenBoots,
       IntConsumer onRouteChanged) {
     this.provenBoots = provenBoots;
     this.parts = parts;
+    this.budget = budget;
+    admission = new Admission(budget.requestBytes());
+    readBacks = new ReadBacks(budget.shareBytes());
     largeResults = new LargeResults(parts.state());
     this.self = parts.log().self();
     this.bootNanos = bootNanos;
@@ -89,8 +95,8 @@ public final class Replicas {
     this.pushedConfigs = new PushedConfigs(this, registeredVersion, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
     this.writeDelay = new WriteDelay(parts.clock());
-    this.catchUps = new CatchUps(parts.env(), writeDelay);
-    this.replays = new ReadTurns(parts.env(), ReadTurns.CROWD);
+    this.catchUps = new CatchUps(parts.env(), writeDelay, budget.readBackBytes());
+    this.replays = new ReadTurns(parts.env(), ReadTurns.CROWD, budget.readBackBytes(), () -> 0);
     this.appends = new Appends(this);
     this.links = new Links(parts, new PeerRouter(this));
     this.counters = new Counters(this);
@@ -278,12 +284,21 @@ public final class Replicas {
     saturated = health == PeerMessage.Health.SATURATED;
     links.onTick(disk.isSilenced() ? PeerMessage.Health.DISK_STOPPED : health);
     long now = parts.env().nanos();
-    admission.held.onTick(now);
+    admission.onTick(now);
     idWindows.onTick(now, assignments.replicas());
     disk.onTick(now);
     stops.onTick(now);
     assignments.reconsiderRelayed();
     waiting.onTick(now);
+  }
+
+  /**
+   * Whether it takes no entries from other nodes for now. Each primary bounds what it sends, but
+   * only this node sees the sum, and a word that it is saturated comes too late for what is on its
+   * way.
+   */
+  boolean isLogFull() {
+    return parts.log().unsyncedBytes() > budget.fullLogBytes();
   }
 
   void watch(Primary primary) {

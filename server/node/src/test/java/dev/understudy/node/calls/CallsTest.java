@@ -15,6 +15,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.replica.Budget;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.CallMessage;
@@ -25,6 +26,7 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.Schema;
 import dev.understudy.state.NodeState;
+import dev.understudy.state.StateSettings;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -68,7 +70,8 @@ class CallsTest {
     calls =
         new Calls(
             parts,
-            new Replicas(parts, 1, 1, List.of(), partition -> {}),
+            new Replicas(
+                parts, Budget.of(StateSettings.DEFAULTS.calls()), 1, 1, List.of(), partition -> {}),
             1,
             OWN_SCHEMA,
             (command, write, home) -> null,

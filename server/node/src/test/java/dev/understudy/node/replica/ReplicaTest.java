@@ -15,8 +15,10 @@ import dev.understudy.log.Stretch;
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
+import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -105,7 +107,7 @@ class ReplicaTest {
     for (int partition = 0; partition < 30_000; partition++) {
       arrears.addConfig(partition, env.nanos() + ofSeconds(100).toNanos());
     }
-    ReadTurns turns = new ReadTurns(env, 1);
+    ReadTurns turns = new ReadTurns(env, 1, 24 << 20, () -> 0);
     List<Integer> served = new ArrayList<>();
     for (int number = 0; number < ReadTurns.CROWD; number++) {
       turns.join(new NotingReader(replica, number, served::add), 0);
@@ -117,6 +119,42 @@ class ReplicaTest {
 
     assertFalse(arrears.isEmpty());
     assertEquals(ReadTurns.CROWD, served.size());
+  }
+
+  @Test
+  void aBackupStopsTakingEntriesThatItsDiskDoesNotTake() {
+    Replica replica = learner();
+    Backup backup =
+        new Backup(
+            replica, replica.node.links.to(1), new PeerMessage.Open(replica.news(), 1, false));
+    backup.onMessage(new PeerMessage.Align(0, PeerMessage.Alignment.CONTINUE, 0, 0, 0));
+    byte[] bytes = new byte[4 << 20];
+
+    for (int index = 1; index <= 100; index++) {
+      backup.onMessage(new PeerMessage.Prepare(0, 0, new Entries(TERM, index, 1, bytes)));
+    }
+
+    assertEquals(
+        StateSettings.DEFAULTS.calls().readBytes() / bytes.length, replica.log.lastIndex());
+  }
+
+  @Test
+  void noStretchIsReadWhileTheLastHasYetToLeave() {
+    Replica replica = learner();
+    long[] unsentBytes = {8 << 20};
+    ReadTurns turns = new ReadTurns(env, 1, 8 << 20, () -> unsentBytes[0]);
+    List<Integer> served = new ArrayList<>();
+    for (int stretch = 0; stretch < 2; stretch++) {
+      for (int number = 0; number < ReadTurns.CROWD; number++) {
+        turns.join(new NotingReader(replica, number, served::add), 0);
+      }
+      world.runFor(ofSeconds(5));
+    }
+    assertEquals(ReadTurns.CROWD, served.size());
+
+    unsentBytes[0] = 0;
+    world.runFor(ofSeconds(5));
+    assertEquals(2 * ReadTurns.CROWD, served.size());
   }
 
   private record NotingReader(Replica replica, int number, Consumer<Integer> onTurn)
@@ -190,7 +228,13 @@ class ReplicaTest {
             idle(Managers.class),
             Observer.NONE);
     return new Replica(
-        new Replicas(parts, env.nanos(), TERM, List.of(), partition -> {}),
+        new Replicas(
+            parts,
+            Budget.of(StateSettings.DEFAULTS.calls()),
+            env.nanos(),
+            TERM,
+            List.of(),
+            partition -> {}),
         config(TERM, MEMBER, log.self()));
   }
 
