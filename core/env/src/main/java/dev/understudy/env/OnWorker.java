@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A loop as seen by code whose first worker is a later one of the loop's. */
 public record OnWorker(Environment loop, int first) implements Environment {
@@ -13,7 +14,7 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
-  public LeftThread replaceWorker(int worker) {
+  public @Nullable LeftThread replaceWorker(int worker) {
     return loop.replaceWorker(first + worker);
   }
 
