@@ -139,7 +139,7 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
-  public LeftThread replaceWorker(int worker) {
+  public @Nullable LeftThread replaceWorker(int worker) {
     return real.replaceWorker(worker);
   }
 
