@@ -115,7 +115,7 @@ final class Positions {
     lastTermIndex = other.lastTermIndex;
   }
 
-  /** Reads what {@code encode} needs into the cache. The caller must keep the sum. */
+  /** Reads what {@link #encodeThrough} needs into the cache. The caller must keep the sum. */
   long warm() {
     return runs.get(0).term();
   }
