@@ -49,7 +49,7 @@ Emulated, in `BusyFleet`: six half-busy nodes, and 60 s with a pause of 15 s in 
 - **A hot key with slow calls** still made the node's other partitions wait for the worker. A burst of 5 s cost it all its primaries, in 52 of 1,000 explored overloads. So a node is not relieved while one partition brings most of its requests, or for 2 s after. None of 700 others then failed.
 - **All primaries at once** (757b2252) against halves: the longest waits at three times were 485, 610 and 587 ms against 478, 672 and 621. The second half followed within a second each time, so halves showed no gain here. We kept them because a wrong verdict costs half as much.
 - **New roles excuse a node** for 2 s. At first any change did, and evening out never quite ends in a large fleet. Now it takes an eighth of its partitions. Not measured alone.
-- **A newcomer beside the slow former,** as a second stand-in when a zone is lost too. With nine nodes, it changed no wait if the zone went 2, 5 or 9 s after the verdict (544 to 637 ms). At 11 s it gave 679, 579 and 735 ms against 830, 579 and 705, where b8c1dca1 had 1,414, 1,020 and 558. That does not pay for the extra copies, so a doubted node is merely passed over.
+- **A newcomer beside the slow former,** as a second stand-in when a zone is lost too. With nine nodes, it changed no wait if the zone went 2, 5 or 9 s after the verdict (544 to 637 ms). At 11 s it gave 679, 579 and 735 ms against 830, 579 and 705, where b8c1dca1 had 1,414, 1,020 and 558. That did not seem to pay for the extra copies. [More seeds](bugs/zone-lost-beside-a-trial.md) showed that it does, while the slow node is on trial.
 
 The figures by which the constants were first chosen were not kept.
 

@@ -70,13 +70,13 @@ class OpenSeedsTest {
   @Test
   @ExpectedToFail(value = "no primary is appointed", withExceptions = AssertionError.class)
   void aRecoveredPartitionGoesOnBesideItsPausedPrimary() {
-    assertHold(6_000_129_080L);
+    assertHoldsWithTimings(6_000_129_080L, 50);
   }
 
   @Test
   @ExpectedToFail(value = "a read waits 16.5 s", withExceptions = AssertionError.class)
   void aBackupThatIsCutOffAfterAZonesLossAndAWipeCostsUnder15Seconds() {
-    assertHold(6_000_022_831L);
+    assertHoldsWithTimings(6_000_022_831L, 400);
   }
 
   private static void assertHold(long... seeds) {
@@ -84,7 +84,11 @@ class OpenSeedsTest {
   }
 
   private static void assertHoldsWithOtherTimingsToo(long drawn) {
-    LongStream.range(drawn, drawn + 10).forEach(seed -> assertHolds(drawn, seed));
+    assertHoldsWithTimings(drawn, 10);
+  }
+
+  private static void assertHoldsWithTimings(long drawn, int timings) {
+    LongStream.range(drawn, drawn + timings).forEach(seed -> assertHolds(drawn, seed));
   }
 
   private static void assertHolds(long drawn, long seed) {

@@ -66,6 +66,8 @@ final class StandIns {
       } else if (areAllNamed(
           draft, view -> hasFailed(view.node(), draft) || facts.isMissed(draft, view))) {
         nameUntried(draft, view -> isPrompt(view, draft) || isLate(view, draft));
+      } else if (areAllNamed(draft, fleet.strains()::isOnTrial)) {
+        nameUntried(draft, view -> !facts.isMissed(draft, view));
       } else if (areAllNamed(draft, view -> isDoubtful(view, draft))) {
         nameUntried(draft, view -> isPrompt(view, draft));
       }

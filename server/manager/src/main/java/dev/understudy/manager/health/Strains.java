@@ -363,6 +363,11 @@ public final class Strains {
     return failedNanos != 0 && agenda.now() - failedNanos < LONGEST_DOUBT_NANOS;
   }
 
+  /** Whether it was set aside for being slow, and may be so again before it has caught up. */
+  public boolean isOnTrial(NodeView view) {
+    return view.account.onTrial;
+  }
+
   /** Whether it is doubted and leads at most half its share, which is no sign of room. */
   public boolean isRelieved(NodeView view) {
     return isDoubted(view)

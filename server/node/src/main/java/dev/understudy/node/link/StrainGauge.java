@@ -174,7 +174,10 @@ public final class StrainGauge {
     long passes = busyShares[0] >= RESTLESS_SHARE ? CALL_PASSES : 1;
     heldNanos = backupNanos >= longNanos ? backupNanos : 0;
     holdingNanos += backupNanos >= longNanos ? countedNanos : 0;
-    behindNanos += passes * backupNanos + queuedNanos >= longNanos ? countedNanos : 0;
+    // A node that is flat out hovers around the limit, and a handover would cost its calls more.
+    double excess = (double) (passes * backupNanos + queuedNanos) / (double) longNanos - 1;
+    boolean hovers = passes > 1 && backupNanos < longNanos && excess < 1;
+    behindNanos += excess < 0 ? 0 : hovers ? (long) (excess * (double) countedNanos) : countedNanos;
     if (log.syncNanos() >= longNanos) {
       // With few writes, or no roles left, the figure would otherwise outlast its cause.
       log.probe();
