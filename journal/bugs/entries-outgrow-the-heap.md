@@ -12,6 +12,6 @@
 
 **Still open.** This mended the catch-up. The bulk load still ended two of three nodes, and what fills their heaps now is not known.
 
-**Cost.** `AdmissionTest` and `ReplicaTest`.
+**Tests.** `AdmissionTest` and `ReplicaTest`.
 
-**Tests.** Heaps under 512 MB admit fewer requests. Entries that met a full log are sent twice, and reads of their partition wait meanwhile.
+**Cost.** Heaps under 512 MB admit fewer requests. Entries that met a full log are sent twice, and reads of their partition wait meanwhile.

@@ -8,6 +8,6 @@
 
 **Fix.** A third part of the room opens only while some partition that holds room cannot commit, and only to those that can. To deny stuck partitions the reserve is not enough, since they fill it before the failure is known.
 
-**Cost.** `AdmissionTest`.
+**Tests.** `AdmissionTest`.
 
-**Tests.** Up to half as much again is held beside stuck partitions. A second failure, under a load that fills that part too, can still use it up.
+**Cost.** Up to half as much again is held beside stuck partitions. A second failure, under a load that fills that part too, can still use it up.

@@ -179,6 +179,12 @@ final class BackupCommands {
             "Leave out the archive's writes after this time, such as 2027-01-06T14:30:00Z.")
     private @Nullable Instant time;
 
+    @Option(
+        names = "--forget-ids",
+        description =
+            "Leave out the request ids, to save heap. A retry of a saved write then expires.")
+    private boolean forgetsIds;
+
     @Option(names = "--json", description = "Print the outcome as JSON.")
     private boolean json;
 
@@ -207,7 +213,7 @@ final class BackupCommands {
     private int restore(Path from) throws IOException {
       try (Partitions partitions = connect();
           var source = new dev.understudy.cli.backup.SavedBackup(from)) {
-        Restorer restorer = new Restorer(partitions, source, time, atOnce(16));
+        Restorer restorer = new Restorer(partitions, source, time, forgetsIds, atOnce(16));
         Restorer.Report restored = restorer.restore();
         if (time != null && Instant.parse(restored.through()).plusSeconds(1).isBefore(time)) {
           System.err.println(

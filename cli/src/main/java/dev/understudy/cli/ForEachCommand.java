@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
     name = "for-each",
     description = {
       "Runs a write once for every key that has rows.",
-      "After an interruption, the same command goes on where it was."
+      "After an interruption, the same command goes on where it was, if it lacks --start-over."
     })
 final class ForEachCommand extends BackupCommands.Transfer {
   @Option(
@@ -26,7 +26,7 @@ final class ForEachCommand extends BackupCommands.Transfer {
 
   @Option(
       names = "--start-over",
-      description = "Begin with the first keys, though an interrupted command has passed them.")
+      description = "Begin with the first keys, though an earlier command has passed them.")
   private boolean startsOver;
 
   @Option(names = "--json", description = "Print the outcome as JSON.")

@@ -50,6 +50,20 @@ class ForEachTest {
       }
       """;
 
+  private static final String BRIEF =
+      """
+      import dev.understudy.api.*;
+      interface Bells { @Write void ring(@Key String key); }
+      public class Impl implements Bells {
+        private final Events<String> events;
+        public Impl(Store unused,
+            @KeepFor(value = 1, unit = java.util.concurrent.TimeUnit.SECONDS) Events<String> events) {
+          this.events = events;
+        }
+        public void ring(String key) { events.emit("rung"); }
+      }
+      """;
+
   @TempDir private Path scratch;
   private OneNode cluster;
 
@@ -87,6 +101,7 @@ class ForEachTest {
     JsonNode report = cluster.run("for-each", "--json", "append", "news").json();
     assertEquals(5, report.get("keys").asInt());
     assertTrue(report.get("earlier").asInt() > 0);
+    cluster.run("for-each", "append", "news").refuses(1, "has already run");
     for (String user : users) {
       assertEquals(List.of("news", "own"), cluster.inbox(user));
     }
@@ -119,6 +134,27 @@ class ForEachTest {
     for (int key : keys) {
       assertEquals("1", cluster.run("call", "add", 0, key).exits(0));
     }
+  }
+
+  @Test
+  void aFailureWhoseAnswerWentElsewhereIsStillNamed() throws Exception {
+    host("", "KeyState");
+    for (int key = 0; key < 8; key++) {
+      cluster.run("call", "add", Long.MAX_VALUE, key).exits(0);
+    }
+    cluster.run("for-each", "--rate=1", "add", 3).awaitOutput("failed: ").close();
+    String said = cluster.run("for-each", "add", 3).ends();
+    assertEquals(8, said.lines().filter(line -> line.contains("failed: ")).count(), said);
+  }
+
+  @Test
+  void aKeyWhoseEventsHaveAllExpiredIsLeftOut() throws Exception {
+    cluster.up("--service=Impl", "--classpath", Run.compile(scratch, BRIEF));
+    cluster.run("call", "ring", "ann").exits(0);
+    while (!cluster.run("export").exits(0).isEmpty()) {
+      Thread.sleep(200);
+    }
+    assertEquals(0, cluster.run("for-each", "--json", "ring").json().get("keys").asInt());
   }
 
   private static int numberIn(int partition) {

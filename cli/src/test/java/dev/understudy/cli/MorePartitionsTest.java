@@ -34,6 +34,16 @@ class MorePartitionsTest {
   private static final int COINS = 90;
   private static final byte[] ROW = {};
 
+  private static final String WORDY =
+      """
+      import dev.understudy.api.*;
+      interface Wordy { @Write String talk(@Key String key); }
+      public class Impl implements Wordy {
+        public Impl(Store store) {}
+        public String talk(String key) { return "x".repeat(900_000); }
+      }
+      """;
+
   @TempDir private Path scratch;
   private Path backup;
   private OneNode source;
@@ -173,6 +183,19 @@ class MorePartitionsTest {
       }
       assertEquals(expected.stream().sorted().toList(), seen.stream().sorted().toList());
     }
+  }
+
+  @Test
+  void idsThatTheNodesCannotHoldAreRefusedOrForgotten() throws Exception {
+    String classpath = "--classpath=" + Run.compile(scratch, WORDY);
+    source.up("--service=Impl", classpath, "--set=id_window=10m");
+    String id = source.run("call", "--new-id").exits(0);
+    source.run("call", "--id", id, "talk", "ann").exits(0);
+    source.run("backup", "--to", backup).exits(0);
+    target.withPartitions(512).up("--service=Impl", classpath);
+    target.run("restore", "--from", backup).refuses(2, "--forget-ids");
+    target.run("restore", "--from", backup, "--forget-ids").exits(0);
+    target.run("call", "--id", id, "talk", "ann").refuses(1, "the request id has expired");
   }
 
   private static List<String> timersIn(OneNode cluster) throws Exception {

@@ -1,13 +1,13 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.api.ServiceException;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
-import dev.understudy.service.Glance;
 import dev.understudy.service.Signature;
+import dev.understudy.service.SystemGroups;
+import dev.understudy.service.events.EventRows;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.owners.Owners;
 import dev.understudy.state.reach.KeyJob;
@@ -65,7 +65,13 @@ public final class ForEach implements KeyJob.Listener {
   public Report run(int copiesAtOnce, int callsPerSecond, boolean startsOver) {
     long keys = listAll(copiesAtOnce);
     KeyJob.Plan plan =
-        new KeyJob.Plan(name(), partitions.count, callsPerSecond, startsOver, this::callFor);
+        new KeyJob.Plan(
+            name(),
+            partitions.count,
+            callsPerSecond,
+            startsOver,
+            partitions.featureLevel,
+            this::callFor);
     partitions.env.execute(
         () -> new KeyJob(partitions.env, partitions.primaries, plan, this).start());
     ProgressLine line = new ProgressLine();
@@ -109,8 +115,12 @@ public final class ForEach implements KeyJob.Listener {
   private int list(SnapshotFile copy) throws IOException {
     int partition = copy.partition();
     TreeSet<String> keys = new TreeSet<>();
-    copy.readGroups(
-        group -> {
+    copy.read(
+        (group, row, value) -> {
+          // The head of a key's events stays when all else is gone.
+          if (SystemGroups.spaceOf(group) == SystemGroups.Space.EVENTS && !EventRows.isEvent(row)) {
+            return;
+          }
           String key = owners.keyOf(group, partition);
           if (key != null && keys.add(key) && !method.key(callFor(key)).equals(key)) {
             throw new IllegalArgumentException(
@@ -141,12 +151,8 @@ public final class ForEach implements KeyJob.Listener {
   }
 
   @Override
-  public void onResult(String key, byte[] result) {
-    ServiceException thrown = Glance.thrownIn(result);
-    if (thrown != null) {
-      System.err.println(
-          Json.escaped(key) + " failed: " + Json.escaped(String.valueOf(thrown.getMessage())));
-    }
+  public void onFailed(String key, String reason) {
+    System.err.println(Json.escaped(key) + " failed: " + Json.escaped(reason));
   }
 
   @Override

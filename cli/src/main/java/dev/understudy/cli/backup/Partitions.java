@@ -30,6 +30,7 @@ import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.reach.Primaries;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -47,6 +48,8 @@ public final class Partitions implements AutoCloseable {
   final long cluster;
   public final int count;
   public final int nodes;
+  final int replicas;
+  final int featureLevel;
   public final Schema schema;
   final Security security;
   final List<Address> managers;
@@ -87,6 +90,8 @@ public final class Partitions implements AutoCloseable {
     address = Operations.addressOf(status);
     count = status.partitions();
     nodes = status.nodes();
+    replicas = status.replicas();
+    featureLevel = status.featureLevel();
     ClientSettings settings = ClientSettings.DEFAULTS.withCluster(clusterId());
     try (Connection client =
         Connection.connect(options.managers(), security, settings.withLoadAllRoutes(false))) {
@@ -167,13 +172,21 @@ public final class Partitions implements AutoCloseable {
 
   /** Asks the primary whether its history still passes through a position that was committed. */
   LogMessage.Traced trace(int partition, Position position) {
+    return askPrimary(
+        partition, tag -> new LogMessage.Trace(tag, partition, position), LogMessage.Traced.class);
+  }
+
+  Instant clusterTime() {
+    return Instant.ofEpochMilli(trace(0, Position.EMPTY).wallMillis());
+  }
+
+  <T> T askPrimary(int partition, LongFunction<LogMessage> question, Class<T> expected) {
     long deadline = System.nanoTime() + patience.toNanos();
     for (int failures = 0; ; failures++) {
       Address primary = route(partition, failures > 0).primary();
-      if (primary != null
-          && askAboutLogs(primary, tag -> new LogMessage.Trace(tag, partition, position), failures)
-              instanceof LogMessage.Traced traced) {
-        return traced;
+      LogMessage answer = primary == null ? null : askAboutLogs(primary, question, failures);
+      if (expected.isInstance(answer)) {
+        return expected.cast(answer);
       } else if (System.nanoTime() > deadline) {
         throw stalled(partition, "");
       }

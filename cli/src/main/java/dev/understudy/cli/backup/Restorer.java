@@ -27,6 +27,7 @@ public final class Restorer {
   private final Manifest backup;
   private final @Nullable Instant time;
   private final long id;
+  private final RestoredIds requestIds;
   private final Partitions partitions;
   private final int atOnce;
   private final Sweep sweep;
@@ -37,13 +38,19 @@ public final class Restorer {
   public record Report(String cluster, String began, String through, int partitions, long bytes) {}
 
   /** Without a time, it restores all that is archived. */
-  public Restorer(Partitions partitions, SavedBackup source, @Nullable Instant time, int atOnce) {
+  public Restorer(
+      Partitions partitions,
+      SavedBackup source,
+      @Nullable Instant time,
+      boolean forgetsIds,
+      int atOnce) {
     this.partitions = partitions;
     this.time = time;
     this.atOnce = atOnce;
     this.source = source;
     backup = source.manifest;
-    id = source.id(time);
+    requestIds = new RestoredIds(partitions, forgetsIds);
+    id = forgetsIds ? -source.id(time) : source.id(time);
     sweep = new Sweep(partitions.count);
   }
 
@@ -72,6 +79,7 @@ public final class Restorer {
     Sweep reading = new Sweep(backup.parts().size());
     List<ArchiveCut> cuts =
         reading.run("checking the backup", atOnce, at -> check(at, owners, reading));
+    requestIds.requireRoom(partitions.count / cuts.size());
     if (partitions.schema.hasOutbox()) {
       try {
         CommonCut.lower(source, cuts);
@@ -183,6 +191,7 @@ public final class Restorer {
       source.requireArchivedThroughSaved(partition);
     }
     requireService(cut.schema());
+    requestIds.count(source.idsThrough(partition, cut.index(), saved.ids()));
     if (owners != null) {
       source.forEachArchived(
           partition,
@@ -218,7 +227,7 @@ public final class Restorer {
     if (pausesTimers()) {
       steps.accept(Setbacks.group(), Setbacks.pauseKey(), new byte[0]);
     }
-    return steps.end(ids);
+    return steps.end(requestIds.of(ids));
   }
 
   /** Returns once the step is committed, whether by this call or an earlier one. */

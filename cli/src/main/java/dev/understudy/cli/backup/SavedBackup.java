@@ -4,7 +4,9 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.Entry;
 import dev.understudy.runtime.DurableFiles;
 import dev.understudy.service.Admissions;
+import dev.understudy.state.archive.ChangedRows;
 import dev.understudy.state.archive.Sequel;
+import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -228,6 +230,20 @@ public final class SavedBackup implements AutoCloseable {
       throw ArchiveCut.savedTooLate(partition, at.toEpochMilli());
     }
     return new ArchiveCut(this, partition, at);
+  }
+
+  /** What the entries through an index make of a partition's saved request ids. */
+  byte[] idsThrough(int partition, long index, byte[] saved) throws IOException {
+    PartitionMachine machine =
+        Sequel.machineAt(position(partition), saved, group -> new ChangedRows());
+    forEachArchived(
+        partition,
+        (entry, arrival) -> {
+          if (entry.index() > machine.position().index() && entry.index() <= index) {
+            machine.apply(entry);
+          }
+        });
+    return machine.encodeIds();
   }
 
   /** Gives a partition's rows as of an entry, in a fixed order, and returns its request ids. */

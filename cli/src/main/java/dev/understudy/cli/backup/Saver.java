@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -191,7 +190,7 @@ public final class Saver {
                       + " without it, with every write from before %s.")
                   .formatted(archiver.trouble(), backup.began()));
         }
-        System.err.println("The partitions were saved by " + clusterTime() + ".");
+        System.err.println("The partitions were saved by " + partitions.clusterTime() + ".");
         return goOnArchiving(backup, archiver, archiving);
       } finally {
         ending = null;
@@ -278,14 +277,10 @@ public final class Saver {
   private Manifest plan(boolean archived) {
     // A restore can leave out, or refuse to, only the writes that the archive has.
     List<Position> starts = archived ? askForEnds() : List.of();
-    String began = clusterTime().toString();
+    String began = partitions.clusterTime().toString();
     List<Manifest.Part> ends =
         askForEnds().stream().map(end -> new Manifest.Part(end, 0, "")).toList();
     return new Manifest(partitions.clusterId(), began, schema, ends, starts);
-  }
-
-  private Instant clusterTime() {
-    return Instant.ofEpochMilli(partitions.trace(0, Position.EMPTY).wallMillis());
   }
 
   private List<Position> askForEnds() {

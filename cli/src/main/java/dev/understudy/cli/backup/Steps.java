@@ -9,7 +9,7 @@ import java.util.function.ObjIntConsumer;
 
 /** Cuts a partition's state into numbered steps. The same state always gives the same steps. */
 final class Steps implements Sequel.RowTaker {
-  private static final int STEP_BYTES = 256 << 10;
+  static final int STEP_BYTES = 256 << 10;
   private static final int ROW_BYTES = 8;
 
   private final long backup;

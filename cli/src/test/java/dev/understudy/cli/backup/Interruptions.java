@@ -46,7 +46,7 @@ public final class Interruptions {
       throws Exception {
     try (Partitions partitions = connect(clusterOptions);
         SavedBackup backup = new SavedBackup(from)) {
-      Restorer restorer = new Restorer(partitions, backup, null, 1);
+      Restorer restorer = new Restorer(partitions, backup, null, false, 1);
       List<ArchiveCut> cuts = restorer.check();
       caller.call();
       return assertThrows(Failure.class, () -> restorer.restore(cuts)).getMessage();

@@ -1,5 +1,6 @@
 package dev.understudy.client;
 
+import dev.understudy.api.Cursor;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import java.nio.charset.StandardCharsets;
@@ -100,7 +101,7 @@ final class EventQueries {
       sent = batch;
       all.reads.start(
           partition,
-          new EventQuery(batch.stream().map(PageRequest::beginRead).toList()).encode(),
+          new EventQuery(batch.stream().map(PageRequest::beginRead).toList(), true).encode(),
           (outcome, body) -> {
             sent = List.of();
             if (hasLeft) {
@@ -121,7 +122,13 @@ final class EventQueries {
       putBack(batch.get(i));
     }
     for (int i = 0; i < pages.size(); i++) {
-      batch.get(i).onRead(pages.get(i));
+      Cursor passed = pages.get(i).unfinishedAt();
+      if (passed == null) {
+        batch.get(i).onRead(pages.get(i));
+      } else {
+        batch.get(i).onPassed(passed);
+        putBack(batch.get(i));
+      }
     }
     all.env.atEndOfTurn(this::send);
   }

@@ -156,6 +156,11 @@ public final class PageRequest implements Watches.Request {
     isReading = false;
   }
 
+  /** Its read has found no event of this partition through that cursor. */
+  void onPassed(Cursor passed) {
+    after = passed;
+  }
+
   EventQuery.Part beginRead() {
     isReading = true;
     isCovered = topic != null && topic.isWatched;

@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
@@ -13,8 +12,8 @@ import dev.understudy.inbox.Message;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.service.Glance;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.state.reach.KeyJob;
 import dev.understudy.state.reach.Primaries;
@@ -72,7 +71,7 @@ class KeyJobTest implements KeyJob.Listener {
       assertEveryInbox(story, "first");
 
       operator.kill();
-      start(story, operator, "second", false);
+      start(story, operator, "second", true);
       story.await(() -> hasFinished);
       assertEveryInbox(story, "second", "first");
     }
@@ -99,7 +98,7 @@ class KeyJobTest implements KeyJob.Listener {
       start(story, operator, "first", false);
       story.await(() -> hasFinished);
       operator.kill();
-      start(story, operator, "given up", false);
+      start(story, operator, "given up", true);
       story.run(ofMillis(100));
       operator.kill();
       start(story, operator, "again", true);
@@ -121,7 +120,8 @@ class KeyJobTest implements KeyJob.Listener {
     new KeyJob(
             env,
             primaries,
-            new KeyJob.Plan(7, PARTITIONS, 1000, startsOver, user -> append.encode(user, body)),
+            new KeyJob.Plan(
+                7, PARTITIONS, 1000, startsOver, Levels.SECOND, user -> append.encode(user, body)),
             this)
         .start();
   }
@@ -149,8 +149,8 @@ class KeyJobTest implements KeyJob.Listener {
   }
 
   @Override
-  public void onResult(String key, byte[] result) {
-    assertNull(Glance.thrownIn(result));
+  public void onFailed(String key, String reason) {
+    throw new AssertionError(reason);
   }
 
   @Override

@@ -11,6 +11,7 @@ import dev.understudy.service.events.EventRows.FeedHead;
 import dev.understudy.service.events.EventRows.Linked;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one {@link EventQuery} from a partition's rows. */
@@ -18,15 +19,23 @@ public final class EventFinder {
   /** Callers wait behind an answer, so it ends with the event that brings it to this size. */
   private static final int ENOUGH_BYTES = 128 << 10;
 
+  /** An event that is passed over counts as so many of those. */
+  private static final int PASSED_BYTES = 8;
+
   private final SystemRows groups;
+  private final Predicate<String> isOwnKey;
+  private final boolean mayStopShort;
   private int bytes;
 
-  private EventFinder(SystemRows groups) {
+  private EventFinder(SystemRows groups, Predicate<String> isOwnKey, boolean mayStopShort) {
+    this.isOwnKey = isOwnKey;
+    this.mayStopShort = mayStopShort;
     this.groups = groups;
   }
 
-  public static List<EventPage> answer(EventQuery query, SystemRows groups) {
-    EventFinder finder = new EventFinder(groups);
+  public static List<EventPage> answer(
+      EventQuery query, SystemRows groups, Predicate<String> isOwnKey) {
+    EventFinder finder = new EventFinder(groups, isOwnKey, query.takesUnfinished());
     for (EventQuery.Part part : query.parts()) {
       if (part.key() != null) {
         groups.expect(EventRows.groupOf(part.key().getBytes(UTF_8)), HEAD);
@@ -91,6 +100,9 @@ public final class EventFinder {
     List<StoredEvent> events = new ArrayList<>();
     Cursor passed = after.isAfter(head.expired()) ? after : head.expired();
     while (events.isEmpty() && passed != null) {
+      if (mustStopShort()) {
+        return new EventPage(verdict, events, head.latest(), passed);
+      }
       passed = addFromFeed(feed, passed, limit, events);
     }
     return new EventPage(verdict, events, head.latest());
@@ -101,16 +113,25 @@ public final class EventFinder {
       Rows feed, Cursor after, int limit, List<StoredEvent> events) {
     record Listed(byte[] name, byte[] key) {}
     List<Listed> listed = new ArrayList<>();
+    Cursor[] passed = new Cursor[1];
     feed.ascend(
         EventRows.nameAfter(after),
         EventRows.END,
-        (name, key) -> listed.add(new Listed(name, key)) && listed.size() < limit);
+        (name, key) -> {
+          passed[0] = EventRows.cursorIn(name);
+          if (isOwnKey.test(new String(key, UTF_8))) {
+            return listed.add(new Listed(name, key)) && listed.size() < limit;
+          }
+          // A divided partition's feed still lists the keys that went elsewhere.
+          bytes += mayStopShort ? PASSED_BYTES : 0;
+          return !mustStopShort();
+        });
     listed.forEach(each -> groups.expect(EventRows.groupOf(each.key), each.name));
-    Cursor passed = null;
+
     for (Listed each : listed) {
-      passed = EventRows.cursorIn(each.name);
+
       byte[] row = groups.system(EventRows.groupOf(each.key)).get(each.name);
-      // The feed of a partition that was divided still lists the keys that went elsewhere.
+
       if (row != null) {
         StoredEvent event = EventRows.eventIn(new String(each.key, UTF_8), each.name, row).event();
         events.add(event);
@@ -119,7 +140,11 @@ public final class EventFinder {
         }
       }
     }
-    return passed;
+    return passed[0];
+  }
+
+  private boolean mustStopShort() {
+    return mayStopShort && bytes >= ENOUGH_BYTES;
   }
 
   private boolean hasRoomAfter(StoredEvent event) {

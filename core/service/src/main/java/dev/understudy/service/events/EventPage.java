@@ -4,6 +4,7 @@ import dev.understudy.api.Cursor;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first events behind a cursor.
@@ -11,11 +12,18 @@ import java.util.List;
  * @param events none if the cursor does not hold
  * @param latest the cursor of the last event that there has been, kept or not. A page that is made
  *     of pushes may not know of the very last.
+ * @param unfinishedAt null unless the search has stopped there without an event, and the reader
+ *     must ask again from there
  */
-public record EventPage(Verdict verdict, List<StoredEvent> events, Cursor latest) {
+public record EventPage(
+    Verdict verdict, List<StoredEvent> events, Cursor latest, @Nullable Cursor unfinishedAt) {
   /** The answer to an {@link EventQuery}: a page for each of its first parts, and at least one. */
   public static final Codec<List<EventPage>> ANSWER =
       Records.listOf(Records.growing(EventPage.class));
+
+  public EventPage(Verdict verdict, List<StoredEvent> events, Cursor latest) {
+    this(verdict, events, latest, null);
+  }
 
   /** Whether a reader can go on from its cursor without a gap. */
   public enum Verdict {

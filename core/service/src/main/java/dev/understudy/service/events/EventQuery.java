@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The command of a read of one partition's events, which the framework answers in place of the
  * service. With no parts it only finds the primary.
+ *
+ * @param takesUnfinished whether the reader knows of {@link EventPage#unfinishedAt}
  */
-public record EventQuery(List<Part> parts) {
+public record EventQuery(List<Part> parts, boolean takesUnfinished) {
   public static final int MOST_PARTS = 128;
   public static final int MOST_EVENTS = 1000;
 

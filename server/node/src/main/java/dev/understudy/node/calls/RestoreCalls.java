@@ -11,6 +11,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.ListFailed;
+import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.ListPutOff;
 import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.ReadJob;
@@ -73,6 +74,7 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
               : asked instanceof ListFailed
                   || asked instanceof ListPutOff
                   || asked instanceof ReadJob
+                  || asked instanceof ListJobFailures
                   || asked instanceof AskStation;
       if (!isAllowed && !(asked instanceof RestoreStep)) {
         return "this is not a step of a restore, nor another command for operators";

@@ -64,7 +64,9 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
     } else if (message instanceof LogMessage.Succeeded news) {
       calls.yieldTo(news, this::send);
     } else if (message instanceof LogMessage.Describe) {
-      send(new LogMessage.Description(message.tag(), calls.description));
+      send(
+          new LogMessage.Description(
+              message.tag(), calls.description, calls.parts.state().mostIdBytes()));
     } else if (message instanceof LogMessage.Trace trace) {
       calls.asPrimary(trace.partition(), readIndex -> send(calls.trace(trace, readIndex)));
     } else if (!(message instanceof LogMessage.Ask ask)) {

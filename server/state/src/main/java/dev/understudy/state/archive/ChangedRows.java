@@ -55,7 +55,11 @@ public final class ChangedRows implements Rows {
 
   @Override
   public void ascend(byte[] from, byte[] to, Visitor visitor) {
-    throw new UnsupportedOperationException();
+    for (Map.Entry<byte[], byte[]> row : put.subMap(from, true, to, true).entrySet()) {
+      if (!visitor.visit(row.getKey(), row.getValue())) {
+        return;
+      }
+    }
   }
 
   @Override

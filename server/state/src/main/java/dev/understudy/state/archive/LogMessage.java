@@ -105,7 +105,13 @@ public sealed interface LogMessage {
   /** Asks how the node was started. */
   record Describe(long tag) implements LogMessage {}
 
-  record Description(long tag, String text) implements LogMessage {}
+  /**
+   * The answer to that.
+   *
+   * @param idBytes the weight of request ids above which the node sheds them. Earlier releases give
+   *     0.
+   */
+  record Description(long tag, String text, long idBytes) implements LogMessage {}
 
   /** The entries of a run. Their commands stay in its bytes. */
   static List<Entry> entriesOf(Entries run) {

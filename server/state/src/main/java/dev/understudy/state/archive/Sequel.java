@@ -29,15 +29,19 @@ public final class Sequel {
 
   /** Starts from a state's position and request ids. */
   public Sequel(Position position, byte[] ids) {
-    Groups changes = name -> groups.computeIfAbsent(name, absent -> new ChangedRows());
     machine =
-        new PartitionMachine(
-            new NoService(),
-            StateSettings.DEFAULTS.idWindowMillis(),
-            () -> changes,
-            position,
-            ids,
-            new IdAccount(bytes -> {}));
+        machineAt(position, ids, name -> groups.computeIfAbsent(name, absent -> new ChangedRows()));
+  }
+
+  /** What applies entries to those ids, and hands on their changes. */
+  public static PartitionMachine machineAt(Position position, byte[] ids, Groups changes) {
+    return new PartitionMachine(
+        new NoService(),
+        StateSettings.DEFAULTS.idWindowMillis(),
+        () -> changes,
+        position,
+        ids,
+        new IdAccount(bytes -> {}));
   }
 
   public void apply(Entry entry) {

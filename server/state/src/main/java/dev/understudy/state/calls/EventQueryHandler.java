@@ -1,10 +1,12 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.events.EventFinder;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.state.machine.PartitionMachine;
+import java.util.function.Predicate;
 
 /** Reads events for a client, whose results are bounded as those of any call. */
 record EventQueryHandler(EventQuery query) implements RowsHandler {
@@ -13,7 +15,9 @@ record EventQueryHandler(EventQuery query) implements RowsHandler {
     if (!by.hasRoomForResult()) {
       return Runner.NO_ROOM;
     }
+    int partitions = by.shared.host.events().partitions();
+    Predicate<String> isOwnKey = key -> Partitioning.partitionOf(key, partitions) == by.partition;
     return Reading.of(
-        by, machine, rows -> EventPage.ANSWER.toBytes(EventFinder.answer(query, rows)));
+        by, machine, rows -> EventPage.ANSWER.toBytes(EventFinder.answer(query, rows, isOwnKey)));
   }
 }

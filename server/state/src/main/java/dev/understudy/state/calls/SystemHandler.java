@@ -10,6 +10,7 @@ import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListBacklogs;
 import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.ListFailed;
+import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.ListParcels;
 import dev.understudy.state.machine.ListPutOff;
 import dev.understudy.state.machine.MarkJob;
@@ -103,6 +104,8 @@ interface SystemHandler {
       return new VisitHandler(visit);
     } else if (command instanceof ReadJob read) {
       return onRows(read::runOn);
+    } else if (command instanceof ListJobFailures list) {
+      return onRows(list::runOn);
     } else if (command instanceof MarkJob mark) {
       return onRows(mark::runOn);
     } else if (command instanceof PutOff putOff) {

@@ -22,6 +22,12 @@ record VisitHandler(Visit visit) implements SystemHandler {
   public Effect afterDrop(Runner by, PartitionMachine machine, Request request, Effect dropped) {
     return dropped.result().length == 0
         ? Runner.NO_ROOM
-        : Amendment.of(by, machine, rows -> visit.pass(rows, 1) ? dropped.result() : new byte[0]);
+        : Amendment.of(
+            by,
+            machine,
+            rows ->
+                visit.pass(rows, Visit.failureIn(dropped.result()))
+                    ? dropped.result()
+                    : new byte[0]);
   }
 }

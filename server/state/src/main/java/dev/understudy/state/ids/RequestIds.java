@@ -339,6 +339,11 @@ public final class RequestIds {
             Math.max(wallMillis - windowMillis, times.horizonAt(write.issuedMillis())));
   }
 
+  /** Evicts those ids whatever their window, so that a retry of one expires. */
+  public void forgetIssuedBefore(long wallMillis) {
+    sweep(0, wallMillis);
+  }
+
   /** About the memory that the ids take. */
   public long weightBytes() {
     return weight + (closed == null ? 0 : closed.weightBytes());

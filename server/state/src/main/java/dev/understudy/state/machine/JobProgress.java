@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * @param run counts the times that the same job was begun
  * @param lastKey null before the first. Keys are visited in their natural order.
  * @param failed how many of the run's calls have thrown or were dropped
- * @param hasEnded only partition 0 says so, for all
+ * @param hasEnded partition 0 says so for all, and last. Another does if it had failures to forget.
  */
 public record JobProgress(long run, @Nullable String lastKey, long failed, boolean hasEnded) {
   public static final Codec<JobProgress> CODEC = Records.growing(JobProgress.class);
-  private static final byte[] GROUP = SystemGroups.ofPartition(SystemGroups.Space.JOBS);
+  static final byte[] GROUP = SystemGroups.ofPartition(SystemGroups.Space.JOBS);
 
   static JobProgress in(SystemRows rows, long job) {
     byte[] value = rows.system(GROUP).get(Rows.key(job));

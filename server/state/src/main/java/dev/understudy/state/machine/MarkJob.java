@@ -4,7 +4,7 @@ import dev.understudy.service.SystemRows;
 
 /**
  * Notes in partition 0 that a run of a job has begun, which comes before any of its calls, or that
- * it is over.
+ * it is over. The end also goes to each partition that has kept failures.
  */
 public record MarkJob(long job, long run, boolean ends) implements SystemCommand {
   public byte[] runOn(SystemRows rows) {
@@ -12,6 +12,9 @@ public record MarkJob(long job, long run, boolean ends) implements SystemCommand
     if (before.run() == run) {
       new JobProgress(run, before.lastKey(), before.failed(), ends || before.hasEnded())
           .saveIn(rows, job);
+      if (ends) {
+        ListJobFailures.forget(rows, job, run);
+      }
     }
     return new byte[0];
   }

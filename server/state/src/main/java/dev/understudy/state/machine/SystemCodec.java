@@ -29,6 +29,7 @@ final class SystemCodec {
           kind("RSM1", ResumeTimers.class),
           kind("VIS1", Visit.class),
           kind("JOB1", ReadJob.class),
+          kind("JFL1", ListJobFailures.class),
           kind("END1", MarkJob.class),
           kind("MIR1", MirrorStep.class),
           kind("STA1", AskStation.class),

@@ -33,6 +33,7 @@ public sealed interface SystemCommand
         ResumeTimers,
         Visit,
         ReadJob,
+        ListJobFailures,
         MarkJob,
         MirrorStep,
         Transition,

@@ -1,5 +1,7 @@
 package dev.understudy.state.machine;
 
+import dev.understudy.api.ServiceException;
+import dev.understudy.service.Glance;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.SystemRows;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +15,17 @@ public record Visit(long job, long run, @Nullable String previous, String key, b
     implements SystemCommand {
   @Override
   public boolean claim(KeyedStore store) {
-    return pass(store, 0);
+    return pass(store, null);
+  }
+
+  /** What the call threw, or null if it returned. */
+  public static @Nullable String failureIn(byte[] result) {
+    ServiceException thrown = Glance.thrownIn(result);
+    return thrown == null ? null : String.valueOf(thrown.getMessage());
   }
 
   /** Returns whether it is the next key, which it no longer is afterwards. */
-  public boolean pass(SystemRows rows, int failures) {
+  public boolean pass(SystemRows rows, @Nullable String failure) {
     JobProgress before = JobProgress.in(rows, job).asOf(run);
     boolean isNext =
         before.run() == run
@@ -25,7 +33,11 @@ public record Visit(long job, long run, @Nullable String previous, String key, b
             && !before.hasPassed(key)
             && (previous == null || before.hasPassed(previous));
     if (isNext) {
-      new JobProgress(run, key, before.failed() + failures, false).saveIn(rows, job);
+      long failed = before.failed();
+      if (failure != null) {
+        ListJobFailures.keep(rows, job, run, new ListJobFailures.Failed(failed++, key, failure));
+      }
+      new JobProgress(run, key, failed, false).saveIn(rows, job);
     }
     return isNext;
   }

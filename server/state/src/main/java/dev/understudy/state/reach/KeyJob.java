@@ -1,14 +1,21 @@
 package dev.understudy.state.reach;
 
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.machine.JobProgress;
+import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.ReadJob;
 import dev.understudy.state.machine.Visit;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a write once for each of the keys that it is given. The partitions remember how far it has
@@ -32,18 +39,22 @@ public final class KeyJob {
   private long failedCalls;
   private long nextCallNanos;
   private boolean hasStopped;
+  private boolean hasBegun;
+  private final ArrayDeque<Integer> withFailures = new ArrayDeque<>();
 
   /**
    * What to do.
    *
    * @param name tells this job from others
-   * @param startsOver whether to give up an unfinished run, and begin with the first keys
+   * @param startsOver whether to begin with the first keys, whatever an earlier run has done
+   * @param featureLevel the cluster's
    */
   public record Plan(
       long name,
       int partitions,
       int callsPerSecond,
       boolean startsOver,
+      int featureLevel,
       Function<String, byte[]> callFor) {}
 
   /** Gives the keys, and hears what becomes of them. */
@@ -54,8 +65,8 @@ public final class KeyJob {
     /** So many more keys are done with: now, or else before this job started. */
     void onPassed(int keys, boolean now);
 
-    /** It does not come if the answer is lost in a failover. */
-    void onResult(String key, byte[] result);
+    /** It comes once for each failed call of the run, also from before an interruption. */
+    void onFailed(String key, String reason);
 
     /** The count is of the whole run, also before any interruption. */
     void onFinished(long failedCalls);
@@ -76,9 +87,13 @@ public final class KeyJob {
         0,
         first -> {
           run = first.run();
-          if (plan.startsOver || first.hasEnded()) {
+          if (plan.startsOver) {
             run++;
-            mark(false, this::begin);
+            mark(0, false, this::begin);
+          } else if (first.hasEnded()) {
+            // The command that ended it may not have learned so.
+            stop(
+                "this command has already run for every key, so nothing was written. Add --start-over to run it for every key once more.");
           } else {
             begin();
           }
@@ -86,6 +101,7 @@ public final class KeyJob {
   }
 
   private void begin() {
+    hasBegun = true;
     for (int i = 0; i < PARTITIONS_AT_ONCE; i++) {
       takeNextPartition();
     }
@@ -97,8 +113,17 @@ public final class KeyJob {
     }
   }
 
-  private void mark(boolean ends, Runnable then) {
-    primaries.write(0, new MarkJob(plan.name, run, ends), unused -> then.run(), this::stop);
+  private void end() {
+    Integer next = withFailures.poll();
+    if (next == null) {
+      mark(0, true, () -> listener.onFinished(failedCalls));
+    } else {
+      mark(next, true, this::end);
+    }
+  }
+
+  private void mark(int partition, boolean ends, Runnable then) {
+    primaries.write(partition, new MarkJob(plan.name, run, ends), unused -> then.run(), this::stop);
   }
 
   private void readProgress(int partition, Consumer<JobProgress> then) {
@@ -112,7 +137,8 @@ public final class KeyJob {
   private void stop(String reason) {
     if (!hasStopped) {
       hasStopped = true;
-      listener.onStopped(reason);
+      listener.onStopped(
+          plan.startsOver && hasBegun ? reason + " To go on, leave out --start-over." : reason);
     }
   }
 
@@ -120,6 +146,7 @@ public final class KeyJob {
   private final class Round {
     private final int partition;
     private final List<String> keys;
+    private final Set<String> named = new TreeSet<>();
     private int passed;
     private int open;
     private boolean isInDoubt;
@@ -139,12 +166,20 @@ public final class KeyJob {
               place++;
             }
             pass(place - passed, hasCalled);
-            if (progress.run() != run || progress.hasEnded()) {
+            if (progress.run() != run) {
               stop("another command has ended this run of the job");
-            } else if (passed < keys.size()) {
+            } else if (passed < keys.size() && !progress.hasEnded()) {
               awaitTurn();
             } else {
-              finish(progress);
+              failedCalls += progress.failed();
+              if (partition > 0 && progress.failed() > 0) {
+                withFailures.add(partition);
+              }
+              if (progress.failed() > named.size() && plan.featureLevel >= Levels.SECOND) {
+                nameFailures(0);
+              } else {
+                finish();
+              }
             }
           });
     }
@@ -154,10 +189,39 @@ public final class KeyJob {
       listener.onPassed(more, now);
     }
 
-    private void finish(JobProgress progress) {
-      failedCalls += progress.failed();
+    private void nameFailures(long from) {
+      primaries.read(
+          partition,
+          new ListJobFailures(plan.name, run, from),
+          bytes -> onListed(ListJobFailures.ANSWER.fromBytes(bytes)),
+          KeyJob.this::stop);
+    }
+
+    private void onListed(List<ListJobFailures.Failed> found) {
+      for (ListJobFailures.Failed failed : found) {
+        if (Partitioning.partitionOf(failed.key(), plan.partitions) == partition) {
+          name(failed.key(), failed.reason());
+        } else {
+          // Each part of a partition that was divided has all of its failures.
+          failedCalls--;
+        }
+      }
+      if (found.isEmpty()) {
+        finish();
+      } else {
+        nameFailures(found.get(found.size() - 1).number() + 1);
+      }
+    }
+
+    private void name(String key, @Nullable String failure) {
+      if (failure != null && named.add(key)) {
+        listener.onFailed(key, failure);
+      }
+    }
+
+    private void finish() {
       if (++finishedPartitions == plan.partitions) {
-        mark(true, () -> listener.onFinished(failedCalls));
+        end();
       }
       takeNextPartition();
     }
@@ -192,7 +256,7 @@ public final class KeyJob {
       // It has run before, or has overtaken another.
       isInDoubt |= result.length == 0;
       if (result.length > 0) {
-        listener.onResult(visit.key(), result);
+        name(visit.key(), Visit.failureIn(result));
       }
       if (--open == 0) {
         pass(isInDoubt ? 0 : ofCalls, true);
