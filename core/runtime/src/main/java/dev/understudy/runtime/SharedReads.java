@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /** Reads real files through a bounded number of descriptors, which all threads share. */
@@ -28,11 +27,6 @@ final class SharedReads implements BlockingReads {
 
   /** The JDK copies through a native buffer as large as the transfer, and keeps it per thread. */
   private static final int TRANSFER_BYTES = 1 << 20;
-
-  /** A disk that fails for so long is treated as one that hangs. */
-  private static final int TRIES = 60;
-
-  private static final long RETRY_NANOS = 1_000_000_000;
 
   private final Function<String, Path> paths;
   private final Map<String, FileChannel> open = new ConcurrentHashMap<>();
@@ -49,7 +43,7 @@ final class SharedReads implements BlockingReads {
   public int read(String name, long position, byte[] into, int offset, int length)
       throws IOException {
     int done = 0;
-    for (int failures = 0; done < length; ) {
+    while (done < length) {
       try {
         int wanted = Math.min(TRANSFER_BYTES, length - done);
         int count = readOnce(name, ByteBuffer.wrap(into, offset + done, wanted), position + done);
@@ -59,11 +53,6 @@ final class SharedReads implements BlockingReads {
         done += count;
       } catch (NoSuchFileException gone) {
         break;
-      } catch (IOException failure) {
-        if (++failures == TRIES || closed) {
-          throw failure;
-        }
-        LockSupport.parkNanos(RETRY_NANOS);
       }
     }
     return done;

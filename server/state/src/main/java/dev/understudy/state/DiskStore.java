@@ -7,7 +7,7 @@ package dev.understudy.state;
  */
 public record DiskStore(int workers) {
   /** It is an error because a service must not catch it, or make it a write's result. */
-  public static final class Failure extends Error {
+  public static class Failure extends Error {
     private static final long serialVersionUID = 1;
 
     private final boolean damage;

@@ -147,6 +147,7 @@ public final class NodeStates implements NodeState {
           new PartitionHandle(this, partition, found.getOrDefault(partition, Position.EMPTY));
       partitions.put(partition, handle);
       handle.reconcile();
+      engine.tellKnownDamage(partition);
     }
   }
 
@@ -347,16 +348,33 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
-    public void onDamaged(int partition, String reason) {
+    public void onHealth(int partition, @Nullable Stop stop) {
+      if (stop == null) {
+        env.log(
+            Environment.Level.INFO, "The rows of partition " + partition + " can be read again.");
+      } else if (stop.extent() == Stop.Extent.PART) {
+        raiseDamage(partition, stop.reason());
+      } else {
+        env.log(Environment.Level.WARN, "In partition " + partition + ", " + stop.reason());
+      }
+      onReady(partition);
+    }
+
+    private void raiseDamage(int partition, String reason) {
       env.reached("state is damaged");
       env.log(
           Environment.Level.ALARM,
           "The state of partition " + partition + " is damaged, and needs a full copy: " + reason);
+    }
+
+    @Override
+    public void onDamaged(int partition, String reason) {
+      raiseDamage(partition, reason);
       boolean countedOn = !partition(partition).isShelved();
-      if (countedOn && engine instanceof RunEngine) {
+      if (engine instanceof RunEngine) {
         partition(partition).abandon();
       } else {
-        // A damaged checkpoint has been set aside, and a shelved state would lack its log.
+        // A damaged checkpoint has been set aside.
         partition(partition).drop();
       }
       if (countedOn) {

@@ -253,6 +253,13 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   }
 
   @Override
+  public void shelveState() {
+    shelved = true;
+    currentLog.checkpointed(0);
+    checkpoint();
+  }
+
+  @Override
   public long shelvedIndex() {
     PartitionLog shelf = shelved ? node.log.shelved(partition) : null;
     if (shelf == null
@@ -352,20 +359,29 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
     boolean hasItsLog = old != null && index >= old.baseIndex();
     if (index >= node.log.partition(partition).baseIndex()) {
       node.log.removeShelved(partition);
-      alignLog();
+      if (givesWayToLog(durable)) {
+        shelveState();
+      } else {
+        alignLog();
+      }
     } else if (index > 0 || hasItsLog) {
       node.env.reached("a shelved state is found");
       if (!hasItsLog) {
         // A later state has been lost or erased. This one may yet be the last there is.
         node.log.removeShelved(partition);
       }
-      shelved = true;
-      node.log.partition(partition).checkpointed(0);
-      checkpoint();
+      shelveState();
     } else {
       // A stand-in or learner has such a log. Whether a member has lost its state, the node knows.
       drop();
     }
+  }
+
+  /** Only a copy that is later than the log, where the two differ, shows that entries were void. */
+  private boolean givesWayToLog(Position copy) {
+    return !copy.isIn(currentLog)
+        && (copy.index() <= currentLog.committedIndex()
+            || copy.term() < currentLog.termAt(Math.min(copy.index(), currentLog.lastIndex())));
   }
 
   private void alignLog() {
@@ -453,7 +469,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
       log.checkpointCost(costBytes);
     }
     // A copy may be ahead of the log, which asks again when it wants to drop entries.
-    if (position.isIn(log)) {
+    if (position.isIn(log) && (!shelved || node.log.shelved(partition) != null)) {
       log.checkpointed(position.index());
     }
     if (position.index() < lastCallIndex) {

@@ -131,6 +131,12 @@ public interface PartitionState {
    */
   void shelve(long baseIndex, long baseTerm);
 
+  /**
+   * Shelves the state alone, and leaves the log as it is. A copy is to take its place, and until
+   * then it is there for {@link #recover}.
+   */
+  void shelveState();
+
   /** How far a shelved state has come, if it can go on from its log and no copy is due. Else -1. */
   long shelvedIndex();
 

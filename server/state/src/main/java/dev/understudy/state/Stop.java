@@ -8,7 +8,20 @@ import dev.understudy.service.Versions;
  *
  * @param reason for an operator, who is told the partition besides
  */
-public record Stop(String reason) {
+public record Stop(String reason, Extent extent) {
+  /** How much of the state is out of use. */
+  public enum Extent {
+    WHOLE,
+    /** A read of some rows has failed, and may work again in a moment. The others are served. */
+    PART_FOR_NOW,
+    /** Some rows are damaged, or have stayed unreadable. */
+    PART
+  }
+
+  public Stop(String reason) {
+    this(reason, Extent.WHOLE);
+  }
+
   /** The disk does not give what the state needs. */
   public static Stop unreadable(String what) {
     return new Stop(what + ". If every replica has stopped, mend one's disk");

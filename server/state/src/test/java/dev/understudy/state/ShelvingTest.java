@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ShelvingTest {
@@ -117,6 +118,26 @@ class ShelvingTest {
     state.recover();
     assertEquals(OLD_END, rig.log.partition(0).lastIndex());
     rig.assertExact(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"MEMORY, 20", "MEMORY, 80", "DISK, 20", "DISK, 80"})
+  void aStartKeepsTheLogBesideACopyOfAnotherHistory(Kind kind, int logged) {
+    StateRig rig = new StateRig(new World(1), kind);
+    rig.add(0, OLD_END);
+    rig.checkpoint(0);
+    rig.log.partition(0).reset(10, 1);
+    for (int index = 11; index <= logged; index++) {
+      rig.log.partition(0).append(new Entry(2, index, 0, 0, null));
+    }
+    for (int boot = 0; boot < 2; boot++) {
+      rig.world.runFor(Duration.ofSeconds(1));
+      rig.restart();
+    }
+
+    assertEquals(logged, rig.log.partition(0).lastIndex());
+    assertEquals(10, rig.log.partition(0).baseIndex());
+    assertFalse(rig.states.partition(0).exists());
   }
 
   private static long copyNanos(int seed, Kind kind) {

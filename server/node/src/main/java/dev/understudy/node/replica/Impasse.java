@@ -41,15 +41,23 @@ final class Impasse {
     if (stop == null) {
       return false;
     }
+    Follower whole = wholeMember();
+    if (whole != null) {
+      replica.node.parts.env().reached("a stopped primary hands over");
+      primary.release(whole.member);
+    } else if (Stops.isWhole(stop)) {
+      reached = stop;
+    }
+    return true;
+  }
+
+  @Nullable Follower wholeMember() {
     for (Follower follower : primary.followers) {
       if (follower.role == Follower.Role.MEMBER && follower.fitness() == Fitness.WHOLE) {
-        replica.node.parts.env().reached("a stopped primary hands over");
-        primary.release(follower.member);
-        return true;
+        return follower;
       }
     }
-    reached = stop;
-    return true;
+    return null;
   }
 
   /** An operator accepts that answers may change. */

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * The replicas here whose state has stopped. Such a one goes on logging, so it still counts as a
  * copy, and takes the primary's state. It gives nothing up first, so no data is lost even if all
  * replicas stop.
+ *
+ * <p>A state that has lost only some rows serves the others for as long as no peer has a whole one.
+ * Then it is shelved, and the replica joins anew.
  */
 final class Stops {
   /** Many stops end by themselves, as when the managers name a version. */
@@ -56,7 +59,13 @@ final class Stops {
   /** The state may have stopped, or gone on. */
   void review(Replica replica) {
     Case known = cases.isEmpty() ? null : cases.get(replica.partition);
-    if (of(replica) != null) {
+    Stop stop = of(replica);
+    if (stop != null && stop.extent() == Stop.Extent.PART && hasAWholePeer(replica)) {
+      replica.state.shelveState();
+      replica.onDamaged();
+      stop = null;
+    }
+    if (stop != null) {
       if (known == null || known.replica != replica) {
         known = new Case(replica);
         cases.put(replica.partition, known);
@@ -72,6 +81,17 @@ final class Stops {
     }
   }
 
+  private static boolean hasAWholePeer(Replica replica) {
+    Primary primary = replica.primary();
+    if (primary != null) {
+      return primary.impasse.wholeMember() != null;
+    }
+    Backup backup = replica.backup();
+    return backup != null
+        && backup.link.isUp()
+        && replica.config().isComplete(replica.config().primary().node());
+  }
+
   void onTick(long nowNanos) {
     if (cases.isEmpty()) {
       return;
@@ -83,10 +103,16 @@ final class Stops {
         cases.remove(each.replica.partition);
       } else if (each.stage == Stage.WAITING && waitedNanos > PATIENCE_NANOS) {
         announce(each);
-      } else if (each.stage == Stage.ANNOUNCED && waitedNanos > each.pauseNanos) {
+      } else if (each.stage == Stage.ANNOUNCED
+          && waitedNanos > each.pauseNanos
+          && isWhole(of(each.replica))) {
         copy(each);
       }
     }
+  }
+
+  static boolean isWhole(@Nullable Stop stop) {
+    return stop != null && stop.extent() == Stop.Extent.WHOLE;
   }
 
   private void announce(Case each) {
@@ -94,10 +120,12 @@ final class Stops {
 
     Stop stop = of(replica);
     if (stop != null && !replica.isReplaying()) {
-      node.alarm(
-          replica.partition,
-          "has stopped here, and cannot lead until it has another replica's state: "
-              + stop.reason());
+      if (isWhole(stop)) {
+        node.alarm(
+            replica.partition,
+            "has stopped here, and cannot lead until it has another replica's state: "
+                + stop.reason());
+      }
       moveTo(each, Stage.ANNOUNCED);
     }
   }

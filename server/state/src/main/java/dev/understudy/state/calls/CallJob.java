@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.Glance;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Miss;
 import dev.understudy.state.work.Invocation;
@@ -89,9 +90,22 @@ abstract class CallJob extends StoreJob {
 
   @Override
   final @Nullable Invocation begin(PartitionMachine machine) {
-    if (by.isAbandoned()) {
+    try {
+      return by.isAbandoned() ? null : prepare(machine);
+    } catch (DiskStore.Failure failure) {
+      refuseFor(failure);
       return null;
     }
+  }
+
+  /** It will be sent again, perhaps to a replica that can read those rows. */
+  private void refuseFor(DiskStore.Failure failure) {
+    calls.backing.onCallFailed(failure);
+    by.forgetInstance();
+    onOutcome(Runner.NO_ROOM);
+  }
+
+  private @Nullable Invocation prepare(PartitionMachine machine) {
     SystemHandler handler = request.handler();
     if (!late && handler != null && handler.onlyUsesRows()) {
       runOnRows(machine);
@@ -147,8 +161,27 @@ abstract class CallJob extends StoreJob {
     call = null;
     ended.settle();
     cost = ended.cost();
-    Throwable failure = ended.failure();
-    calls.backing.afterCall();
+    try {
+      endWith(ended, failureOf(ended));
+    } catch (DiskStore.Failure unread) {
+      by.discard(ended);
+      refuseFor(unread);
+    }
+  }
+
+  private @Nullable Throwable failureOf(RowCall ended) {
+    try {
+      calls.backing.afterCall();
+      return ended.failure();
+    } catch (DiskStore.Failure unread) {
+      if (calls.backing.onCallFailed(unread)) {
+        return new RowCall.LostRows(unread);
+      }
+      throw unread;
+    }
+  }
+
+  private void endWith(RowCall ended, @Nullable Throwable failure) {
     if (by.isAbandoned()) {
       // It may have been revoked for that alone, and can be tried on the next primary.
       return;

@@ -3,6 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.Service;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.calls.Instance.CallRows;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.rows.Changes;
@@ -40,6 +41,15 @@ abstract class RowCall extends Invocation {
   private @Nullable Keyed keyed;
 
   private record Keyed(Request request, byte[] key) {}
+
+  /** It is no fault of the call's, which may succeed once a sound replica is back. */
+  static final class LostRows extends Breach {
+    private static final long serialVersionUID = 1;
+
+    LostRows(DiskStore.Failure failure) {
+      super("needs rows that no running replica can read, as " + failure.getMessage());
+    }
+  }
 
   /** The changes are null for a read. */
   RowCall(Runner runner, Instance instance, @Nullable Changes changes, boolean mayGrow) {

@@ -48,7 +48,10 @@ public final class StoreCalls {
   /** The one that the worker used last. */
   private @Nullable PartitionMachine machine;
 
-  /** Where the rows are. All but {@link #onDamaged} is called on the worker. */
+  /**
+   * Where the rows are. All but {@link #onDamaged} and {@link #onFailedRead} is called on the
+   * worker.
+   */
   public interface Backing {
     PartitionMachine machine();
 
@@ -69,7 +72,22 @@ public final class StoreCalls {
 
     default void afterApplying(Entry entry) {}
 
-    /** A read of the disk has failed. */
+    /**
+     * A read of the disk has failed in a call, of which nothing is kept. Returns whether sending
+     * the call again would be of no use.
+     */
+    default boolean onCallFailed(DiskStore.Failure failure) {
+      throw failure;
+    }
+
+    /** A failed read that has left the state usable, for {@link #onFailedRead}. */
+    default DiskStore.@Nullable Failure takeFailedRead() {
+      return null;
+    }
+
+    default void onFailedRead(DiskStore.Failure failure) {}
+
+    /** A read of the disk has failed, without which the state cannot go on. */
     default void onFailure(DiskStore.Failure failure) {
       throw failure;
     }

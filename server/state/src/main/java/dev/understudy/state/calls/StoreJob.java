@@ -20,6 +20,7 @@ public abstract class StoreJob implements WorkQueue.Task {
   final StoreCalls calls;
   private final Track track;
   private @Nullable String damage;
+  private DiskStore.@Nullable Failure failedRead;
 
   /** Hears what jobs will need. */
   public interface Foresight {
@@ -101,10 +102,18 @@ public abstract class StoreJob implements WorkQueue.Task {
       calls.backing.onFailure(failure);
       return null;
     } finally {
-      // A needless store would take the job's cache line from the loop's core.
-      if (calls.backing.damage() != null) {
-        damage = calls.backing.damage();
-      }
+      noteHealth();
+    }
+  }
+
+  /** A needless store would take the job's cache line from the loop's core. */
+  private void noteHealth() {
+    if (calls.backing.damage() != null) {
+      damage = calls.backing.damage();
+    }
+    DiskStore.Failure failed = calls.backing.takeFailedRead();
+    if (failed != null) {
+      failedRead = failed;
     }
   }
 
@@ -114,14 +123,16 @@ public abstract class StoreJob implements WorkQueue.Task {
       end();
     } catch (DiskStore.Failure failure) {
       calls.backing.onFailure(failure);
-      damage = calls.backing.damage();
     }
+    noteHealth();
   }
 
   @Override
   public final void finish() {
     if (damage != null) {
       calls.backing.onDamaged(damage);
+    } else if (failedRead != null) {
+      calls.backing.onFailedRead(failedRead);
     }
     report();
   }

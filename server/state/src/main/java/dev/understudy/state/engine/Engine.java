@@ -22,6 +22,9 @@ public interface Engine {
    */
   Snapshots.Import startImport(int partition, Position position, Consumer<LiveState> built);
 
+  /** Reports a partition's state as damaged, if the opening has found it so. */
+  default void tellKnownDamage(int partition) {}
+
   /** Deletes a partition's stored state, which is not attached. A crash may bring it back. */
   void erase(int partition);
 

@@ -5,6 +5,7 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
 import dev.understudy.state.StateSettings;
+import dev.understudy.state.Stop;
 import dev.understudy.state.ids.IdAccount;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.PartitionMachine;
@@ -12,6 +13,7 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.snapshot.SnapshotId;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** What an engine works with, and whom it tells. */
 public record Host(
@@ -32,7 +34,15 @@ public record Host(
      */
     void onDurable(int partition, Position position, long costBytes);
 
+    /** The state is of no more use. */
     void onDamaged(int partition, String reason);
+
+    /** Some rows are out of use, or with null none is any more. The state goes on with the rest. */
+    default void onHealth(int partition, @Nullable Stop stop) {
+      if (stop != null && stop.extent() == Stop.Extent.PART) {
+        onDamaged(partition, stop.reason());
+      }
+    }
 
     /** A state could not be stored, perhaps for lack of room. */
     default void onNotStored() {}

@@ -143,7 +143,11 @@ final class Catalog {
   }
 
   void hold(List<Run> runs) {
-    runs.forEach(run -> run.file.holds++);
+    for (Run run : runs) {
+      if (run.file.holds++ == 0 && !files.containsKey(run.file.number)) {
+        throw new IllegalStateException(run.file.name + " is held after its deletion");
+      }
+    }
   }
 
   void release(List<Run> runs) {
@@ -151,13 +155,18 @@ final class Catalog {
   }
 
   void release(RunFile file) {
-    file.holds--;
+    if (--file.holds < 0) {
+      throw new IllegalStateException(file.name + " is released more often than it was held");
+    }
     deleteIfUnused(file);
   }
 
   /** If that fails or is undone by a crash, the next start deletes it. */
   private void deleteIfUnused(RunFile file) {
     if (file.holds == 0) {
+      if (file.liveBytes != 0) {
+        throw new IllegalStateException(file.name + " is held by nobody, but still listed");
+      }
       files.remove(file.number);
       env.disk().delete(file.name, Lane.BULK, unused -> {});
     }

@@ -185,8 +185,9 @@ final class GroupRows implements Rows {
       }
       return bytes;
     } catch (DiskStore.Failure failure) {
-      layers.failure = failure;
-      throw failure;
+      // An entry is being applied, which must not fail for want of an estimate.
+      layers.untold = failure;
+      return 0;
     } finally {
       reader.close();
     }

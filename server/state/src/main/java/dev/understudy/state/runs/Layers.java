@@ -40,8 +40,11 @@ final class Layers implements StoreCalls.Backing, Groups {
   /** The part of the active memtable that the worker has counted. */
   long chargedBytes;
 
-  /** A read that failed, which the service may have caught. */
+  /** A read of the running call that failed, which the service may have caught. */
   DiskStore.@Nullable Failure failure;
+
+  /** A failed read that the loop has yet to hear of. */
+  DiskStore.@Nullable Failure untold;
 
   /** Whether a read may end the running call with a {@link Fetch}. */
   boolean mayMiss;
@@ -125,8 +128,11 @@ final class Layers implements StoreCalls.Backing, Groups {
   public void afterCall() {
     mayMiss = false;
     // A service that catches everything would go on without a row.
-    if (failure != null) {
-      throw failure;
+    DiskStore.Failure failed = failure;
+    if (failed != null) {
+      failure = null;
+      shortcuts = null;
+      throw failed;
     }
     List<Runnable> due = shortcuts;
     if (due != null) {
@@ -175,6 +181,27 @@ final class Layers implements StoreCalls.Backing, Groups {
       frozen[i].table().release();
     }
     frozen = left == 0 ? NONE_FROZEN : Arrays.copyOf(frozen, left);
+  }
+
+  @Override
+  public boolean onCallFailed(DiskStore.Failure failed) {
+    failure = null;
+    untold = failed;
+    return state.health.failsCalls();
+  }
+
+  @Override
+  public DiskStore.@Nullable Failure takeFailedRead() {
+    DiskStore.Failure taken = untold;
+    if (taken != null) {
+      untold = null;
+    }
+    return taken;
+  }
+
+  @Override
+  public void onFailedRead(DiskStore.Failure failed) {
+    state.health.onFailed("a call", failed);
   }
 
   @Override

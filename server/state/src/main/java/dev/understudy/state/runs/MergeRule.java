@@ -53,11 +53,23 @@ final class MergeRule {
     return Math.max(LEAST_STALE_HOURS, storeBytes / BYTES_FOR_A_STALE_HOUR);
   }
 
-  /** It is 0 if none is due. Runs that are being merged, and those under them, are left alone. */
+  /**
+   * It is 0 if none is due. Runs that are flawed or being merged, and those under them, are left
+   * alone.
+   */
   static int due(int partition, List<Run> runs, Conditions now) {
+    return dueBelow(Long.MAX_VALUE, partition, runs, now);
+  }
+
+  /** The same, for a merge that reads less than so much. */
+  static int dueBelow(long limitBytes, int partition, List<Run> runs, Conditions now) {
     int free = 0;
-    while (free < runs.size() && !runs.get(free).isMerging) {
-      free++;
+    long leftBytes = limitBytes;
+    while (free < runs.size()
+        && !runs.get(free).isMerging
+        && !runs.get(free).isFlawed
+        && runs.get(free).bytes() < leftBytes) {
+      leftBytes -= runs.get(free++).bytes();
     }
     while (free > 0 && mergedBytes(runs.subList(0, free)) > now.roomBytes) {
       free--;

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the merges that {@link MergeRule} asks for. Small ones share a file. Large ones each get
- * their own, and a turn of their own, so that no small one waits for them. It is for the loop.
+ * their own, and a turn of their own, so that no small one waits for them, not even of the same
+ * partition. It is for the loop.
  */
 final class Merger {
   private static final long LARGE_BYTES = 16 << 20;
@@ -36,21 +37,9 @@ final class Merger {
 
   /** Comes whenever a merge may have become due for a state. */
   void consider(RunState state) {
-    List<Run> due = dueOf(state);
-    if (!due.isEmpty()) {
-      lineOf(due).add(state);
-    }
-  }
-
-  private List<Run> dueOf(RunState state) {
-    List<Run> runs = state.stored().runs();
-    return state.isClosed() || state.isUnreadable
-        ? List.of()
-        : runs.subList(0, MergeRule.due(state.partition, runs, engine.sweeper.conditions()));
-  }
-
-  private Line lineOf(List<Run> runs) {
-    return Run.bytesOf(runs) >= LARGE_BYTES ? large : small;
+    // A large merge includes the small one, so it comes first if its line is free.
+    large.consider(state);
+    small.consider(state);
   }
 
   private final class Line {
@@ -59,9 +48,24 @@ final class Merger {
         new Scribe(env, engine.catalog, Lane.BULK, () -> !engine.hasManyRuns());
     private boolean due;
 
-    void add(RunState state) {
-      waiting.add(state);
-      startAfter(gatheringNanos());
+    void consider(RunState state) {
+      if (!dueOf(state).isEmpty()) {
+        waiting.add(state);
+        startAfter(gatheringNanos());
+      }
+    }
+
+    private List<Run> dueOf(RunState state) {
+      if (state.isClosed() || state.isUnreadable) {
+        return List.of();
+      }
+      List<Run> runs = state.stored().runs();
+      long limitBytes = this == large ? Long.MAX_VALUE : LARGE_BYTES;
+      List<Run> first =
+          runs.subList(
+              0,
+              MergeRule.dueBelow(limitBytes, state.partition, runs, engine.sweeper.conditions()));
+      return this == large && Run.bytesOf(first) < LARGE_BYTES ? List.of() : first;
     }
 
     private long gatheringNanos() {
@@ -82,11 +86,13 @@ final class Merger {
       long room = this == large ? 1 : sharedBytes;
       for (Iterator<RunState> next = waiting.iterator(); room > 0 && next.hasNext(); ) {
         RunState state = next.next();
+        if (this == large && state.stored().runs().stream().anyMatch(run -> run.isMerging)) {
+          // It keeps its place until its small merge has ended.
+          continue;
+        }
         next.remove();
         List<Run> runs = List.copyOf(dueOf(state));
-        if (!runs.isEmpty() && lineOf(runs) != this) {
-          lineOf(runs).add(state);
-        } else if (!runs.isEmpty()) {
+        if (!runs.isEmpty()) {
           boolean isLowest = runs.size() == state.stored().runs().size();
           rewrites.add(new Rewrite(state, List.of(), runs, isLowest, engine.hour()));
           runs.forEach(run -> run.isMerging = true);
@@ -101,17 +107,17 @@ final class Merger {
     }
 
     private void onEnded(List<Rewrite> rewrites, @Nullable IOException failure) {
-      boolean failed = failure != null;
+
       for (Rewrite rewrite : rewrites) {
         rewrite.runs.forEach(run -> run.isMerging = false);
         DiskStore.Failure unread = rewrite.failure;
-        if (unread != null && unread.isDamage()) {
-          rewrite.state.onDamaged("a read for a merge failed: " + unread.getMessage());
+        if (unread != null) {
+          rewrite.state.health.onFailed("a merge", unread);
         } else if (failure == null && rewrite.made != null && !rewrite.state.isClosed()) {
           env.reached("runs are merged");
           rewrite.state.onMerged(rewrite.runs, rewrite.made);
         }
-        failed |= unread != null;
+
         engine.catalog.release(rewrite.runs);
         consider(rewrite.state);
       }
@@ -119,7 +125,7 @@ final class Merger {
         engine.host.events().onNotStored();
       }
       due = false;
-      startAfter(failed ? RETRY_NANOS : gatheringNanos());
+      startAfter(failure != null ? RETRY_NANOS : gatheringNanos());
     }
   }
 }

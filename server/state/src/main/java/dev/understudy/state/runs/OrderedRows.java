@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a partition's only run from rows that come from outside, and checks their order. */
 final class OrderedRows {
-  private static final String DISORDER = "its rows are out of order";
+  static final String DISORDER = "its rows are out of order";
 
   private final RunBuilder builder;
   private byte[] groupKey = {};

@@ -2,6 +2,7 @@ package dev.understudy.state.runs;
 
 import dev.understudy.env.BlockingReads;
 import dev.understudy.state.DiskStore;
+import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +24,8 @@ final class Rewrite {
   private final long nowHour;
   private final @Nullable BlockCache cache;
   private @Nullable Walk walk;
+  private final Cut groupsEnd = Cut.before(new byte[0]);
+  private final Cut itemsEnd = new Cut();
 
   /**
    * The layers are either memtables or runs, newest first. Under the lowest, nothing is left to
@@ -66,8 +69,11 @@ final class Rewrite {
         if (!from.nextGroup()) {
           return true;
         }
+        pass(groupsEnd, from.group).set(from.group, true);
+        itemsEnd.set(Walk.START);
         continue;
       }
+      pass(itemsEnd, items.near).set(items.far);
       Item item = items.item();
       if (item.kind == Item.ROW || (item.kind == Item.DELETED && !isLowest)) {
         builder.add(item.kind, item.bytes, item.start, item.end);
@@ -77,6 +83,14 @@ final class Rewrite {
       }
     }
     return false;
+  }
+
+  /** Searches would miss rows of a run that is out of order, after its sources have gone. */
+  private static Cut pass(Cut end, Cut next) {
+    if (next.compareTo(end) < 0) {
+      throw new DiskStore.Failure(true, new IOException(OrderedRows.DISORDER));
+    }
+    return end;
   }
 
   private Run end(RunBuilder builder, byte[] ids) {

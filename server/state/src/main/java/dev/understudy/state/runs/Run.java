@@ -2,7 +2,6 @@ package dev.understudy.state.runs;
 
 import dev.understudy.env.BlockingReads;
 import dev.understudy.protocol.wire.Checksums;
-import dev.understudy.state.DiskStore;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +30,9 @@ final class Run {
 
   /** Whether a merge has it. That is for the loop. */
   boolean isMerging;
+
+  /** Whether its state's {@link Health} knows of a bad place in it. That is for the loop too. */
+  boolean isFlawed;
 
   /** A few pointers. Threads may race to read it, since a record's fields are final. */
   private @Nullable Block root;
@@ -78,7 +80,7 @@ final class Run {
   Block root(BlockSource source) {
     Block known = root;
     if (known == null) {
-      Block read = source.read(this, start + treeBytes - rootLength, rootLength);
+      Block read = storedRoot(source);
       if (rootLength > KEPT_ROOT_BYTES) {
         return read;
       }
@@ -87,6 +89,10 @@ final class Run {
       root = known;
     }
     return known;
+  }
+
+  Block storedRoot(BlockSource source) {
+    return source.read(this, start + treeBytes - rootLength, rootLength);
   }
 
   byte[] ids(BlockSource source) {
@@ -119,20 +125,31 @@ final class Run {
   void fill(BlockingReads reads, long offset, byte[] into, int at, int length) {
     try {
       if (reads.read(file.name, offset, into, at, length) < length) {
-        throw new DiskStore.Failure(true, new IOException(file.name + " is missing or cut short"));
+        throw unfilled(
+            true, new IOException(file.name + " is missing or cut short"), offset, length);
       }
     } catch (IOException failure) {
-      throw new DiskStore.Failure(false, failure);
+      String what =
+          "%s cannot be read from byte %d on (%s)"
+              .formatted(file.name, offset, failure.getMessage());
+      throw unfilled(false, new IOException(what, failure), offset, length);
     }
+  }
+
+  private BadRead unfilled(boolean damage, IOException cause, long offset, int length) {
+    return new BadRead(
+        this, damage, cause, reads -> fill(reads, offset, new byte[length], 0, length));
   }
 
   /** The block in bytes that were read from that offset. */
   Block checked(long offset, byte[] bytes, int at, int length) {
     int end = at + length - CHECKSUM_BYTES;
     if (Arena.getInt(bytes, end) != Checksums.placed(bytes, at, end - at, file.placeOf(offset))) {
-      throw new DiskStore.Failure(
+      throw new BadRead(
+          this,
           true,
-          new IOException("the block at byte " + offset + " of " + file.name + " is damaged"));
+          new IOException("the block at byte " + offset + " of " + file.name + " is damaged"),
+          reads -> new StreamReader(reads).read(this, offset, length));
     }
     return new Block(bytes, at, end);
   }

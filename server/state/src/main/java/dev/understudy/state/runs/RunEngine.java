@@ -87,6 +87,7 @@ public final class RunEngine implements Engine {
       catalog.onOpened(manifest);
     }
     sweeper.start();
+    new Scrubber(this).start();
     // Writes may be waiting for a merge that the last process did not finish.
     states.values().forEach(merger::consider);
     then.accept(positions);
@@ -104,6 +105,15 @@ public final class RunEngine implements Engine {
   public LiveState attach(int partition, Position position) {
     return states.computeIfAbsent(
         partition, unused -> new RunState(this, new Stored(partition, position, List.of()), null));
+  }
+
+  @Override
+  public void tellKnownDamage(int partition) {
+    RunState state = states.get(partition);
+    String damage = state == null ? null : damageOf(state.stored());
+    if (state != null && damage != null) {
+      state.onDamaged(damage);
+    }
   }
 
   @Override
@@ -175,10 +185,8 @@ public final class RunEngine implements Engine {
     return TimeUnit.MILLISECONDS.toHours(host.env().wallMillis());
   }
 
-  /** A partition's runs have changed. */
-  void onRuns(List<Run> old, List<Run> runs) {
-    int before = MergeRule.surplus(old);
-    int now = MergeRule.surplus(runs);
+  /** A partition's {@link MergeRule#surplus} has changed. */
+  void onSurplus(int before, int now) {
     boolean hadTooMany = hasTooManyRuns();
     withManyRuns += Boolean.compare(now >= MergeRule.MANY_RUNS, before >= MergeRule.MANY_RUNS);
     withTooManyRuns += Boolean.compare(now > MOST_RUNS, before > MOST_RUNS);

@@ -44,8 +44,8 @@ final class RunExport implements Snapshots.Export {
     }
 
     void reportDamage(RunState state) {
-      if (failure != null && failure.isDamage()) {
-        state.onDamaged("a read for a copy failed: " + failure.getMessage());
+      if (failure != null) {
+        state.health.onFailed("a copy", failure);
       }
     }
   }

@@ -4,6 +4,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
+import dev.understudy.state.Stop;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
@@ -20,8 +21,10 @@ final class RunState implements LiveState {
 
   final int partition;
 
-  /** Whether damage has been found, which would stop every merge. */
+  /** Whether damage has left nothing of use. */
   boolean isUnreadable;
+
+  final Health health;
 
   private final RunEngine engine;
   private final RunWorker worker;
@@ -32,6 +35,7 @@ final class RunState implements LiveState {
   private long appliedIndex;
   private Position durable;
   private Stored stored;
+  private int surplus;
 
   /** It must be durable. A state that is known to be damaged says so at its first use. */
   RunState(RunEngine engine, Stored stored, @Nullable String damage) {
@@ -39,6 +43,7 @@ final class RunState implements LiveState {
     this.stored = stored;
     partition = stored.partition();
     worker = engine.workerOf(partition);
+    health = new Health(engine, this);
     layers = new Layers(this, worker, stored, damage);
     calls = new StoreCalls(worker.callHost, partition, layers.track, layers);
     appliedIndex = stored.position().index();
@@ -46,7 +51,34 @@ final class RunState implements LiveState {
     isUnreadable = damage != null;
     // These are for the worker, which lets go of them when it has others.
     engine.catalog.hold(stored.runs());
-    engine.onRuns(List.of(), stored.runs());
+    countSurplus();
+  }
+
+  /** No write may wait for merges that damage rules out. */
+  private void countSurplus() {
+    Stop stop = health.stop();
+    List<Run> runs = isClosed() ? List.of() : stored.runs();
+    if (stop != null && stop.extent() == Stop.Extent.PART) {
+      runs = runs.stream().takeWhile(run -> !run.isFlawed).toList();
+    }
+    int before = surplus;
+    surplus = MergeRule.surplus(runs);
+    engine.onSurplus(before, surplus);
+  }
+
+  boolean uses(Run run) {
+    return !isClosed() && stored.runs().contains(run);
+  }
+
+  void onHealthChanged() {
+    countSurplus();
+    engine.merger.consider(this);
+    engine.host.events().onHealth(partition, health.stop());
+  }
+
+  @Override
+  public @Nullable Stop stop() {
+    return health.stop();
   }
 
   Stored stored() {
@@ -77,7 +109,7 @@ final class RunState implements LiveState {
     List<Run> old = stored.runs();
     Stored next = new Stored(partition, position, List.copyOf(runs));
     stored = next;
-    engine.onRuns(old, runs);
+    countSurplus();
     engine.catalog.list(this, next, flushed == 0 ? () -> {} : () -> onDurable(position));
     engine.catalog.hold(next.runs());
     afterWorker(() -> layers.use(next.runs(), flushed), () -> engine.catalog.release(old));
@@ -169,7 +201,11 @@ final class RunState implements LiveState {
 
   @Override
   public void export(Consumer<Snapshots.@Nullable Export> then) {
-    RunExport.open(engine, worker, layers, then);
+    if (health.stop() == null) {
+      RunExport.open(engine, worker, layers, then);
+    } else {
+      then.accept(null);
+    }
   }
 
   @Override
@@ -177,7 +213,7 @@ final class RunState implements LiveState {
     if (!isClosed()) {
       calls.close();
       List<Run> last = stored.runs();
-      engine.onRuns(last, List.of());
+      countSurplus();
       afterWorker(layers::close, () -> engine.catalog.release(last));
     }
   }

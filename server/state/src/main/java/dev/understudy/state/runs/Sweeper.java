@@ -67,6 +67,10 @@ final class Sweeper {
     }
   }
 
+  long storeBytes() {
+    return storeBytes;
+  }
+
   long freeBytes() {
     if (env.nanos() >= nextSpaceNanos) {
       nextSpaceNanos = env.nanos() + SPACE_NANOS;

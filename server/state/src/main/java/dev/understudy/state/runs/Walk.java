@@ -5,7 +5,7 @@ import java.util.List;
 
 /** Goes through all groups of some layers in order, as a flush, a merge and an export do. */
 final class Walk {
-  private static final Cut START = Cut.before(new byte[0]);
+  static final Cut START = Cut.before(new byte[0]);
 
   /** The key of the present group. */
   final Cut group = new Cut();

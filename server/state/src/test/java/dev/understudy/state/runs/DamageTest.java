@@ -8,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.EngineRig.Kind;
 import java.time.Duration;
@@ -181,6 +183,27 @@ class DamageTest {
     rig.start();
     rig.world.runFor(Duration.ofSeconds(1));
     assertFalse(rig.engine.isSaturated());
+  }
+
+  @Test
+  void aRunThatIsOutOfOrderIsNotMerged() {
+    RunFile file = new RunFile(1);
+    RunBuilder builder = new RunBuilder(file, new Encoder(0));
+    builder.addRow(Cut.before(new byte[] {2}), new byte[0], 0, 0);
+    builder.addRow(Cut.before(new byte[] {1}), new byte[0], 0, 0);
+    builder.endGroup(Cut.before(GroupKeys.of(new byte[] {'g'})));
+    Stored stored =
+        new Stored(
+            EngineRig.PARTITION, new Position(1, 1), List.of(builder.endRun(new byte[0], 0, 0, 0)));
+    drive.write(file.name, builder.output().toBytes());
+    drive.write(StoreFiles.LIST, new Manifest(Owner.UNKNOWN, 2, List.of(stored)).encode());
+    rig.start();
+
+    apply(1);
+    rig.state.checkpoint();
+    rig.world.runFor(Duration.ofSeconds(5));
+
+    assertEquals(List.of("a read for a merge failed: its rows are out of order"), rig.damage);
   }
 
   @Test

@@ -88,6 +88,28 @@ class SpaceTest implements Host.Events {
   }
 
   @Test
+  void aBusyPartitionBehindALineOfLargeMergesHoldsNoWritesBack() {
+    for (int row = 0; row < 180 * PARTITIONS; row++) {
+      byte[] key = Rows.key(row / PARTITIONS);
+      change(row % PARTITIONS, changes -> changes.put(GROUP, key, new byte[100_000]));
+    }
+    world.runFor(ofSeconds(200));
+    machine.slowBlockingReads(ofMillis(50).toNanos());
+    for (int partition = PARTITIONS - 1; partition >= 0; partition--) {
+      change(partition, changes -> changes.deleteRange(GROUP, Rows.key(0), Rows.key(70)));
+      engine.attach(partition, Position.EMPTY).checkpoint();
+    }
+
+    for (int flush = 0; flush < 40; flush++) {
+      change(0, changes -> changes.put(GROUP, GROUP, new byte[500]));
+      engine.attach(0, Position.EMPTY).checkpoint();
+      world.runFor(ofSeconds(1));
+      int runs = ((RunState) engine.attach(0, Position.EMPTY)).stored().runs().size();
+      assertTrue(runs < 16, runs + " runs");
+    }
+  }
+
+  @Test
   void erasedPartitionsSpaceReturnsWithinAMinute() {
     fill();
     long kept = IntStream.range(0, 4).mapToLong(engine::storedBytes).sum();

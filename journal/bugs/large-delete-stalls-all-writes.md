@@ -1,0 +1,13 @@
+# A line of large merges stalled all writes
+
+**Found by** a tester, on real processes.
+
+**How it showed.** After 40% of 1.4 GB was deleted on a slow disk, every write waited 25 s.
+
+**Cause.** A partition that waited for a large merge got no small ones, and piled up runs until the whole store held writes back.
+
+**Fix.** It stands in both lines, and keeps its place in the long one while its upper runs are merged.
+
+**Tests.** `SpaceTest.aBusyPartitionBehindALineOfLargeMergesHoldsNoWritesBack`.
+
+**Cost.** Those upper runs are written once more.

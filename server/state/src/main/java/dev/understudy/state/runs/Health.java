@@ -1,0 +1,121 @@
+package dev.understudy.state.runs;
+
+import dev.understudy.env.BlockingReads;
+import dev.understudy.env.Environment;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.Stop;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes every failed read of one partition's runs, whoever made it, and tries each bad place again
+ * until it reads or its run is gone. It is for the loop.
+ */
+final class Health {
+  private static final long PAUSE_NANOS = 1_000_000_000L;
+
+  /** An error that has lasted for so many tries is taken for damage. */
+  private static final int PATIENT_TRIES = 5;
+
+  private static final long LONG_PAUSE_NANOS = 10 * PAUSE_NANOS;
+
+  private final RunEngine engine;
+  private final RunState state;
+  private final List<Flaw> flaws = new ArrayList<>(0);
+  private @Nullable Stop stop;
+  private volatile boolean failsCalls;
+
+  private static final class Flaw {
+    final BadRead read;
+    final String reason;
+    int tries;
+
+    Flaw(BadRead read, String reason) {
+      this.read = read;
+      this.reason = reason;
+    }
+
+    boolean lasts() {
+      return read.isDamage() || tries >= PATIENT_TRIES;
+    }
+
+    Stop stop() {
+      return new Stop(reason, lasts() ? Stop.Extent.PART : Stop.Extent.PART_FOR_NOW);
+    }
+  }
+
+  Health(RunEngine engine, RunState state) {
+    this.engine = engine;
+    this.state = state;
+  }
+
+  @Nullable Stop stop() {
+    return stop;
+  }
+
+  /**
+   * Whether a call that needs a bad place is to fail, and not to be sent again. That begins a
+   * moment after the damage is told, when any sound replica has taken over. Any thread may ask.
+   */
+  boolean failsCalls() {
+    return failsCalls;
+  }
+
+  /** Takes who read, as in "a merge". */
+  void onFailed(String reader, DiskStore.Failure failure) {
+    String reason = "a read for " + reader + " failed: " + failure.getMessage();
+    if (!(failure instanceof BadRead read)) {
+      state.onDamaged(reason);
+    } else if (!read.run.isFlawed && state.uses(read.run)) {
+      read.run.isFlawed = true;
+      Flaw flaw = new Flaw(read, reason);
+      flaws.add(flaw);
+      engine.host.env().schedule(PAUSE_NANOS, () -> tryAgain(flaw));
+      review();
+    }
+  }
+
+  private void tryAgain(Flaw flaw) {
+    if (!state.uses(flaw.read.run)) {
+      forget(flaw);
+      return;
+    }
+    Environment env = engine.host.env();
+    BlockingReads reads = env.disk().blockingReads();
+    List<Run> held = List.of(flaw.read.run);
+    engine.catalog.hold(held);
+    env.offloadRead(
+        () -> flaw.read.persists(reads),
+        persists -> {
+          engine.catalog.release(held);
+          if (persists) {
+            failsCalls = failsCalls || flaw.lasts();
+            env.schedule(
+                ++flaw.tries > PATIENT_TRIES ? LONG_PAUSE_NANOS : PAUSE_NANOS,
+                () -> tryAgain(flaw));
+            review();
+          } else {
+            forget(flaw);
+          }
+        });
+  }
+
+  private void forget(Flaw flaw) {
+    flaw.read.run.isFlawed = false;
+    flaws.remove(flaw);
+    failsCalls = failsCalls && !flaws.isEmpty();
+    review();
+  }
+
+  private void review() {
+    Stop worst =
+        flaws.stream().map(Flaw::stop).max(Comparator.comparing(Stop::extent)).orElse(null);
+    if (!Objects.equals(worst, stop) && !state.isClosed()) {
+      stop = worst;
+      state.onHealthChanged();
+    }
+  }
+}

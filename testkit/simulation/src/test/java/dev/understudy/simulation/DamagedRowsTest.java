@@ -1,0 +1,182 @@
+package dev.understudy.simulation;
+
+import static dev.understudy.simulation.Seen.copyReceived;
+import static dev.understudy.simulation.Seen.logged;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.emulator.Drive;
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
+import dev.understudy.env.Environment.Level;
+import dev.understudy.state.runs.StoreFiles;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Damage to the disk store is found early and told at once, and costs only the damaged rows. */
+class DamagedRowsTest {
+  private static final List<Integer> NODES = List.of(0, 1, 2);
+  private static final List<String> USERS =
+      IntStream.range(0, 30).mapToObj(number -> "u" + number).toList();
+  private static final String HIT = "u7";
+  private static final Seen ALARM = logged(Level.ALARM, "needs a full copy");
+
+  /** Each user's message is in the stores' files, and in no log or cache. */
+  private static Story storyWithColdRows() {
+    Story story = Story.withSmallLog(1, "disk", "2KB", "settings.log_bytes", "64KB");
+    USERS.forEach(user -> story.client.send("append", user, bodyOf(user)).result());
+    appendMany(story, 100);
+    story.run(ofSeconds(70));
+    NODES.forEach(node -> story.stop(node, Machine::kill));
+    NODES.forEach(story::start);
+    story.client.append("warm");
+    story.run(ofSeconds(5));
+    story.awaitWhole(3);
+    return story;
+  }
+
+  private static void appendMany(Story story, int count) {
+    IntStream.range(0, count)
+        .forEach(number -> story.client.send("append", "busy" + number, "y".repeat(2000)).result());
+  }
+
+  private static String bodyOf(String user) {
+    return "for " + user + "x".repeat(5000);
+  }
+
+  private static List<String> runsOn(Drive drive) {
+    return drive.list().keySet().stream().filter(StoreFiles::isOfRuns).toList();
+  }
+
+  private static Drive harmed(Story story, int node) {
+    story.cluster.nodes.get(node).mayHalt = true;
+    story.harms.onHarm(story.node(node), Monitor.Harm.DAMAGED);
+    return story.node(node).drive();
+  }
+
+  private static void spoil(Story story, int node, String user, boolean unreadable) {
+    Drive drive = harmed(story, node);
+    ObjIntConsumer<String> fault = unreadable ? drive::failSector : drive::flipBit;
+    for (String file : runsOn(drive)) {
+      int at = new String(drive.read(file), StandardCharsets.ISO_8859_1).indexOf(bodyOf(user));
+      if (at >= 0) {
+        fault.accept(file, at + 2500);
+      }
+    }
+  }
+
+  private static void assertServed(Story story, String user) {
+    assertTrue(story.client.send("list", user, 5).result().toString().contains(bodyOf(user)));
+  }
+
+  @Test
+  void anIdleReplicaThatLacksAFileIsRepairedAtOnce() {
+    try (Story story = storyWithColdRows()) {
+      int backup = story.backups().get(0);
+      Drive drive = harmed(story, backup);
+      story.run(ofSeconds(70));
+      story.stop(backup, Machine::kill);
+      runsOn(drive).forEach(drive::delete);
+
+      story.start(backup);
+
+      story.awaitEvent(copyReceived().on(story.node(backup)));
+      story.awaitWhole(3);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damageToRowsThatNobodyReadsIsFoundAndRepaired(boolean unreadable) {
+    try (Story story = storyWithColdRows()) {
+      int backup = story.backups().get(0);
+      spoil(story, backup, HIT, unreadable);
+
+      story.run(ofSeconds(150));
+
+      assertEquals(1, story.count(ALARM));
+      story.awaitWhole(3);
+      NODES.stream()
+          .filter(node -> node != backup)
+          .forEach(node -> story.stop(node, Machine::kill));
+      assertServed(story, HIT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theLastCopyServesItsOtherRowsAndPassesItsWritesOn(boolean unreadable) {
+    try (Story story = storyWithColdRows()) {
+      int last = story.primary();
+      List<Integer> others = story.backups();
+      others.forEach(node -> story.stop(node, Machine::kill));
+      story.client.append("alone");
+      spoil(story, last, HIT, unreadable);
+
+      StoryClient.Pending read = story.client.send("list", HIT, 5);
+      String refusal = assertThrows(RuntimeException.class, read::result).toString();
+      assertTrue(refusal.contains("no running replica can read"), refusal);
+      USERS.stream().filter(user -> !user.equals(HIT)).forEach(user -> assertServed(story, user));
+      story.client.append("damaged");
+
+      others.forEach(story::start);
+      story.awaitEvent(copyReceived().on(story.node(last)));
+      story.awaitWhole(3);
+      assertServed(story, HIT);
+      assertEquals(List.of("warm", "alone", "damaged"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aCopyThatMeetsABadBlockInEachSourceLeavesThePartitionServing() {
+    try (Story story = storyWithColdRows()) {
+      spoil(story, 1, HIT, false);
+      spoil(story, 2, "u20", false);
+      story.wipe(0);
+      story.start(0);
+      story.run(ofSeconds(30));
+
+      assertEquals(2, story.count(ALARM));
+      USERS.subList(8, 20).forEach(user -> assertServed(story, user));
+      story.client.append("later");
+    }
+  }
+
+  @Test
+  void aSectorThatOnlyMergesMeetHoldsUpNoWrite() {
+    try (Story story = storyWithColdRows()) {
+      int backup = story.backups().get(0);
+      spoil(story, backup, HIT, true);
+
+      for (int round = 0; round < 30; round++) {
+        appendMany(story, 20);
+        story.run(ofSeconds(1));
+      }
+
+      assertEquals(1, story.count(copyReceived().on(story.node(backup))));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 200})
+  void anErrorThatAllReplicasShareCostsNothingOnceItHasPassed(int seconds) {
+    try (Story story = storyWithColdRows()) {
+      NODES.forEach(node -> spoil(story, node, HIT, true));
+      story.client.send("list", HIT, 5);
+      story.run(ofSeconds(seconds));
+
+      NODES.forEach(node -> story.node(node).drive().heal());
+      story.run(Story.LIMIT);
+
+      assertServed(story, HIT);
+      story.awaitWhole(3);
+    }
+  }
+}
