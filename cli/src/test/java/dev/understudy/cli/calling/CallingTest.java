@@ -292,9 +292,9 @@ class CallingTest {
     String sent =
         Stream.of(
                 first,
-                new UUID((now + 1) << 16 | 0x7000, Long.MIN_VALUE),
-                new UUID(now << 16 | 0x7001, Long.MIN_VALUE),
                 new UUID(now << 16 | 0x7000, Long.MIN_VALUE + 1),
+                new UUID(now << 16 | 0x7001, Long.MIN_VALUE),
+                new UUID((now + 1) << 16 | 0x7000, Long.MIN_VALUE),
                 first,
                 new UUID((now + 3_600_000) << 16 | 0x7000, Long.MIN_VALUE),
                 UUID.randomUUID())

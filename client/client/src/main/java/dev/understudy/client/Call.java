@@ -85,7 +85,7 @@ final class Call {
         lane.partition,
         relay,
         deadline,
-        chained == null ? write : write.at(chained.place(explicit)));
+        chained == null ? write : write.at(chained.place(explicit && !callback.namesItsPlace())));
   }
 
   /** The outcome if the client stops trying now. */

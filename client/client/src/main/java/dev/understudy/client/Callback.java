@@ -12,6 +12,11 @@ public interface Callback {
   /** The same if it ends because the write that it must follow has not run. */
   default void onEarly() {}
 
+  /** Whether its condition says all that it must follow, so that no other expiry makes it late. */
+  default boolean namesItsPlace() {
+    return false;
+  }
+
   /** Once this is false the call is not sent, or not again, and ends without an answer. */
   default boolean isWanted() {
     return true;

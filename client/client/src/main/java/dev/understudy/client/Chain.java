@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Calls on one key that take effect in the order made, although they are open together. None takes
  * effect until all before it are settled. Behind a write whose given id has expired, those with
- * given ids are {@linkplain Condition#isLate late}. Each call is logged, even a read.
+ * given ids are {@linkplain Condition#isLate late}, unless they {@linkplain Callback#namesItsPlace
+ * name their place}. Each call is logged, even a read.
  */
 public final class Chain {
   private long id;
@@ -50,9 +51,11 @@ public final class Chain {
       this.reads = reads;
     }
 
-    Place place(boolean hasGivenId) {
-      boolean isLate = hasGivenId && !reads && position > firstExpired;
-      Condition now = condition != null && isLate ? condition.lateWithTheRest() : condition;
+    Place place(boolean yieldsToExpiry) {
+      Condition now =
+          condition != null && position > firstExpired
+              ? condition.behindExpiry(yieldsToExpiry)
+              : condition;
       return new Place(id, keyHash, position, lastAnswered >= position - 1, reads, now);
     }
 

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param isLate whether its place has passed. It then does not run, and that becomes its id's
  *     result, so that no other copy runs either.
- * @param restIsLate whether every later write of its chain that has a given id is late too
+ * @param restIsLate whether the later writes of its chain that an expiry makes late say so
  * @param after the write that must have run before it, in the same partition
  */
 public record Condition(boolean isLate, boolean restIsLate, @Nullable Predecessor after) {
@@ -32,8 +32,9 @@ public record Condition(boolean isLate, boolean restIsLate, @Nullable Predecesso
     return Arrays.equals(result, EARLY);
   }
 
-  public Condition lateWithTheRest() {
-    return new Condition(true, true, after);
+  /** The same behind an expired write of its chain, which may have made it late. */
+  public Condition behindExpiry(boolean becameLate) {
+    return new Condition(isLate || becameLate, true, after);
   }
 
   void encode(Encoder out) {

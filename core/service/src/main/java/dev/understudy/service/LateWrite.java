@@ -4,8 +4,11 @@ import java.util.Arrays;
 
 /** The result that a partition remembers for a write which came too late for its place. */
 public final class LateWrite {
-  /** It is stored with the request ids, so it must never change. */
+  /** They are stored with the request ids, so they must never change. */
   private static final byte[] RESULT = Dropped.result("it came too late, and was not run");
+
+  private static final byte[] ORPHAN =
+      Dropped.result("its predecessor was forgotten, and it was not run");
 
   private LateWrite() {}
 
@@ -14,6 +17,15 @@ public final class LateWrite {
   }
 
   public static boolean isIn(byte[] result) {
-    return Arrays.equals(result, RESULT);
+    return Arrays.equals(result, RESULT) || isOrphanIn(result);
+  }
+
+  /** That of a write which came after the id of the one that it must follow had expired. */
+  public static byte[] orphan() {
+    return ORPHAN.clone();
+  }
+
+  public static boolean isOrphanIn(byte[] result) {
+    return Arrays.equals(result, ORPHAN);
   }
 }

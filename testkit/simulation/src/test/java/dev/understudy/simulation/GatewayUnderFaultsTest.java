@@ -7,14 +7,18 @@ import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.inbox.Message;
+import dev.understudy.protocol.CallMessage;
 import dev.understudy.simulation.gateway.EmulatedGateway;
 import dev.understudy.simulation.gateway.OnceAndInOrder;
 import dev.understudy.simulation.gateway.RedisProgram;
+import dev.understudy.simulation.trace.Step;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
@@ -88,8 +92,22 @@ class GatewayUnderFaultsTest {
         step(false);
       }
       for (RedisProgram program : programs) {
-        program.users().forEach(user -> OnceAndInOrder.check(program, user, bodiesOf(user)));
+        program
+            .users()
+            .forEach(
+                user ->
+                    OnceAndInOrder.check(
+                        program, user, bodiesOf(user), body -> hasResult(user, body)));
       }
+    }
+
+    private boolean hasResult(String user, String body) {
+      Predicate<String> isIt = Pattern.compile(user + "\\W+" + body + "\\b").asPredicate();
+      return story.count(
+              Seen.event(
+                  Step.Applied.class,
+                  step -> step.status() == CallMessage.Status.OK && isIt.test(step.call())))
+          > 0;
     }
 
     private boolean hasSettled() {

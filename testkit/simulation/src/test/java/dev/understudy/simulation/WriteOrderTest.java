@@ -95,7 +95,7 @@ class WriteOrderTest {
       Conversation slow = the.connect();
       assertEquals("3 UNKNOWN LATE", the.ask(slow, append(before), append(old), append(behind)));
       assertEquals("4", the.ask(the.connect(), append(the.newId())));
-      assertEquals("5 UNKNOWN", the.ask(slow, append(the.newId()), append(the.newId(), old)));
+      assertEquals("5 REFUSED", the.ask(slow, append(the.newId()), append(the.newId(), old)));
     }
   }
 
@@ -131,9 +131,38 @@ class WriteOrderTest {
   }
 
   @Test
-  void aResentReadWithAnIdSeesNoLaterWrite() {
+  void aReadWithoutAfterIgnoresItsId() {
     try (GatewayStory the = new GatewayStory()) {
-      String[] pipeline = {"ID " + the.newId() + " " + UNREAD, append(the.newId())};
+      String id = the.newId();
+      String read = "ID " + id + " " + UNREAD;
+      assertEquals("0 1 1", the.ask(the.connect(), read, append(id), read));
+    }
+  }
+
+  @Test
+  void aSwapWithinOneMillisecondIsRefused() {
+    try (GatewayStory the = new GatewayStory()) {
+      String first = the.story.client.client.newId().toString();
+      String second = the.newId();
+      assertEquals("1 LATE", the.ask(the.connect(), append(second), append(first)));
+    }
+  }
+
+  @Test
+  void anExpiredWriteMakesNoneLateThatItShouldHaveFollowed() {
+    try (GatewayStory the = new GatewayStory("settings.id_window", "5s")) {
+      String old = expiredId(the);
+      String a = the.newId();
+      String b = the.newId();
+      assertEquals(
+          "UNKNOWN 3 4", the.ask(the.connect(), append(old, b), append(a, "NONE"), append(b, a)));
+    }
+  }
+
+  @Test
+  void aResentReadWithAfterSeesNoLaterWrite() {
+    try (GatewayStory the = new GatewayStory()) {
+      String[] pipeline = {"ID " + the.newId() + " AFTER NONE " + UNREAD, append(the.newId())};
       assertEquals("0 1", the.ask(the.connect(), pipeline));
       assertEquals("0 1", the.ask(the.connect(), pipeline));
     }

@@ -30,13 +30,19 @@ final class ConnectionCalls {
       Reply.Failure.refused("an earlier command has failed, and this connection is closing");
 
   private static final String ABOUT_EXPIRY =
-      "; it is too old, or the one after AFTER is. Only an earlier copy of this command can have run";
+      "; it is too old. Only an earlier copy of this command can have run";
 
   private static final String MISSED =
       "a later write on its key came first, or an earlier one had expired";
 
+  /** A program would repeat for ever a write whose error has a code that it does not know. */
   private static final Reply.Failure LATE =
-      new Reply.Failure("LATE", "this write has not run, and never will under its id: " + MISSED);
+      Reply.Failure.refused(
+          "LATE this command has not run, and never will under its id: " + MISSED);
+
+  private static final Reply.Failure ORPHAN =
+      Reply.Failure.refused(
+          "the id after AFTER has expired, so this command has not run, and never will under its id");
 
   /** At the first feature level, a partition cannot be asked whether a write has run. */
   private static final Reply.Failure PERHAPS_LATE =
@@ -101,12 +107,12 @@ final class ConnectionCalls {
     if (id == null || !invocation.method().write()) {
       return false;
     }
-    order.onArrived(id.issuedMillis());
+    order.onArrived(id);
     if (invocation.after() != null) {
       return false;
     }
-    order.onPlaced(invocation.key(), id.issuedMillis());
-    return order.isOvertaken(invocation.key(), id.issuedMillis());
+    order.onPlaced(invocation.key(), id);
+    return order.isOvertaken(invocation.key(), id);
   }
 
   /** The commands before it go on, since their replies are still due. */
@@ -232,16 +238,25 @@ final class ConnectionCalls {
 
     private Condition condition() {
       RequestId id = invocation.id();
-      if (id == null || !writes() || backend.client.level() < Levels.SECOND) {
+      if (id == null || backend.client.level() < Levels.SECOND) {
         return Condition.NONE;
       }
-      RequestId after = invocation.after();
+      if (invocation.after() == null) {
+        return new Condition(
+            overtaken || order.isBehindExpiry(invocation.key(), id.issuedMillis()), false, null);
+      }
+      RequestId after = invocation.after().id();
       return new Condition(
-          overtaken || order.isBehindExpiry(invocation.key(), id.issuedMillis()),
+          false,
           false,
           after == null
               ? null
               : new Condition.Predecessor(after.client(), after.sequence(), after.issuedMillis()));
+    }
+
+    @Override
+    public boolean namesItsPlace() {
+      return invocation.after() != null;
     }
 
     @Override
@@ -266,7 +281,7 @@ final class ConnectionCalls {
       comingResultBytes -= likelyResultBytes;
       try {
         if (outcome == Outcome.OK && LateWrite.isIn(body)) {
-          exchange.reply = LATE;
+          exchange.reply = LateWrite.isOrphanIn(body) ? ORPHAN : LATE;
           end();
         } else if (outcome == Outcome.OK) {
           onResult(body);
@@ -305,8 +320,8 @@ final class ConnectionCalls {
     }
 
     private void onResult(byte[] result) {
-      if (invocation.after() != null) {
-        order.onPlaced(invocation.key(), Objects.requireNonNull(invocation.id()).issuedMillis());
+      if (invocation.after() != null && writes()) {
+        order.onPlaced(invocation.key(), Objects.requireNonNull(invocation.id()));
       }
       repeatsKeys |= sharesChain;
       budget.onResult(method, result.length);

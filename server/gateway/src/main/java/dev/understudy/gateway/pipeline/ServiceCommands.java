@@ -26,15 +26,18 @@ final class ServiceCommands {
   /**
    * A call that is ready to be made.
    *
-   * @param id null if it came without one
-   * @param after the id of the write that this write must follow, if it names one
+   * @param id null if it came without one, and for a read without AFTER
+   * @param after null unless it has that word
    */
   record Invocation(
       Signature method,
       String key,
       byte[] command,
       @Nullable RequestId id,
-      @Nullable RequestId after) {}
+      @Nullable After after) {}
+
+  /** The command that one must follow, or null if its sender says that there is none. */
+  record After(@Nullable RequestId id) {}
 
   final SchemaNews news;
 
@@ -129,7 +132,7 @@ final class ServiceCommands {
       RequestId id = command.isKeyword(1, "NONE") ? null : parseId(command.text(1));
       int first = namePosition(command) + 1;
       Signature method = method(command.keyword(first - 1));
-      RequestId after = hasAfter(command) ? parseAfter(command.text(3), method, id) : null;
+      After after = hasAfter(command) ? parseAfter(command.text(3), id) : null;
       return invocation(method, command, first, command.size() - first, id, after);
     }
     Signature method = method(firstWord);
@@ -147,17 +150,17 @@ final class ServiceCommands {
     return invocation(method, command, 1, count - 2, parseId(command.text(count)), null);
   }
 
-  private @Nullable RequestId parseAfter(String text, Signature method, @Nullable RequestId id) {
-    if (id == null || !method.write()) {
-      throw new IllegalArgumentException("only a write with an id can have AFTER");
+  private After parseAfter(String text, @Nullable RequestId id) {
+    if (id == null) {
+      throw new IllegalArgumentException("only a command with an id can have AFTER");
     } else if (client.level() < Levels.SECOND) {
       throw new IllegalArgumentException("AFTER needs feature level 2, which is not yet enabled");
     }
     RequestId after = text.equalsIgnoreCase("NONE") ? null : parseId(text);
     if (id.equals(after)) {
-      throw new IllegalArgumentException("a write cannot come after itself");
+      throw new IllegalArgumentException("a command cannot come after itself");
     }
-    return after;
+    return new After(after);
   }
 
   /**
@@ -197,7 +200,7 @@ final class ServiceCommands {
       int first,
       int count,
       @Nullable RequestId id,
-      @Nullable RequestId after) {
+      @Nullable After after) {
     if (count > method.parameters().size()) {
       throw new UnknownPart("wrong number of arguments (" + count + ") for " + method);
     }
@@ -208,7 +211,9 @@ final class ServiceCommands {
           raw ? command.words().get(first + i) : method.plainArgument(i, command.text(first + i)));
     }
     byte[] encoded = method.encodePlain(arguments);
-    return new Invocation(method, method.key(encoded), encoded, id, after);
+    // Programs may give every command an id, and a read that of a write.
+    boolean isRemembered = method.write() || after != null;
+    return new Invocation(method, method.key(encoded), encoded, isRemembered ? id : null, after);
   }
 
   /** The error for a write that has neither an id nor its sender's word that it needs none. */

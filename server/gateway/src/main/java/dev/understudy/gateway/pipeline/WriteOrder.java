@@ -1,5 +1,6 @@
 package dev.understudy.gateway.pipeline;
 
+import dev.understudy.client.RequestId;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -14,8 +15,9 @@ final class WriteOrder {
   private static final long CLOCK_ERROR_MILLIS = 1000;
 
   private final LongSupplier clusterMillis;
+  private IdRanks ranks;
 
-  /** The date of the latest write on each key. */
+  /** The rank of the latest write on each key. */
   private final KeyDates written;
 
   /** When the sender was last told that a write on a key had expired. */
@@ -35,6 +37,7 @@ final class WriteOrder {
     written = new KeyDates(room);
     toldOfExpiry = new KeyDates(room);
     beganMillis = clusterMillis.getAsLong();
+    ranks = new IdRanks(beganMillis);
   }
 
   /** A library counts as connected only once its opening commands are answered. */
@@ -44,14 +47,17 @@ final class WriteOrder {
     }
   }
 
-  /** Takes the date of each write's id, as it comes. */
-  void onArrived(long issuedMillis) {
+  /** Takes each write's id, as it comes. */
+  void onArrived(RequestId id) {
+    long issuedMillis = id.issuedMillis();
     long now = clusterMillis.getAsLong();
     aheadMillis = Math.max(aheadMillis, Math.min(CLOCK_ERROR_MILLIS, issuedMillis - now));
     if (!hasWritten && isFromBefore(issuedMillis)) {
       // The library has a backlog, to which it may have added until it began to send.
       beganMillis = now;
     }
+    ranks = hasWritten ? ranks : new IdRanks(beganMillis);
+    ranks.onArrived(id);
     hasWritten = true;
   }
 
@@ -59,14 +65,13 @@ final class WriteOrder {
     return issuedMillis - aheadMillis < beganMillis;
   }
 
-  /** The ids of one millisecond have no order, since many makers fill the rest at random. */
-  boolean isOvertaken(String key, long issuedMillis) {
-    return isFromBefore(issuedMillis) && issuedMillis < written.get(key);
+  boolean isOvertaken(String key, RequestId id) {
+    return isFromBefore(id.issuedMillis()) && ranks.isBefore(id, written.get(key));
   }
 
   /** A write has taken its place, or is sure to if any later one does. */
-  void onPlaced(String key, long issuedMillis) {
-    written.raise(key, issuedMillis);
+  void onPlaced(String key, RequestId id) {
+    written.raise(key, ranks.of(id));
   }
 
   /** Whether it was made before its sender could know that an earlier one has expired. */

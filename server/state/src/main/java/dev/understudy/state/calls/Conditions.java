@@ -38,7 +38,9 @@ final class Conditions {
     }
     return switch (before.kind()) {
       case RAN, REPEATED -> LateWrite.isIn(before.result()) ? late() : null;
-      case EXPIRED -> before;
+      // Whether that one ran cannot be known, but this one has not, and its followers must learn
+      // so.
+      case EXPIRED -> new Effect(Effect.Kind.RAN, LateWrite.orphan());
       case REFUSED -> Condition.early();
     };
   }

@@ -6,6 +6,7 @@ import dev.understudy.client.RequestId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,8 +32,13 @@ public final class OnceAndInOrder {
     }
   }
 
-  /** Throws at the first violation. The bodies are the user's whole inbox, oldest first. */
-  public static void check(RedisProgram program, String user, List<String> bodies) {
+  /**
+   * Throws at the first violation. The bodies are the user's whole inbox, oldest first.
+   *
+   * @param hasResult whether the partition has committed a result for the write of a body
+   */
+  public static void check(
+      RedisProgram program, String user, List<String> bodies, Predicate<String> hasResult) {
     OnceAndInOrder checker = new OnceAndInOrder(bodies);
     boolean resends = program.library != RedisProgram.Library.SENDS_ONCE;
     Socket socket = null;
@@ -48,7 +54,7 @@ public final class OnceAndInOrder {
       if (command.body == null) {
         checker.onRead(command);
       } else {
-        checker.onWrite(command, checker.ids.get(command.body));
+        checker.onWrite(command, checker.ids.get(command.body), hasResult);
       }
     }
   }
@@ -63,7 +69,7 @@ public final class OnceAndInOrder {
     latestId = read.copies == 1 ? read.result : latestId;
   }
 
-  private void onWrite(Sent write, @Nullable Long id) {
+  private void onWrite(Sent write, @Nullable Long id, Predicate<String> hasResult) {
     require(write.result == null || write.result.equals(id), write, "is stored as " + id);
     boolean hasId = !write.words.get(1).equals("NONE");
     long dateMillis = hasId ? RequestId.parse(write.words.get(1)).issuedMillis() : 0;
@@ -80,7 +86,8 @@ public final class OnceAndInOrder {
         "ran without its predecessor");
     wasLastLost = id == null;
     if (id == null) {
-      if (write.wasLate) {
+      // The reply that said so may have been lost, and the id may have expired before the resend.
+      if (write.wasLate || (dateMillis < latestDateMillis && hasResult.test(write.body))) {
         return;
       } else if (!write.expired || !hasId) {
         failed = write;

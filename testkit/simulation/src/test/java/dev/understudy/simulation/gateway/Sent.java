@@ -42,7 +42,7 @@ final class Sent {
       error = "";
       result = (Long) told.method().plainResult(told.encoded());
     } else {
-      error = ((Reply.Failure) reply).code();
+      error = Conversation.nameOf((Reply.Failure) reply);
       expired = ((Reply.Failure) reply).text().contains("has expired");
       hasExpired |= expired;
       wasLate |= error.equals("LATE");

@@ -1,0 +1,26 @@
+# Late writes, and writes that name their predecessor
+
+Redis libraries do not resend in order, and a server cannot see a write that has not reached it. So there are two rules.
+
+**By default an inversion becomes an error.** The gateway keeps the latest id of each key on each connection (`WriteOrder`). A write that was made before the connection began, and comes behind a later one, is marked late. The partition gives it its first result if it has one, and otherwise stores the refusal as its result, so that no other copy runs. Writes made since the connection began are exempt, since threads that share it send in any order.
+
+**`AFTER` gives exact order.** The partition runs a write only if it remembers its predecessor. That needs no clock and nothing from the library.
+
+Both need feature level 2, at which an expired id no longer closes its key. The condition follows a `Place` only under a flag of its own, so a request without one keeps its released bytes (`PlaceTest`).
+
+## What failed
+
+- An error code of its own, `LATE`. Programs written to the released manual took it for a lost connection, and repeated the write 427,000 times. It is now a kind of `REFUSED`.
+- Comparing whole milliseconds. Lettuce still had 1 of 117,944 writes swapped. `IdRanks` also compares within one, once the ids have shown a counter. Doing that always would refuse most of a resent backlog of random ids.
+- Letting any expiry make the rest of a key's writes late. With shuffled resends, a write with `AFTER` was refused because its own successor had expired.
+- Remembering every read that has an id. A program that gives a read and a write the same id would have lost the write. A read now asks for it with `AFTER`.
+
+## What remains without `AFTER`, and why
+
+- A write that the library drops, as ioredis does with the rest of a pipeline. The gateway gets A and then C, byte for byte as from a program that never made B.
+- A late write on another connection than the one that overtook it. A UUID names no sender, so it looks like the write of a second client.
+- A swap within a millisecond, of ids that are random or have not yet shown otherwise.
+
+## Cost
+
+Threads that share a connection and a key can get a false refusal for writes that they made during an outage. So can prefetched ids that are used out of order after a reconnect. Random ids pass for counted ones on under 1 of 1,000 reconnects with a backlog (`IdRanksTest`).

@@ -1,0 +1,52 @@
+package dev.understudy.gateway.pipeline;
+
+import dev.understudy.client.RequestId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The order in which one connection's ids were made. Within a millisecond they have one only if
+ * their maker counts, which shows in ids that keep rising, or lie closer than chance would put
+ * them.
+ */
+final class IdRanks {
+  /** The longest counter of a UUID has 42. */
+  private static final int PLACE_BITS = 43;
+
+  /** Over 8 minutes, which is longer than any id holds. */
+  private static final long REACH_MILLIS = 1L << (62 - PLACE_BITS);
+
+  /** Evidence is counted in bits: random ids give so much once in 2 to that power. */
+  private static final int ENOUGH_EVIDENCE = 12;
+
+  private static final int LEAST_SHARED_BITS = 8;
+  private static final int COST_OF_A_FALL = 8;
+
+  private final long aroundMillis;
+  private @Nullable RequestId last;
+  private long evidence;
+
+  /** It tells apart the ids that were made within some minutes of that time. */
+  IdRanks(long aroundMillis) {
+    this.aroundMillis = aroundMillis;
+  }
+
+  void onArrived(RequestId id) {
+    if (last != null && last.issuedMillis() == id.issuedMillis() && !last.equals(id)) {
+      long step = id.placeInMillisecond(PLACE_BITS) - last.placeInMillisecond(PLACE_BITS);
+      int sharedBits = Long.numberOfLeadingZeros(Math.abs(step)) - (Long.SIZE - PLACE_BITS) - 1;
+      evidence += sharedBits >= LEAST_SHARED_BITS ? sharedBits : step > 0 ? 1 : -COST_OF_A_FALL;
+    }
+    last = id;
+  }
+
+  long of(RequestId id) {
+    long millis = Math.max(-REACH_MILLIS, Math.min(REACH_MILLIS, id.issuedMillis() - aroundMillis));
+    return millis << PLACE_BITS | id.placeInMillisecond(PLACE_BITS);
+  }
+
+  /** Whether it is known to have been made before the id of that rank. */
+  boolean isBefore(RequestId id, long rank) {
+    int randomBits = evidence >= ENOUGH_EVIDENCE ? 0 : PLACE_BITS;
+    return of(id) >> randomBits < rank >> randomBits;
+  }
+}
