@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -87,9 +88,14 @@ final class StandbyCommands {
      *
      * @param losesWritesAfter null if it loses none
      * @param unusable the partitions that stay closed
+     * @param mayLoseMessages whether a lost delivery may not be made again
      */
     private record Report(
-        boolean done, String source, @Nullable String losesWritesAfter, List<Integer> unusable) {}
+        boolean done,
+        String source,
+        @Nullable String losesWritesAfter,
+        List<Integer> unusable,
+        boolean mayLoseMessages) {}
 
     @Override
     public Integer call() {
@@ -116,7 +122,7 @@ final class StandbyCommands {
       List<Integer> unusable = force ? stakes.unusable() : List.of();
       if (stakes.closed() > 0 && yes) {
         if (force) {
-          unusable = regions.force(stakes);
+          unusable = regions.force(stakes).unusable();
         } else {
           regions.switchOver(stakes);
         }
@@ -134,7 +140,8 @@ final class StandbyCommands {
                     stakes.closed() == 0 || (yes && unusable.isEmpty()),
                     stakes.source(),
                     through,
-                    unusable)));
+                    unusable,
+                    force && hasOutbox && stakes.losesMessages())));
       }
       return yes && !unusable.isEmpty() ? 1 : 0;
     }
@@ -160,10 +167,17 @@ final class StandbyCommands {
         lines.add(
             "A message that was delivered since then may be lost, as its sender no longer has it.");
       }
-      if (!stakes.unusable().isEmpty()) {
+      if (!stakes.unpacking().isEmpty()) {
+        lines.add(
+            "Partitions %s are loading a whole copy, and stay closed. Run this again in a moment."
+                .formatted(stakes.unpacking()));
+      }
+      List<Integer> lacking = new ArrayList<>(stakes.unusable());
+      lacking.removeAll(Set.copyOf(stakes.unpacking()));
+      if (!lacking.isEmpty()) {
         lines.add(
             "Partitions %s have no whole copy, and stay closed. Run this again if the source returns, or open them empty with `restore --give-up`."
-                .formatted(stakes.unusable()));
+                .formatted(lacking));
       }
       lines.add(
           "The source stops for good once this cluster reaches it. Until then, keep clients away from it.");

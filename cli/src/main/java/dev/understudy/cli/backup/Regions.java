@@ -52,6 +52,11 @@ public final class Regions {
         .anyMatch(each -> each.mode() == Mode.RESTORING || each.mode() == Mode.STANDBY)) {
       throw new Failure("the source is being restored, or is a standby itself");
     }
+    for (Station each : found) {
+      if (!each.successor().isEmpty() && !each.isSucceededBy(cluster.address)) {
+        throw new Failure("the source has handed over for good. Follow " + each.successor());
+      }
+    }
     List<Position> ends = found.stream().map(Station::position).toList();
     if (!isWhole && !cluster.schema.groupsAreKeys() && cluster.schema.keyState() == null) {
       requireOwners(source, ends, scratch, copiesAtOnce);
@@ -119,13 +124,13 @@ public final class Regions {
                 .start(cluster.patience));
   }
 
-  /** Returns the partitions that stay closed. */
-  public List<Integer> force(Stakes stakes) {
+  /** Returns what stays closed. */
+  public Stakes force(Stakes stakes) {
     stakes.schemas().forEach(cluster::inherit);
     return Stakes.of(
-            cluster.await(
-                (then, failed) -> Switchover.force(canvass, cluster.address, then, failed)))
-        .unusable();
+        cluster.await(
+            (then, failed) ->
+                Switchover.force(canvass, cluster.address, stakes.unusable(), then, failed)));
   }
 
   /** For the source. */

@@ -12,10 +12,17 @@ import java.util.List;
  * @param forked those of them that hold writes which the source has given up
  * @param sealed those that are handing over to a standby, or have done so
  * @param succeeding those that were promoted by force, and have yet to tell the old cluster
+ * @param rival the address of another cluster to which the source has handed over, or empty
  */
 public record Standby(
-    int following, long lagMillis, int copying, int forked, int sealed, int succeeding) {
-  public static final Standby NONE = new Standby(0, 0, 0, 0, 0, 0);
+    int following,
+    long lagMillis,
+    int copying,
+    int forked,
+    int sealed,
+    int succeeding,
+    String rival) {
+  public static final Standby NONE = new Standby(0, 0, 0, 0, 0, 0, "");
 
   public Standby plus(Standby other) {
     return new Standby(
@@ -24,12 +31,13 @@ public record Standby(
         copying + other.copying,
         forked + other.forked,
         sealed + other.sealed,
-        succeeding + other.succeeding);
+        succeeding + other.succeeding,
+        rival.isEmpty() ? other.rival : rival);
   }
 
   /** What is still known of them that much later. */
   public Standby after(long millis) {
-    return following == 0 ? this : plus(new Standby(0, lagMillis + millis, 0, 0, 0, 0));
+    return following == 0 ? this : plus(new Standby(0, lagMillis + millis, 0, 0, 0, 0, ""));
   }
 
   /** What an operator should know. */
@@ -42,6 +50,11 @@ public record Standby(
       warnings.add(
           forked
               + " partitions of this standby may hold writes that its source has lost, and no longer follow it. Keep them with `promote --force`, or drop them with `standby --accept-loss`");
+    }
+    if (!rival.isEmpty()) {
+      warnings.add(
+          "this standby gets no more writes, since its source has handed over to %s. Make a new standby of that cluster"
+              .formatted(rival));
     }
     if (sealed > 0) {
       warnings.add(

@@ -24,6 +24,10 @@ public interface Tokens {
   @Write
   long note(@Key int key, String list, long token);
 
+  /** Sends the padding so many times. */
+  @Write
+  void flood(@Key int key, int other, int times, String padding);
+
   @Read
   List<Long> list(@Key int key, String list);
 
@@ -68,6 +72,13 @@ public interface Tokens {
       Tokens.neighbours(key)
           .forEach(other -> outbox.send(it -> it.note(other, "from " + key, token)));
       return note(key, "added", token);
+    }
+
+    @Override
+    public void flood(int key, int other, int times, String padding) {
+      for (int sent = 0; sent < times; sent++) {
+        outbox.send(it -> it.flood(other, key, 0, padding));
+      }
     }
 
     @Override

@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.client.Client;
+import dev.understudy.client.ClientSettings;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.Monitor.Harm;
@@ -13,6 +15,7 @@ import dev.understudy.emulator.World;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.Operator;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.service.BoundService;
@@ -46,6 +49,9 @@ final class TwoRegions implements Monitor, AutoCloseable {
   final Region source;
   final Region standby;
   final Machine operator;
+  private final BoundService service;
+  private final Scenario base;
+  private final List<Region> all = new ArrayList<>();
   private final List<String> mishaps = new ArrayList<>();
   private boolean drawsFaults;
   private int lastingFaults;
@@ -58,21 +64,21 @@ final class TwoRegions implements Monitor, AutoCloseable {
     private final int zone;
     private final Watch watch;
     private final Harms harms;
-    private String address = "";
+    String address = "";
 
     Region(int zone, int partitions) {
       this.zone = zone;
       this.partitions = partitions;
       Scenario scenario =
-          scenario()
-              .with("fleet.partitions", partitions)
+          base.with("fleet.partitions", partitions)
               .with("fleet.nodes", 3 + random.nextInt(2))
               .with("settings.store", random.nextBoolean() ? "memory" : "disk");
-      watch = new Watch(world, scenario, SERVICE, false, null, null);
-      cluster = new Cluster(world, scenario, watch, zone == 0 ? "" : "standby-");
+      watch = new Watch(world, scenario, service, false, null, null);
+      cluster = new Cluster(world, scenario, watch, "standby-".repeat(zone));
       harms = new Harms(world, cluster, watch.checkers, scenario.settings());
       Stream.concat(cluster.managers.stream(), cluster.nodes.stream())
           .forEach(host -> settle(host.loops.get(0)));
+      all.add(this);
       cluster.start();
     }
 
@@ -121,6 +127,31 @@ final class TwoRegions implements Monitor, AutoCloseable {
       throw new AssertionError("seed " + world.seed() + ": the partitions keep changing");
     }
 
+    Host primaryOf(int partition) {
+      int node =
+          ask(new OperatorMessage.AskPartition(partition), OperatorMessage.PartitionStatus.class)
+              .primary();
+      return cluster.nodes.get(NodeIds.machine(node));
+    }
+
+    /** Every node loses its disk, and the operator has each partition start empty. */
+    void loseAllAndRecover() {
+      cluster.nodes.forEach(node -> node.hold(Machine::wipe));
+      cluster.nodes.forEach(Host::release);
+      run(ofSeconds(15));
+      for (int partition = 0; partition < partitions; partition++) {
+        OperatorMessage.Recovery offer =
+            ask(new OperatorMessage.Recover(partition, 0), OperatorMessage.Recovery.class);
+        watch.checkers.expectRecoveries();
+        watch.checkers.onLossAccepted(partition, offer.lastIndex());
+        assertTrue(
+            ask(
+                    new OperatorMessage.Recover(partition, offer.version()),
+                    OperatorMessage.Recovery.class)
+                .done());
+      }
+    }
+
     Canvass canvass(Environment env) {
       return new Canvass(env, address, partitions, PATIENCE);
     }
@@ -133,45 +164,87 @@ final class TwoRegions implements Monitor, AutoCloseable {
   }
 
   TwoRegions(long seed, int partitions, int factor) {
+    this(seed, partitions, factor, SERVICE, scenario());
+  }
+
+  TwoRegions(long seed, int partitions, int factor, BoundService service, Scenario base) {
+    this.service = service;
+    this.base = base;
     random = new Random(SeededRandom.mix(seed, 1));
-    world = new World(seed, ScenarioHardware.of(scenario()), 1);
+    world = new World(seed, ScenarioHardware.of(base), 1);
     world.monitor(this);
     source = new Region(0, partitions);
     standby = new Region(1, partitions * factor);
     operator = standby.add("operator");
-    for (Region region : List.of(source, standby)) {
-      await("the partitions serve", region.watch.checkers::allHaveStarted);
-      region.address =
-          new ClusterAddress(region.status().cluster(), region.cluster.managerAddresses).toString();
-    }
+    all.forEach(this::awaitService);
+  }
+
+  private void awaitService(Region region) {
+    await("the partitions serve", region.watch.checkers::allHaveStarted);
+    region.address =
+        new ClusterAddress(region.status().cluster(), region.cluster.managerAddresses).toString();
+  }
+
+  /** One that suffers no drawn faults. */
+  Region addRegion(int partitions) {
+    Region region = new Region(all.size(), partitions);
+    awaitService(region);
+    return region;
+  }
+
+  /** One that is in no region, and so reaches each during a cut. */
+  Client clientOf(Region region) {
+    Client client =
+        Client.start(
+            world.add("client:" + world.machines().size()).start(),
+            region.cluster.managerAddresses,
+            ClientSettings.DEFAULTS,
+            () -> {});
+    await("the client is ready", client::isReady);
+    return client;
+  }
+
+  private Region regionOf(Machine machine) {
+    return all.stream().filter(each -> each.machines.contains(machine)).findFirst().orElse(standby);
   }
 
   /** Its logs last for about three seconds of {@link TokenUsers}. */
-  private static Scenario scenario() {
+  static Scenario scenario() {
     return Scenario.parse(
         "[fleet]\nnodes = 3\n[settings]\nsegment_bytes = '32KB'\ncheckpoint_bytes = '128KB'\nlog_bytes = '512KB'");
   }
 
   Command enlist(boolean acceptsLoss) {
+    return enlist(standby, source, acceptsLoss);
+  }
+
+  static Command enlist(Region follower, Region followed, boolean acceptsLoss) {
     return (env, done, failed) ->
         new Enlistment(
-                standby.canvass(env),
-                new Transition.Enlist(source.address, source.partitions, acceptsLoss),
+                follower.canvass(env),
+                new Transition.Enlist(followed.address, followed.partitions, acceptsLoss),
                 done,
                 failed)
             .start();
   }
 
   Command switchOver() {
+    return switchOver(source, standby);
+  }
+
+  static Command switchOver(Region from, Region to) {
     return (env, done, failed) ->
-        new Switchover(
-                env, source.canvass(env), standby.canvass(env), standby.address, done, failed)
+        new Switchover(env, from.canvass(env), to.canvass(env), to.address, done, failed)
             .start(PATIENCE);
   }
 
   Command force() {
+    return force(standby);
+  }
+
+  static Command force(Region to) {
     return (env, done, failed) ->
-        Switchover.force(standby.canvass(env), standby.address, unused -> done.run(), failed);
+        Switchover.force(to.canvass(env), to.address, List.of(), unused -> done.run(), failed);
   }
 
   Command giveUp() {
@@ -283,14 +356,8 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
   private void assertSound() {
     assertEquals(List.of(), mishaps, "seed " + world.seed());
-    assertEquals(List.of(), source.watch.verdicts.violations(), "seed " + world.seed());
-    assertEquals(List.of(), standby.watch.verdicts.violations(), "seed " + world.seed());
-  }
-
-  /** Tells the source's checkers that an operator may make it lose that much. */
-  void allowLoss(OperatorMessage.Recovery offer) {
-    source.watch.checkers.expectRecoveries();
-    source.watch.checkers.onLossAccepted(offer.partition(), offer.lastIndex());
+    all.forEach(
+        each -> assertEquals(List.of(), each.watch.verdicts.violations(), "seed " + world.seed()));
   }
 
   long count(String branch) {
@@ -299,12 +366,12 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
   @Override
   public void onHarm(Machine machine, Harm harm) {
-    (source.machines.contains(machine) ? source : standby).harms.onHarm(machine, harm);
+    regionOf(machine).harms.onHarm(machine, harm);
   }
 
   @Override
   public void onBootMemoryLost(Machine machine) {
-    (source.machines.contains(machine) ? source : standby).harms.onBootMemoryLost(machine);
+    regionOf(machine).harms.onBootMemoryLost(machine);
   }
 
   @Override

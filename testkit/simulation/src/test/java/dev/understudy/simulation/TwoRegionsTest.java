@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
-import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.standby.Stakes;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -184,22 +183,13 @@ class TwoRegionsTest {
       regions.finish(regions.enlist(false));
       assertEquals(1, users.repeatableWrite(0).getAsLong());
       regions.run(ofSeconds(5));
-      regions.source.cluster.nodes.forEach(node -> node.hold(Machine::wipe));
-      regions.source.cluster.nodes.forEach(Host::release);
-      regions.run(ofSeconds(15));
-      OperatorMessage.Recovery offer =
-          regions.source.ask(new OperatorMessage.Recover(0, 0), OperatorMessage.Recovery.class);
-      regions.allowLoss(offer);
-      assertTrue(
-          regions
-              .source
-              .ask(new OperatorMessage.Recover(0, offer.version()), OperatorMessage.Recovery.class)
-              .done());
+      regions.source.loseAllAndRecover();
 
       regions.standby.awaitStatus("it notices", status -> status.standby().forked() == 1);
       assertTrue(regions.attempt(regions.switchOver()).contains("have not caught up"));
       assertEquals(0, regions.count("a standby takes a full copy"));
       regions.finish(regions.enlist(true));
+      assertEquals(1, regions.count("a standby takes a full copy"));
       regions.finish(regions.switchOver());
       assertEquals(1, users.repeatableWrite(0).getAsLong());
     }

@@ -32,6 +32,10 @@ final class MailSender implements OutboxTable.Watcher {
   private static final long SETTLE_NANOS = 50_000_000;
 
   private static final int MOST_SETTLED = 4096;
+
+  /** A standby keeps the parcels that an entry settles, and logs them as one. */
+  private static final int ENOUGH_SETTLED_BYTES = 4 << 20;
+
   private static final long PAUSE_NANOS = 100_000_000;
 
   final PostOffice office;
@@ -50,7 +54,7 @@ final class MailSender implements OutboxTable.Watcher {
 
   private record Awaited(long index, OutStream stream) {}
 
-  private record Taken(int target, Stamp parcel, long targetIndex) {}
+  private record Taken(int target, Stamp parcel, long targetIndex, int bytes) {}
 
   MailSender(PostOffice office, Lead lead) {
     this.office = office;
@@ -69,15 +73,14 @@ final class MailSender implements OutboxTable.Watcher {
         && isRefused(entry)
         && SystemCommand.in(write) instanceof Settle refused) {
       // The partition was closed for a moment, as by a switch to a standby that was given up.
-      refused
-          .targets()
-          .forEach(
-              taken ->
-                  taken
-                      .parcels()
-                      .forEach(
-                          parcel ->
-                              settleSoon(new Taken(taken.target(), parcel, taken.targetIndex()))));
+      int count = refused.targets().stream().mapToInt(taken -> taken.parcels().size()).sum();
+      for (Settle.Taken taken : refused.targets()) {
+        for (Stamp parcel : taken.parcels()) {
+          settleSoon(
+              new Taken(
+                  taken.target(), parcel, taken.targetIndex(), ENOUGH_SETTLED_BYTES / count + 1));
+        }
+      }
     } else if (entry.effect() != null) {
       runningIndex = entry.index();
       OutboxTable.watch(entry, this);
@@ -126,7 +129,7 @@ final class MailSender implements OutboxTable.Watcher {
   }
 
   void onTaken(int target, Parcel parcel, long targetIndex) {
-    settleSoon(new Taken(target, parcel.stamp(), targetIndex));
+    settleSoon(new Taken(target, parcel.stamp(), targetIndex, parcel.value().length));
   }
 
   private void settleSoon(Taken taken) {
@@ -139,8 +142,11 @@ final class MailSender implements OutboxTable.Watcher {
   private void settle() {
     while (!unsettled.isEmpty() && lead.canRun()) {
       Map<Integer, List<Taken>> byTarget = new TreeMap<>();
-      for (int count = 0; count < MOST_SETTLED && !unsettled.isEmpty(); count++) {
+      for (int count = 0, bytes = 0;
+          count < MOST_SETTLED && bytes < ENOUGH_SETTLED_BYTES && !unsettled.isEmpty();
+          count++) {
         Taken next = unsettled.remove();
+        bytes += next.bytes;
         byTarget.computeIfAbsent(next.target, unused -> new ArrayList<>()).add(next);
       }
       office.env.reached("messages are settled");

@@ -12,6 +12,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Schemas;
 import dev.understudy.service.Service;
 import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Station;
@@ -92,7 +93,7 @@ public final class LogCalls {
         true,
         (status, body) ->
             then.accept(
-                status == Status.OK && !Station.CODEC.fromBytes(body).successor().isEmpty()
+                status == Status.OK && Station.CODEC.fromBytes(body).isSucceededBy(news.successor())
                     ? new LogMessage.Yielded(news.tag())
                     : new LogMessage.NotNow(news.tag())));
   }
@@ -103,8 +104,14 @@ public final class LogCalls {
       return new LogMessage.NotNow(trace.tag());
     }
     boolean holds = trace.position().precedesEndOf(logs.partition(trace.partition()), config);
+    Mode mode = parts.state().modes().get(trace.partition());
     return new LogMessage.Traced(
-        trace.tag(), holds, writtenSchema(), parts.clock().wallMillis(), readIndex);
+        trace.tag(),
+        holds,
+        writtenSchema(),
+        parts.clock().wallMillis(),
+        readIndex,
+        mode == Mode.RESTORING || mode == Mode.STANDBY);
   }
 
   /**

@@ -10,7 +10,6 @@ import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.Mirrored;
-import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
@@ -76,6 +75,8 @@ final class Mirror {
       tellParent();
     } else if (stored.phase() == Mirrored.Phase.PROMOTED) {
       stopLater();
+    } else if (stored.isUnpacking()) {
+      unpack();
     } else if (stored.phase() == Mirrored.Phase.COPYING) {
       copy();
     } else {
@@ -94,6 +95,29 @@ final class Mirror {
     stopTask.run();
     pursuit = null;
     stopTask = new Refill(this)::stop;
+  }
+
+  void unpack() {
+    stopTask.run();
+    setTrouble(Mirrors.Trouble.COPYING);
+    stopTask = new Unpacking(this)::stop;
+  }
+
+  /** Whether that is the address of a cluster other than this one. */
+  boolean isRival(String successor) {
+    return !successor.isEmpty() && Mirrored.clusterOf(successor) != all.parts.log().cluster();
+  }
+
+  /** Callers' writes no longer reach the parent's log, so its time stands still from here on. */
+  void onHandedTo(String rival) {
+    stopTask.run();
+    pursuit = null;
+    all.onHandedTo(partition, rival);
+  }
+
+  /** By the time of its own cluster. */
+  long wallMillis() {
+    return all.parts.clock().wallMillis();
   }
 
   private void tellParent() {
@@ -174,38 +198,34 @@ final class Mirror {
   }
 
   /** Logs a step, and runs the task once it is committed. */
-  void commit(
-      Transcript transcript,
-      MirrorStep.Kind kind,
-      Position position,
-      long throughMillis,
-      Runnable then) {
+  void commit(MirrorStep draft, Runnable then) {
+    commit(draft, then, this::stop);
+  }
+
+  void commit(MirrorStep draft, Runnable then, Runnable ifTooLong) {
     byte[] sent = schema;
     MirrorStep step =
-        transcript.toStep(
-            stored().steps(),
-            kind,
-            position,
-            throughMillis,
-            Arrays.equals(sent, storedSchema) ? new byte[0] : sent);
+        draft.numbered(stored().steps(), Arrays.equals(sent, storedSchema) ? new byte[0] : sent);
     Mirrored next = step.after(stored());
     run(
         step,
         true,
         refusal -> {
-          if (refusal.length > 0) {
+          if (refusal.length > 0 && refusal[0] == MirrorStep.TOO_LONG) {
+            ifTooLong.run();
+          } else if (refusal.length > 0) {
             stop();
           } else {
             stored = next;
             storedSchema = sent;
-            onReached(throughMillis);
+            onReached(step.throughMillis());
             then.run();
           }
         });
   }
 
   /** An answer comes from within the primary, which must not be called again from there. */
-  private void run(SystemCommand command, boolean isWrite, Consumer<byte[]> then) {
+  void run(SystemCommand command, boolean isWrite, Consumer<byte[]> then) {
     ifRunning(
         () ->
             all.replicas.run(

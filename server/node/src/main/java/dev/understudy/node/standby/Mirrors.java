@@ -42,6 +42,7 @@ public final class Mirrors {
     Mirror mirror;
     @Nullable Trouble trouble;
     long reachedMillis;
+    String rival = "";
 
     Led(Mirror mirror) {
       this.mirror = mirror;
@@ -127,15 +128,22 @@ public final class Mirrors {
 
   private Standby reportOf(@Nullable Led one, Mode mode) {
     if (mode != Mode.STANDBY) {
-      return new Standby(0, 0, 0, 0, mode == Mode.SEALED ? 1 : 0, mode == Mode.SUCCEEDING ? 1 : 0);
+      return new Standby(
+          0, 0, 0, 0, mode == Mode.SEALED ? 1 : 0, mode == Mode.SUCCEEDING ? 1 : 0, "");
     }
     long lagMillis =
         one == null || one.reachedMillis == 0
             ? 0
-            : Math.max(0, parts.env().wallMillis() - one.reachedMillis);
+            : Math.max(0, parts.clock().wallMillis() - one.reachedMillis);
     Trouble trouble = one == null ? null : one.trouble;
     return new Standby(
-        1, lagMillis, trouble == Trouble.COPYING ? 1 : 0, trouble == Trouble.FORKED ? 1 : 0, 0, 0);
+        1,
+        lagMillis,
+        trouble == Trouble.COPYING ? 1 : 0,
+        trouble == Trouble.FORKED ? 1 : 0,
+        0,
+        0,
+        one == null ? "" : one.rival);
   }
 
   Source sourceAt(String address) {
@@ -145,6 +153,12 @@ public final class Mirrors {
   void onReached(int partition, long millis) {
     Led each = Objects.requireNonNull(led.get(partition));
     each.reachedMillis = Math.max(each.reachedMillis, millis);
+  }
+
+  void onHandedTo(int partition, String rival) {
+    Objects.requireNonNull(led.get(partition)).rival = rival;
+    setTrouble(partition, null);
+    alarm("this standby gets no more writes: its source has handed over to " + rival);
   }
 
   void onBehind(int partition) {

@@ -8,6 +8,7 @@ import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.rows.Changes;
 import dev.understudy.state.standby.Transcript;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -31,6 +32,7 @@ final class Pursuit implements LogTail.Listener {
   private Position transcribed;
   private long throughMillis;
   private long waitingBytes;
+  private long mostEntries = Long.MAX_VALUE;
   private boolean wasLocated;
   private boolean needsCopy;
   private boolean isBusy;
@@ -105,6 +107,8 @@ final class Pursuit implements LogTail.Listener {
   void advance() {
     if (isBusy || isStopped) {
       return;
+    } else if (!waiting.isEmpty() && !canPass(next())) {
+      stopAt(next());
     } else if (!waiting.isEmpty() || isTimeWorthStoring()) {
       step();
     } else if (needsCopy) {
@@ -117,36 +121,79 @@ final class Pursuit implements LogTail.Listener {
   private boolean isTimeWorthStoring() {
     long gainMillis = throughMillis - mirror.stored().throughMillis();
     return gainMillis > IDLE_STEP_MILLIS
-        || (gainMillis > 0 && mirror.env.wallMillis() - throughMillis > SILENCE_MILLIS);
+        || (gainMillis > 0
+            && (mirror.stored().mayLose() || mirror.wallMillis() - throughMillis > SILENCE_MILLIS));
   }
 
-  private void step() {
-    Transcript transcript = mirror.transcribe(this::fill);
-    if (transcript != null) {
-      while (!claims.isEmpty() && claims.element().index <= transcribed.index()) {
-        throughMillis = claims.remove().millis;
-      }
-      isBusy = true;
-      mirror.commit(transcript, MirrorStep.Kind.ENTRIES, transcribed, throughMillis, this::goOn);
+  private Entry next() {
+    return Entry.view(waiting.element().at(mirror.stored().position().index() + 1));
+  }
+
+  private boolean canPass(Entry entry) {
+    return Transcript.canTake(entry) && !mirror.isRival(Transcript.successorIn(entry));
+  }
+
+  private void stopAt(Entry entry) {
+    String successor = Transcript.successorIn(entry);
+    if (!successor.isEmpty()) {
+      mirror.onHandedTo(successor);
+    } else if (Transcript.loadsParent(entry)) {
+      // The parent was empty until now, so nothing is given up.
+      stop();
+      mirror.commit(
+          MirrorStep.of(MirrorStep.Kind.ENTRIES, mirror.stored().position(), 0, new Changes()),
+          mirror::copy);
+    } else {
+      mirror.copy();
     }
   }
 
+  private void step() {
+    transcribed = mirror.stored().position();
+    Transcript transcript = mirror.transcribe(this::fill);
+    if (transcript != null) {
+      isBusy = true;
+      mirror.commit(
+          transcript.toStep(MirrorStep.Kind.ENTRIES, transcribed, transcribedMillis()),
+          this::onCommitted,
+          this::shorten);
+    }
+  }
+
+  private long transcribedMillis() {
+    return claims.stream()
+        .takeWhile(claim -> claim.index <= transcribed.index())
+        .mapToLong(Claim::millis)
+        .reduce(throughMillis, Math::max);
+  }
+
+  private void onCommitted() {
+    throughMillis = transcribedMillis();
+    claims.removeIf(claim -> claim.index <= transcribed.index());
+    while (!waiting.isEmpty() && waiting.element().lastIndex() <= transcribed.index()) {
+      hold(-waiting.remove().weightBytes());
+    }
+    mostEntries = Long.MAX_VALUE;
+    goOn();
+  }
+
+  private void shorten() {
+    mirror.env.reached("a standby's step settles too much");
+    mostEntries = (transcribed.index() - mirror.stored().position().index()) / 2;
+    goOn();
+  }
+
   private void fill(Transcript transcript) {
-    while (!waiting.isEmpty()) {
-      Decoder in = waiting.element().at(transcribed.index() + 1);
-      while (in.remaining() > 0) {
+    long count = 0;
+    for (Entries run : waiting) {
+      for (Decoder in = run.at(transcribed.index() + 1); in.remaining() > 0; count++) {
         Entry entry = Entry.view(in);
-        if (transcript.isFull()) {
-          return;
-        } else if (!Transcript.canTake(entry)) {
-          needsCopy = true;
-          dropWaiting();
+        if (transcript.isFull() || count == mostEntries || !canPass(entry)) {
           return;
         }
         transcript.add(entry);
         transcribed = new Position(entry.index(), entry.term());
       }
-      hold(-waiting.remove().weightBytes());
     }
   }
 
@@ -157,14 +204,10 @@ final class Pursuit implements LogTail.Listener {
     }
   }
 
-  private void dropWaiting() {
+  void stop() {
+    isStopped = true;
     pause();
     waiting.clear();
     hold(-waitingBytes);
-  }
-
-  void stop() {
-    isStopped = true;
-    dropWaiting();
   }
 }

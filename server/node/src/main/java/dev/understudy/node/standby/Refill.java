@@ -1,39 +1,31 @@
 package dev.understudy.node.standby;
 
 import dev.understudy.state.archive.LogMessage;
-import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.archive.PollTime;
+import dev.understudy.state.ids.RequestIds;
+import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.StagedCopy;
+import dev.understudy.state.rows.Changes;
 import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
 import dev.understudy.state.standby.Transcript;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Replaces a standby's partition with a full copy of its parent. The old rows stay until the whole
- * copy is on this node's disk, so the loss of the source alone never leaves half a partition.
- */
+/** Fetches a full copy of a standby's parent, and stages it. The old rows stay usable meanwhile. */
 final class Refill {
   private static final long RETRY_NANOS = 200_000_000;
   private static final long CHECK_NANOS = 10_000_000_000L;
 
   private final Mirror mirror;
   private final Downloads.Download download;
-  private Snapshots.@Nullable Export own;
+  private long pieces;
   private long askedMillis;
   private boolean isFetched;
   private boolean isStopped;
-
-  /** As {@link Snapshots.Export#next}. */
-  @FunctionalInterface
-  private interface BlockSource {
-    void next(Consumer<byte @Nullable []> then, Runnable failed);
-  }
 
   Refill(Mirror mirror) {
     this.mirror = mirror;
@@ -44,11 +36,14 @@ final class Refill {
   private void begin() {
     Mirrored stored = mirror.stored();
     boolean mayLose = stored.mayLose() || stored.phase() == Mirrored.Phase.COPYING;
-    askedMillis = mirror.env.wallMillis();
+    long ownMillis = mirror.wallMillis();
     trace(
         mayLose ? Position.EMPTY : stored.position(),
         traced -> {
-          if (traced.holds()) {
+          if (traced.holds() && traced.isLoading()) {
+            mirror.stopLater();
+          } else if (traced.holds()) {
+            askedMillis = new PollTime(ownMillis, traced.wallMillis()).earlierMillis();
             mirror.setTrouble(Mirrors.Trouble.COPYING);
             download.fetch(traced.latestIndex(), () -> onFetched(mayLose));
             checkLater(traced.latestIndex());
@@ -84,7 +79,7 @@ final class Refill {
                 () ->
                     trace(
                         mayLose ? Position.EMPTY : mirror.stored().position(),
-                        ofOwn -> require(ofOwn.holds(), () -> replace(ofCopy.schema())))));
+                        ofOwn -> require(ofOwn.holds(), () -> stageAll(ofCopy.schema())))));
   }
 
   private void require(boolean isMet, Runnable then) {
@@ -113,109 +108,86 @@ final class Refill {
             });
   }
 
-  private void replace(byte[] schema) {
+  private void stageAll(byte[] schema) {
     mirror.env.reached("a standby takes a full copy");
     mirror.needSchema(schema);
-    commit(
-        MirrorStep.Kind.COPY_BEGINS,
-        nothing -> {},
-        () -> mirror.state().export(mirror.state().appliedIndex(), this::erase));
+    SnapshotReader reader =
+        new SnapshotReader(new SnapshotId(mirror.parent(), download.position, true));
+    stage(MirrorStep.Kind.COPY_BEGINS, nothing -> {}, () -> stageRows(reader));
   }
 
-  /** A store cannot list its groups, but it can export them. */
-  private void erase(Snapshots.@Nullable Export export) {
-    own = export;
-    if (export == null || isStopped) {
-      stop();
-      mirror.stop();
-      return;
-    }
-    SnapshotReader reader = readerOf(mirror.partition, new Position(export.index(), export.term()));
-    pump(export::next, reader, Refill::eraserFor, this::load);
-  }
-
-  private static SnapshotReader.RowSink eraserFor(Transcript transcript) {
-    return (group, count, bytes) -> {
-      List<byte[]> keys = new ArrayList<>(count);
-      return (key, value) -> {
-        if (keys.add(key) && keys.size() == count) {
-          transcript.erase(group, keys.get(0), key);
-        }
-      };
-    };
-  }
-
-  private void load() {
-    closeOwn();
-    SnapshotReader reader = readerOf(mirror.parent(), download.position);
-    pump(
-        download::next,
-        reader,
-        transcript -> (group, count, bytes) -> transcript.rows(group)::put,
-        () -> loadIds(reader.ids(), 0));
-  }
-
-  private void loadIds(byte[] ids, int from) {
-    if (from == ids.length) {
-      commit(MirrorStep.Kind.COPY_ENDS, nothing -> {}, mirror::follow);
-    } else {
-      int[] next = {from};
-      commit(
-          MirrorStep.Kind.COPY_GOES_ON,
-          transcript -> next[0] = transcript.addIds(ids, from),
-          () -> loadIds(ids, next[0]));
-    }
-  }
-
-  private static SnapshotReader readerOf(int partition, Position position) {
-    return new SnapshotReader(new SnapshotId(partition, position, true));
-  }
-
-  /** Makes a step of each block. */
-  private void pump(
-      BlockSource blocks,
-      SnapshotReader reader,
-      Function<Transcript, SnapshotReader.RowSink> sink,
-      Runnable done) {
-    blocks.next(
+  private void stageRows(SnapshotReader reader) {
+    download.next(
         block -> {
           if (isStopped) {
             return;
           } else if (block == null) {
-            done.run();
+            judge(reader.ids());
           } else {
-            commit(
+            stage(
                 MirrorStep.Kind.COPY_GOES_ON,
-                transcript -> reader.add(block, 0, block.length, sink.apply(transcript)),
-                () -> pump(blocks, reader, sink, done));
+                transcript ->
+                    reader.add(
+                        block,
+                        0,
+                        block.length,
+                        (group, count, bytes) -> transcript.rows(group)::put),
+                () -> stageRows(reader));
           }
         },
         mirror::stop);
   }
 
-  private void commit(MirrorStep.Kind kind, Consumer<Transcript> filling, Runnable then) {
-    Transcript transcript = mirror.transcribe(filling);
-    if (transcript != null) {
-      boolean isLast = kind == MirrorStep.Kind.COPY_ENDS;
-      mirror.commit(
-          transcript,
-          kind,
-          isLast ? download.position : Position.EMPTY,
-          isLast ? askedMillis : 0,
-          then);
+  /** Only the copy itself tells for certain what its parent was when it was taken. */
+  private void judge(byte[] ids) {
+    Restoration parent =
+        (ids.length == 0 ? new RequestIds(1) : RequestIds.decode(ids, 1)).restoration();
+    String successor = new String(parent.successor(), StandardCharsets.UTF_8);
+    if (parent.stage() == Restoration.Stage.LOADING) {
+      store(StagedCopy.removal(), mirror::stopLater);
+    } else if (mirror.isRival(successor)) {
+      store(StagedCopy.removal(), () -> mirror.onHandedTo(successor));
+    } else {
+      stageIds(ids, 0);
     }
   }
 
-  private void closeOwn() {
-    if (own != null) {
-      own.close();
-      own = null;
+  private void stageIds(byte[] ids, int from) {
+    if (from == ids.length) {
+      stage(MirrorStep.Kind.COPY_ENDS, nothing -> {}, mirror::unpack);
+    } else {
+      int[] next = {from};
+      stage(
+          MirrorStep.Kind.COPY_GOES_ON,
+          transcript -> next[0] = transcript.addIds(ids, from),
+          () -> stageIds(ids, next[0]));
     }
+  }
+
+  private void stage(MirrorStep.Kind kind, Consumer<Transcript> filling, Runnable then) {
+    Transcript transcript = mirror.transcribe(filling);
+    if (transcript == null) {
+      return;
+    }
+    MirrorStep step =
+        transcript.toStep(
+            kind, download.position, kind == MirrorStep.Kind.COPY_ENDS ? askedMillis : 0);
+    if (kind == MirrorStep.Kind.COPY_GOES_ON && step.changes().length + step.ids().length == 0) {
+      then.run();
+    } else {
+      store(new StagedCopy.Piece(pieces++, step).storing(), then);
+    }
+  }
+
+  private void store(Changes changes, Runnable then) {
+    Mirrored stored = mirror.stored();
+    mirror.commit(
+        MirrorStep.of(MirrorStep.Kind.ENTRIES, stored.position(), stored.throughMillis(), changes),
+        then);
   }
 
   void stop() {
     isStopped = true;
-    closeOwn();
     download.close();
   }
 }

@@ -27,7 +27,7 @@ final class Source {
     Environment env = parts.env();
     Switchboard switchboard = new Switchboard(env, Mirrored.clusterOf(address), parts.log().self());
     whereabouts = new Whereabouts(env, switchboard, Address.parseAll(address));
-    links = new LogLinks(env, switchboard);
+    links = new LogLinks(env, switchboard, parts.clock()::wallMillis);
     tail = new LogTail(env, links, POLL_PAUSE_NANOS);
     downloads = new Downloads(env, switchboard, whereabouts, parts.state().space());
   }

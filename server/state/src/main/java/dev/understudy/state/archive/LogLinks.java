@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 
 /** Puts questions to nodes, a few at a time to each, so that their answers cannot pile up. */
 public final class LogLinks {
@@ -23,6 +24,7 @@ public final class LogLinks {
 
   private final Environment env;
   private final Switchboard switchboard;
+  private final LongSupplier clock;
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private long lastTag;
 
@@ -31,6 +33,12 @@ public final class LogLinks {
   private record Open(Question question, Timer timer) {}
 
   public LogLinks(Environment env, Switchboard switchboard) {
+    this(env, switchboard, env::wallMillis);
+  }
+
+  /** The clock gives each {@link PollTime#ownMillis}. */
+  public LogLinks(Environment env, Switchboard switchboard, LongSupplier clock) {
+    this.clock = clock;
     this.env = env;
     this.switchboard = switchboard;
   }
@@ -79,7 +87,8 @@ public final class LogLinks {
       this.node = node;
       channel = switchboard.connect(node, Hello.Purpose.LOGS, LogMessage.CODEC, this);
       channel.receivePieces();
-      stream = new LogStream(env, then -> ask(node, LogMessage.Poll::new, PATIENCE_NANOS, then));
+      stream =
+          new LogStream(env, clock, then -> ask(node, LogMessage.Poll::new, PATIENCE_NANOS, then));
     }
 
     void sendMore() {

@@ -86,8 +86,10 @@ public sealed interface LogMessage {
    * @param schema as in {@link Found}, for every entry so far
    * @param wallMillis the time that the node would log now
    * @param latestIndex no write that was acknowledged before the question has a higher one
+   * @param isLoading whether it is being restored or is a standby's, so that a copy is of no use
    */
-  record Traced(long tag, boolean holds, byte[] schema, long wallMillis, long latestIndex)
+  record Traced(
+      long tag, boolean holds, byte[] schema, long wallMillis, long latestIndex, boolean isLoading)
       implements LogMessage {
     @Override
     public String toString() {

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The partitions that a reader follows at one node. One poll asks after all of them. */
 final class LogStream {
@@ -12,6 +13,7 @@ final class LogStream {
   private static final long PAUSE_NANOS_PER_PARTITION = 25_000;
 
   private final Environment env;
+  private final LongSupplier clock;
   private final Consumer<Consumer<LogMessage>> poller;
   private final Map<Long, Held> held = new LinkedHashMap<>();
   private boolean isPolling;
@@ -42,14 +44,15 @@ final class LogStream {
   }
 
   /** The poller sends a poll, and gives its answer. */
-  LogStream(Environment env, Consumer<Consumer<LogMessage>> poller) {
+  LogStream(Environment env, LongSupplier clock, Consumer<Consumer<LogMessage>> poller) {
     this.env = env;
+    this.clock = clock;
     this.poller = poller;
   }
 
   /** The question with that tag has just been sent. */
   void add(long tag, Follower follower, long pauseNanos) {
-    held.put(tag, new Held(tag, follower, new PollTime(env.wallMillis(), lastClusterMillis)));
+    held.put(tag, new Held(tag, follower, new PollTime(clock.getAsLong(), lastClusterMillis)));
     if (!isPolling) {
       isPolling = true;
       env.atEndOfTurn(() -> poll(pauseNanos));
@@ -59,7 +62,7 @@ final class LogStream {
   private void poll(long pauseNanos) {
     isPolling = !held.isEmpty();
     if (isPolling) {
-      long askedMillis = env.wallMillis();
+      long askedMillis = clock.getAsLong();
       poller.accept(
           answer -> {
             if (answer instanceof LogMessage.Polled polled) {

@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Setbacks;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.SystemRows;
@@ -15,17 +16,24 @@ import dev.understudy.state.mail.MirroredOutbox;
 import dev.understudy.state.rows.Changes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Runs a step of a standby, with no other write under way before it or behind it. */
 record MirrorHandler(MirrorStep step) implements SystemHandler {
   private static final byte[] NOTHING = {};
   private static final Effect NOT_NEXT = new Effect(Effect.Kind.REPEATED, new byte[1]);
 
+  private static final Effect TOO_LONG =
+      new Effect(Effect.Kind.REPEATED, new byte[] {MirrorStep.TOO_LONG});
+
   @Override
   public Effect screen(Runner by, PartitionMachine machine, Request request) {
-    if (by.lastPendingIndex() != 0 || !request.mayGrow()) {
+    if (by.lastPendingIndex() != 0
+        || by.shared.host.env().workerNanos() < by.transitionDueNanos
+        || !(request.mayGrow() || step.kind() == MirrorStep.Kind.COPY_BEGINS)) {
       return Runner.NO_ROOM;
     }
     Mirrored before = machine.mode() == Mode.STANDBY ? Mirrored.in(machine.rows()::rows) : null;
@@ -34,13 +42,23 @@ record MirrorHandler(MirrorStep step) implements SystemHandler {
         || before.phase() == Mirrored.Phase.PROMOTED) {
       return NOT_NEXT;
     }
+    Entry mirrored = request.entry().withEffect(effectOf(step.changes()));
+    List<Encoder> settled =
+        step.settles()
+            ? new MirroredOutbox(machine.rows()::rows)
+                .settledBy(mirrored, Effect.MAX_CHANGE_BYTES - step.changes().length)
+            : List.of();
+    if (step.settles()
+        && step.position().index() > before.position().index() + 1
+        && (settled == null || by.shared.host.env().rarely("a standby refuses a long step"))) {
+      return TOO_LONG;
+    }
     Effect own =
         Amendment.of(
             by,
             machine,
             rows -> {
-              Entry mirrored = request.entry().withEffect(effectOf(step.changes()));
-              step.after(before).keepingSince(keepSettled(mirrored, before, rows)).saveIn(rows);
+              step.after(before).keepingSince(keep(settled, mirrored, before, rows)).saveIn(rows);
               if (step.schema().length > 0) {
                 Mirrored.saveSchema(step.schema(), rows);
               }
@@ -58,12 +76,13 @@ record MirrorHandler(MirrorStep step) implements SystemHandler {
   }
 
   /** Returns the next {@link Mirrored#keptSinceMillis}. */
-  private long keepSettled(Entry mirrored, Mirrored before, SystemRows rows) {
+  private long keep(
+      @Nullable List<Encoder> settled, Entry mirrored, Mirrored before, SystemRows rows) {
     if (step.kind() != MirrorStep.Kind.ENTRIES) {
       return mirrored.wallMillis();
     }
     return step.settles()
-        ? new MirroredOutbox(rows).keepSettledBy(mirrored, before.keptSinceMillis())
+        ? new MirroredOutbox(rows).keep(settled, mirrored, before.keptSinceMillis())
         : before.keptSinceMillis();
   }
 

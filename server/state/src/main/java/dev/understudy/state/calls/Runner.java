@@ -34,6 +34,9 @@ final class Runner {
   /** The cluster's wall time when the read that runs now was taken. */
   long readMillis;
 
+  /** Until then a standby's steps leave a gap for a transition that has found none. */
+  long transitionDueNanos = Long.MIN_VALUE;
+
   private final Pending pending;
   private final Track track;
   private final Expiries expiries = new Expiries();
@@ -271,6 +274,15 @@ final class Runner {
     return entry;
   }
 
+  /** Only such an entry is pending, or a closed partition's refusals would keep its steps out. */
+  static boolean leavesTrace(Entry entry, Effect effect) {
+    return effect.kind() == Effect.Kind.RAN
+        && (entry.carried().isEmpty()
+            || effect.length() > 0
+            || entry.carried().stream()
+                .anyMatch(each -> Objects.requireNonNull(each.effect()).kind() == Effect.Kind.RAN));
+  }
+
   /** Has later calls see the changes of the entry that has just run. */
   void keepChanges(Entry entry, Effect effect) {
     addPending(
@@ -306,7 +318,7 @@ final class Runner {
       return;
     }
     expiries.onApplied(entry.index());
-    if (effect.kind() == Effect.Kind.RAN) {
+    if (leavesTrace(entry, effect)) {
       for (int i = 0; i < entry.carried().size(); i++) {
         onApplied(entry.carried().get(i));
       }

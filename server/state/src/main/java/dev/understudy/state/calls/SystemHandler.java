@@ -18,6 +18,7 @@ import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.PutOff;
 import dev.understudy.state.machine.ReadJob;
+import dev.understudy.state.machine.ReadStaged;
 import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
@@ -100,6 +101,8 @@ interface SystemHandler {
       return new TransitionHandler(transition);
     } else if (command instanceof AskStation ask) {
       return (by, machine, request) -> ask.runOn(machine);
+    } else if (command instanceof ReadStaged read) {
+      return (by, machine, request) -> read.runOn(machine);
     } else if (command instanceof Visit visit) {
       return new VisitHandler(visit);
     } else if (command instanceof ReadJob read) {

@@ -8,6 +8,7 @@ import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.machine.StagedCopy;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.Transition;
 import dev.understudy.state.mail.MirroredOutbox;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a {@link Transition}, with no write behind it until it is applied. */
 record TransitionHandler(Transition transition) implements SystemHandler {
+  /** An operator's command tries again within this. */
+  private static final long RETRY_NANOS = 1_000_000_000;
+
   @Override
   public Effect screen(Runner by, PartitionMachine machine, Request request) {
     // A busy partition always has writes under way, and a seal does not depend on them.
@@ -23,8 +27,10 @@ record TransitionHandler(Transition transition) implements SystemHandler {
     if (by.lastPendingIndex() != 0
         && (by.isClosedByRestore(machine) || !mayFollowOthers)
         && !isPointless(machine)) {
+      by.transitionDueNanos = by.shared.host.env().workerNanos() + RETRY_NANOS;
       return Runner.NO_ROOM;
     }
+    by.transitionDueNanos = Long.MIN_VALUE;
     Position position = new Position(request.entry().index(), request.entry().term());
     Effect effect =
         Amendment.of(
@@ -84,10 +90,14 @@ record TransitionHandler(Transition transition) implements SystemHandler {
       return machine.mode() == Mode.SUCCEEDING && !owesNotice ? Restoration.promoted(false) : null;
     }
     mirrored.promotedAs(ownAddress).saveIn(rows);
+    StagedCopy.removeFrom(rows);
     boolean hasOutbox =
         new MirroredOutbox(rows)
             .takeOver(
-                by.partition, by.shared.host.events().partitions(), promote.resendSinceMillis());
+                by.partition,
+                by.shared.host.events().partitions(),
+                promote.resendSinceMillis(),
+                wallMillis);
     return hasOutbox ? Restoration.promoted(owesNotice) : machine.restoration();
   }
 

@@ -133,7 +133,9 @@ final class WriteGroup extends HeapJob {
     }
     Effect shared = changes.toEffect(NOTHING);
     Entry carrier = completed.remove(completed.size() - 1).carrying(carried, shared);
-    by.keepChanges(carrier, shared);
+    if (Runner.leavesTrace(carrier, shared)) {
+      by.keepChanges(carrier, shared);
+    }
     completed.add(carrier);
   }
 

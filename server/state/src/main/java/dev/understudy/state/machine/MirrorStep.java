@@ -7,6 +7,8 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.ids.Restoration;
+import dev.understudy.state.rows.Changes;
+import java.nio.ByteBuffer;
 import java.util.Objects;
 
 /**
@@ -30,6 +32,9 @@ public record MirrorStep(
     boolean countsSetbacks,
     boolean settles)
     implements SystemCommand {
+  /** The result of one whose entries settle more than it can keep. Fewer of them will fit. */
+  public static final byte TOO_LONG = 1;
+
   private static final byte[] NOTHING = {};
 
   /** Says what its ids are. It is logged by position. */
@@ -52,10 +57,35 @@ public record MirrorStep(
     ids.putBoolean(effect.kind() == Effect.Kind.RAN).putBytes(effect.result());
   }
 
+  /** One without ids, number or schema. */
+  public static MirrorStep of(Kind kind, Position position, long throughMillis, Changes changes) {
+    return new MirrorStep(
+        0, kind, position, throughMillis, NOTHING, NOTHING, changes.toBytes(), false, false);
+  }
+
+  public MirrorStep numbered(long steps, byte[] newSchema) {
+    return new MirrorStep(
+        steps, kind, position, throughMillis, ids, newSchema, changes, countsSetbacks, settles);
+  }
+
+  MirrorStep and(Changes more) {
+    byte[] all =
+        ByteBuffer.allocate(changes.length + more.length())
+            .put(changes)
+            .put(more.toBytes())
+            .array();
+    return new MirrorStep(
+        number, kind, position, throughMillis, ids, schema, all, countsSetbacks, settles);
+  }
+
   public Mirrored after(Mirrored before) {
-    boolean isWhole = kind == Kind.ENTRIES || kind == Kind.COPY_ENDS;
-    return before.then(
-        isWhole ? Mirrored.Phase.FOLLOWING : Mirrored.Phase.COPYING, position, throughMillis);
+    Mirrored.Phase phase =
+        switch (kind) {
+          case ENTRIES -> before.phase();
+          case COPY_BEGINS, COPY_GOES_ON -> Mirrored.Phase.COPYING;
+          case COPY_ENDS -> Mirrored.Phase.FOLLOWING;
+        };
+    return before.then(phase, position, throughMillis);
   }
 
   /** The entry to log, whose command lacks what its effect will hold. */

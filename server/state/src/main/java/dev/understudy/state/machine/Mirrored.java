@@ -65,9 +65,14 @@ public record Mirrored(
     rows.system(GROUP).put(SCHEMA_ROW, schema);
   }
 
-  /** False until it has first caught up, and while its rows are being replaced. */
+  /** False until it has first caught up, and while its rows or its parent's are being replaced. */
   public boolean isUsable() {
     return throughMillis > 0;
+  }
+
+  /** Whether it will become usable without its parent, from a {@link StagedCopy}. */
+  public boolean isUnpacking() {
+    return phase == Phase.COPYING && !position.equals(Position.EMPTY);
   }
 
   public Mirrored then(Phase next, Position reached, long reachedMillis) {
@@ -79,7 +84,7 @@ public record Mirrored(
         next,
         reached,
         reachedMillis,
-        false,
+        mayLose && reached.equals(position) && reachedMillis == throughMillis,
         "",
         keptSinceMillis);
   }

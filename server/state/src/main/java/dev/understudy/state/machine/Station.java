@@ -20,6 +20,15 @@ public record Station(
     return restoration.mode();
   }
 
+  /** Whether the cluster with that address has taken over for good. */
+  public boolean isSucceededBy(String address) {
+    return !successor().isEmpty() && Mirrored.clusterOf(successor()) == Mirrored.clusterOf(address);
+  }
+
+  public boolean isUnpacking() {
+    return mode() == Mode.STANDBY && mirrored != null && mirrored.isUnpacking();
+  }
+
   /** As {@link Restoration#successor}. */
   public String successor() {
     return new String(restoration.successor(), StandardCharsets.UTF_8);

@@ -33,6 +33,7 @@ final class SystemCodec {
           kind("END1", MarkJob.class),
           kind("MIR1", MirrorStep.class),
           kind("STA1", AskStation.class),
+          kind("STG1", ReadStaged.class),
           kind("ENL1", Transition.Enlist.class),
           kind("PRO1", Transition.Promote.class),
           kind("SEA1", Transition.Seal.class));

@@ -36,6 +36,7 @@ public sealed interface SystemCommand
         ListJobFailures,
         MarkJob,
         MirrorStep,
+        ReadStaged,
         Transition,
         AskStation {
   /** The service's call that it runs, if it runs one. */

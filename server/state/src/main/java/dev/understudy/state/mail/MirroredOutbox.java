@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The outbox of the partition that a standby follows. It stays as the parent has it, since the
@@ -30,7 +31,7 @@ public final class MirroredOutbox {
   private static final byte[] FIRST = {};
   private static final byte[] LAST = {-1};
   private static final long KEPT_MILLIS = 60_000;
-  private static final int MOST_KEPT_BYTES_OF_A_STEP = 1 << 20;
+  private static final int ENOUGH_ROW_BYTES = 1 << 20;
   private static final int ENOUGH_BYTES = 128 << 10;
 
   private final SystemRows rows;
@@ -44,35 +45,51 @@ public final class MirroredOutbox {
   }
 
   /**
-   * Keeps the parcels that a step is about to remove. It takes the time since which all that were
-   * removed are kept, and returns that time for the next step.
+   * The rows that keep the parcels which a step is about to remove, or null if they take more than
+   * so many bytes.
    */
-  public long keepSettledBy(Entry step, long keptSinceMillis) {
+  public @Nullable List<Encoder> settledBy(Entry step, int mostBytes) {
     Map<byte[], Text> added = new TreeMap<>(Arrays::compare);
-    Encoder kept = new Encoder(256);
+    List<Encoder> kept = new ArrayList<>();
+    long[] bytes = {0};
     Changes.forEachRow(
         step,
         (group, key, value) -> {
           if (value != null && Arrays.equals(group, PARCELS)) {
             added.put(key, value);
-          } else if (Arrays.equals(group, PARCELS) && kept.length() <= MOST_KEPT_BYTES_OF_A_STEP) {
+          } else if (Arrays.equals(group, PARCELS) && bytes[0] <= mostBytes) {
             Text recent = added.remove(key);
-            kept.putBytes(key)
-                .putBytes(
-                    recent == null ? Objects.requireNonNull(parcels.get(key)) : recent.toBytes());
+            byte[] parcel =
+                recent == null ? Objects.requireNonNull(parcels.get(key)) : recent.toBytes();
+            if (kept.isEmpty() || kept.get(kept.size() - 1).length() >= ENOUGH_ROW_BYTES) {
+              kept.add(new Encoder(256));
+            }
+            kept.get(kept.size() - 1).putBytes(key).putBytes(parcel);
+            bytes[0] += key.length + parcel.length;
           }
         });
+    return bytes[0] > mostBytes ? null : kept;
+  }
+
+  /**
+   * Keeps what {@link #settledBy} has given. It takes the time since which all that were removed
+   * are kept, and returns that time for the next step.
+   */
+  public long keep(@Nullable List<Encoder> kept, Entry step, long keptSinceMillis) {
     long nowMillis = Math.max(keptSinceMillis, step.wallMillis());
     long sinceMillis =
         nowMillis - keptSinceMillis > KEPT_MILLIS * 5 / 4
             ? nowMillis - KEPT_MILLIS
             : keptSinceMillis;
-    if (kept.length() > MOST_KEPT_BYTES_OF_A_STEP) {
+    if (kept == null) {
       sinceMillis = nowMillis + 1;
     } else {
-      settled.put(
-          ByteBuffer.allocate(2 * Long.BYTES).putLong(nowMillis).putLong(step.index()).array(),
-          kept.toBytes());
+      for (int part = 0; part < kept.size(); part++) {
+        ByteBuffer key = ByteBuffer.allocate(2 * Long.BYTES + Integer.BYTES);
+        settled.put(
+            key.putLong(nowMillis).putLong(step.index()).putInt(part).array(),
+            kept.get(part).toBytes());
+      }
     }
     if (sinceMillis > keptSinceMillis) {
       settled.deleteRange(FIRST, Rows.key(sinceMillis));
@@ -84,10 +101,11 @@ public final class MirroredOutbox {
    * Moves some of it into the partition's own outbox, with the parcels that were settled since that
    * time. Returns whether that was all.
    */
-  public boolean takeOver(int partition, int partitions, long sinceMillis) {
+  public boolean takeOver(int partition, int partitions, long sinceMillis, long wallMillis) {
     OutboxTable outbox = new OutboxTable(rows);
     BiConsumer<byte[], byte[]> inherit =
-        (key, value) -> outbox.inherit(OutboxTable.parcelOf(key, value), partition, partitions);
+        (key, value) ->
+            outbox.inherit(OutboxTable.parcelOf(key, value), partition, partitions, wallMillis);
     BiConsumer<byte[], byte[]> inheritAll =
         (step, kept) -> {
           for (Decoder in = new Decoder(kept); in.remaining() > 0; ) {

@@ -112,7 +112,7 @@ public final class OutboxTable {
    * Adds a parcel that was addressed among fewer partitions, or as many, if a key of this partition
    * has sent it. Each message keeps its stamp, by which its target knows whether it has been taken.
    */
-  public void inherit(Parcel parcel, int partition, int partitions) {
+  public void inherit(Parcel parcel, int partition, int partitions, long wallMillis) {
     List<Parcel.Message> messages = parcel.messages();
     byte[] sender = messages.get(0).from();
     if (Partitioning.partitionOf(sender, 0, sender.length, partitions) != partition) {
@@ -128,7 +128,7 @@ public final class OutboxTable {
       }
       Backlog before =
           Objects.requireNonNullElse(
-              backlogOf(targets[start]), new Backlog(targets[start], partitions, 0, 0, 0));
+              backlogOf(targets[start]), new Backlog(targets[start], partitions, 0, 0, wallMillis));
       put(add(before, parcel.stamp().plus(start), messages.subList(start, end)));
     }
   }

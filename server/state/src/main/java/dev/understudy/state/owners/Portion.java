@@ -76,6 +76,6 @@ public final class Portion {
    * Puts a parcel of the parent into the child's outbox, if one of the child's keys has sent it.
    */
   public void takeParcel(Parcel parcel, SystemRows rows) {
-    new OutboxTable(rows).inherit(parcel, child, children);
+    new OutboxTable(rows).inherit(parcel, child, children, 0);
   }
 }

@@ -57,7 +57,9 @@ public final class Enlistment {
   }
 
   private static boolean hasCaughtUp(Station station) {
-    return Objects.requireNonNull(station.mirrored()).isUsable();
+    Mirrored mirrored = Objects.requireNonNull(station.mirrored());
+    // A consent to a loss ends once it has been used, or was found to be needless.
+    return mirrored.isUsable() && !mirrored.mayLose();
   }
 
   private boolean follows(Station station) {

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param closed how many of its partitions are yet to be promoted
  * @param throughMillis those have every write that the source acknowledged before this time
  * @param unusable those that have no whole copy. The time says nothing of them.
+ * @param unpacking those of them that will have one soon, without the source
  * @param schemas what a service must be able to run, to read the rows
  * @param losesMessages whether a delivery that is lost may not be made again
  */
@@ -26,6 +27,7 @@ public record Stakes(
     int closed,
     long throughMillis,
     List<Integer> unusable,
+    List<Integer> unpacking,
     List<byte[]> schemas,
     boolean losesMessages) {
   /** Between a node's clock and its cluster's. */
@@ -61,13 +63,14 @@ public record Stakes(
         closed,
         throughMillis,
         unusable,
+        unusable.stream().filter(each -> stations.get(each).isUnpacking()).toList(),
         List.copyOf(schemas),
         !unusable.isEmpty()
             || usable(stations).anyMatch(each -> each.keptSinceMillis() > deliveredMillis));
   }
 
   /** The usable partitions have every message that was delivered before this time. */
-  static long deliveredMillis(List<Station> stations) {
+  private static long deliveredMillis(List<Station> stations) {
     return usable(stations).mapToLong(Mirrored::throughMillis).min().orElse(0) - SKEW_MILLIS;
   }
 

@@ -12,6 +12,8 @@ import dev.understudy.state.machine.Transition.Seal;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
@@ -58,16 +60,22 @@ public final class Switchover {
     catchUp(env.nanos() + patience.toNanos());
   }
 
-  /** Opens the standby whatever it lacks. Its partitions tell the source as soon as they can. */
+  /**
+   * Opens the standby whatever it lacks. Partitions that the operator was told would stay closed do
+   * so, since the time that was named says nothing of them.
+   */
   public static void force(
-      Canvass standby, String successor, Consumer<List<Station>> then, Consumer<String> failed) {
-    standby.once(
-        unused -> ASK,
-        found -> {
-          Transition promote = new Transition.Promote(successor, Stakes.deliveredMillis(found));
-          standby.until(
-              unused -> promote, (partition, station) -> !isPromotable(station), then, failed);
-        },
+      Canvass standby,
+      String successor,
+      List<Integer> leftClosed,
+      Consumer<List<Station>> then,
+      Consumer<String> failed) {
+    Transition promote = new Transition.Promote(successor, 0);
+    Set<Integer> left = new TreeSet<>(leftClosed);
+    standby.until(
+        partition -> left.contains(partition) ? ASK : promote,
+        (partition, station) -> left.contains(partition) || !isPromotable(station),
+        then,
         failed);
   }
 

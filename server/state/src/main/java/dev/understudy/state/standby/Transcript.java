@@ -10,7 +10,9 @@ import dev.understudy.state.ids.Closing;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.owners.Portion;
@@ -44,9 +46,30 @@ public final class Transcript {
     if (write == null || effect == null) {
       return write == null && entry.note().length == 0;
     }
-    return effect.kind() != Effect.Kind.RAN
-        || !(SystemCommand.isIn(write, RestoreStep.class)
-            || SystemCommand.isIn(write, MirrorStep.class));
+    return !loadsParent(entry);
+  }
+
+  /** Whether the parent is filled from a backup or a third cluster, and so is not whole. */
+  public static boolean loadsParent(Entry entry) {
+    return ran(entry, RestoreStep.class)
+        || ran(entry, MirrorStep.class)
+        || ran(entry, Transition.Enlist.class);
+  }
+
+  /** The cluster to which the entry hands the parent over for good. Otherwise it is empty. */
+  public static String successorIn(Entry entry) {
+    return ran(entry, Transition.Seal.class)
+        ? Station.CODEC.fromBytes(Objects.requireNonNull(entry.effect()).result()).successor()
+        : "";
+  }
+
+  private static boolean ran(Entry entry, Class<? extends SystemCommand> kind) {
+    Write write = entry.write();
+    Effect effect = entry.effect();
+    return write != null
+        && effect != null
+        && effect.kind() == Effect.Kind.RAN
+        && SystemCommand.isIn(write, kind);
   }
 
   public boolean isFull() {
@@ -87,15 +110,14 @@ public final class Transcript {
     return from + length;
   }
 
-  public MirrorStep toStep(
-      long number, MirrorStep.Kind kind, Position position, long throughMillis, byte[] schema) {
+  public MirrorStep toStep(MirrorStep.Kind kind, Position position, long throughMillis) {
     return new MirrorStep(
-        number,
+        0,
         kind,
         position,
         throughMillis,
         ids.toBytes(),
-        schema,
+        new byte[0],
         changes.toBytes(),
         countsSetbacks,
         settles);

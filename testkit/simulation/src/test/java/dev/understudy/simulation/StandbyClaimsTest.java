@@ -1,0 +1,192 @@
+package dev.understudy.simulation;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.client.Client;
+import dev.understudy.client.Outcome;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Member;
+import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import dev.understudy.state.machine.AskStation;
+import dev.understudy.state.machine.Mirrored;
+import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.reach.Primaries;
+import dev.understudy.workload.scenario.Scenario;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** A standby holds what it says, and a switch to it ends. */
+class StandbyClaimsTest {
+  private static final Scenario SLOW_DISKS =
+      Scenario.parse("[fleet]\nnodes = 3\ndisk_sync = '10ms'");
+
+  @Test
+  void refusedCallsOfAHeapServiceDoNotHoldUpASwitch() {
+    BoundService heap = Services.bind(PartitionInbox.class);
+    try (TwoRegions regions = new TwoRegions(1, 1, 1, heap, SLOW_DISKS)) {
+      regions.finish(regions.enlist(false));
+      List<Client> clients =
+          Stream.generate(() -> regions.clientOf(regions.source)).limit(100).toList();
+      List<Outcome> outcomes = new ArrayList<>();
+      byte[] call = heap.contract().method("append").encode("ann", "hi");
+      for (int at = 0; at < 3000; at++) {
+        Client client = clients.get(at % clients.size());
+        regions.world.after(
+            ofMillis(2L * at),
+            () -> client.write("ann", call, (outcome, body) -> outcomes.add(outcome)));
+      }
+      List<String> outcome = regions.start(regions.switchOver());
+      regions.run(ofSeconds(5));
+      assertEquals(List.of(""), outcome);
+      regions.await("all are answered", () -> outcomes.size() == 3000);
+      assertEquals(Set.of(Outcome.OK), Set.copyOf(outcomes));
+    }
+  }
+
+  @Test
+  void theTimeOfASecondStandbyStandsStillFromTheSwitchToTheFirst() {
+    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+      TwoRegions.Region first = regions.addRegion(2);
+      regions.finish(TwoRegions.enlist(first, regions.source, false));
+      regions.finish(regions.enlist(false));
+      regions.finish(TwoRegions.switchOver(regions.source, first));
+      assertLeftBehind(regions, first);
+    }
+  }
+
+  @Test
+  void soDoesThatOfOneWhichNeedsAFullCopy() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      TwoRegions.Region first = regions.addRegion(1);
+      regions.finish(TwoRegions.enlist(first, regions.source, false));
+      regions.finish(regions.enlist(false));
+      new TokenUsers(regions);
+      Runnable heal =
+          regions.world.cut(
+              regions.source.machines,
+              regions.standby.cluster.nodes.stream().map(node -> node.loops.get(0)).toList());
+      regions.run(ofSeconds(15));
+      regions.finish(TwoRegions.switchOver(regions.source, first));
+      heal.run();
+      assertLeftBehind(regions, first);
+      assertTrue(regions.count("a standby takes a full copy") > 0);
+    }
+  }
+
+  private static void assertLeftBehind(TwoRegions regions, TwoRegions.Region successor) {
+    regions.run(ofSeconds(20));
+    assertTrue(regions.standby.status().standby().lagMillis() >= 19_000);
+    assertTrue(regions.standby.status().warnings().toString().contains(successor.address));
+  }
+
+  @Test
+  void aHalfRestoredSourceGivesNoUsableCopy() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      regions.finish(regions.enlist(false));
+      restore(regions, RestoreStep.bare(7, 0, false));
+      assertEquals(List.of(0), regions.stakes().unusable());
+      restore(regions, RestoreStep.bare(RestoreStep.GIVING_UP, 1, true));
+      assertEquals(List.of(), regions.stakes().unusable());
+    }
+  }
+
+  private static void restore(TwoRegions regions, RestoreStep step) {
+    regions.finish(
+        (env, done, failed) ->
+            new Primaries(
+                    env,
+                    new Switchboard(env, Mirrored.clusterOf(regions.source.address), Member.NOBODY),
+                    regions.source.cluster.managerAddresses,
+                    ofSeconds(20))
+                .write(0, step, unused -> done.run(), failed));
+    regions.run(ofSeconds(10));
+  }
+
+  @Test
+  void aRefillSurvivesTheLossOfTheSourceAndOfThePrimary() {
+    try (TwoRegions regions =
+        new TwoRegions(
+            1, 1, 1, TwoRegions.SERVICE, TwoRegions.scenario().with("fleet.disk_sync", "30ms"))) {
+      regions.finish(regions.enlist(false));
+      TokenUsers users = new TokenUsers(regions);
+      regions.run(ofSeconds(3));
+      Runnable heal = regions.cutRegions();
+      regions.run(ofSeconds(20));
+      LongSupplier copied = users.repeatableWrite(0);
+      assertEquals(1, copied.getAsLong());
+      users.stop();
+      Host primary = regions.standby.primaryOf(0);
+      heal.run();
+      regions.finish(
+          (env, done, failed) ->
+              regions
+                  .standby
+                  .canvass(env)
+                  .until(
+                      unused -> new AskStation(false),
+                      (partition, station) ->
+                          !Objects.requireNonNull(station.mirrored()).isUsable(),
+                      unused -> done.run(),
+                      failed));
+      regions.run(ofMillis(100));
+      primary.hold(Machine::kill);
+      regions.cutRegions();
+      regions.run(ofSeconds(10));
+      assertEquals(List.of(), regions.stakes().unusable());
+      assertEquals(1, regions.count("a standby goes on with a staged copy"));
+      primary.release();
+      regions.world.heal();
+      regions.finish(regions.switchOver());
+      assertEquals(1, copied.getAsLong());
+      users.assertNothingLost();
+    }
+  }
+
+  @Test
+  void aFastClockMovesNeitherTheTimeOfACopyNorTheLag() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      TokenUsers users = new TokenUsers(regions);
+      regions.standby.primaryOf(0).loops.get(0).clock().jump(ofSeconds(45));
+      regions.run(ofSeconds(15));
+      regions.finish(regions.enlist(false));
+      regions.cutRegions();
+      long cutMillis = users.wallMillis();
+      regions.run(ofSeconds(10));
+      assertEquals(1, regions.count("a standby takes a full copy"));
+      assertTrue(regions.stakes().throughMillis() <= cutMillis);
+      assertTrue(Math.abs(regions.standby.status().standby().lagMillis() - 10_000) < 3000);
+    }
+  }
+
+  @Test
+  void aLargeFanOutCostsNoMessageThatWasKept() {
+    try (TwoRegions regions =
+        new TwoRegions(1, 1, 1, TwoRegions.SERVICE, Scenario.parse("[fleet]\nnodes = 3"))) {
+      regions.finish(regions.enlist(false));
+      Client client = regions.clientOf(regions.source);
+      byte[] call =
+          TwoRegions.SERVICE.contract().method("flood").encode(0, 1, 15, "x".repeat(200_000));
+      List<Outcome> outcomes = new ArrayList<>();
+      Runnable heal = regions.cutRegions();
+      client.write("0", call, (outcome, body) -> outcomes.add(outcome));
+      regions.run(ofSeconds(2));
+      heal.run();
+      regions.run(ofSeconds(10));
+      assertEquals(List.of(Outcome.OK), outcomes);
+      Mirrored mirrored =
+          Objects.requireNonNull(regions.stations(regions.standby).get(0).mirrored());
+      assertEquals(regions.stations(regions.source).get(0).position(), mirrored.position());
+      assertTrue(mirrored.keptSinceMillis() < mirrored.sinceMillis());
+    }
+  }
+}
