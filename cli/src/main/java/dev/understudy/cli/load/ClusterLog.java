@@ -1,5 +1,6 @@
 package dev.understudy.cli.load;
 
+import dev.understudy.api.ServiceException;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Address;
@@ -16,6 +17,8 @@ import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.Dropped;
+import dev.understudy.service.Signature;
 import dev.understudy.simulation.check.MessageLedger;
 import dev.understudy.simulation.check.Verdicts;
 import dev.understudy.simulation.trace.Narrator;
@@ -26,12 +29,15 @@ import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.reach.Primaries;
 import dev.understudy.state.reach.Whereabouts;
+import dev.understudy.workload.check.Finding;
 import dev.understudy.workload.check.LoggedWrite;
 import dev.understudy.workload.check.Reruns;
 import dev.understudy.workload.history.History;
 import dev.understudy.workload.history.Request;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -41,6 +47,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -72,6 +79,10 @@ final class ClusterLog implements Reruns, LogTail.Listener {
   private final long[] throughMillis;
 
   private final Set<Integer> lost = new HashSet<>();
+
+  /** By the key that set the timer or sent the message, which may be none of the load's. */
+  private final Map<String, List<Finding>> failedByOrigin = new TreeMap<>();
+
   private long bytes;
   private boolean takesArrivals = true;
 
@@ -122,6 +133,7 @@ final class ClusterLog implements Reruns, LogTail.Listener {
     }
     catchUp();
     env.close();
+    failedByOrigin.keySet().retainAll(messages.withAllReachedFrom(keys));
     Verdicts verdicts = new Verdicts(() -> 0);
     messages.compare(verdicts);
     String wrong =
@@ -190,10 +202,17 @@ final class ClusterLog implements Reruns, LogTail.Listener {
       return;
     }
     SystemCommand system = SystemCommand.in(write);
+    Parcel.Message message = MessageLedger.messageOf(system);
+    Signature method = service.description().methodOf(call);
+    if (system != null && Dropped.is(effect.result())) {
+      String origin =
+          message == null ? method.key(call) : new String(message.from(), StandardCharsets.UTF_8);
+      addFailed(origin, method, call, effect.result());
+    }
     // A message's claim needs the rows of other keys. The ledger checks it.
-    boolean isTimer = MessageLedger.messageOf(system) == null;
+    boolean isTimer = message == null;
     byKey
-        .computeIfAbsent(service.description().methodOf(call).key(call), key -> new ArrayList<>())
+        .computeIfAbsent(method.key(call), key -> new ArrayList<>())
         .add(
             new LoggedWrite(
                 system == null ? new RequestId(write.client(), write.sequence(), 0) : null,
@@ -201,6 +220,23 @@ final class ClusterLog implements Reruns, LogTail.Listener {
                 new Inputs(entry.wallMillis(), PartitionMachine.seedOf(entry, write), 0),
                 effect.result(),
                 system != null && isTimer ? system::claim : any -> true));
+  }
+
+  private void addFailed(String origin, Signature method, byte[] call, byte[] result) {
+    try {
+      method.plainResult(result);
+    } catch (ServiceException failure) {
+      failedByOrigin
+          .computeIfAbsent(origin, key -> new ArrayList<>())
+          .add(
+              Finding.ofFailedLaterCall(
+                  method.key(call), method.name(), String.valueOf(failure.getMessage())));
+    }
+  }
+
+  @Override
+  public synchronized List<Finding> failedLaterCalls() {
+    return failedByOrigin.values().stream().flatMap(List::stream).toList();
   }
 
   @Override

@@ -19,6 +19,7 @@ import dev.understudy.service.WrappedService;
 import dev.understudy.simulation.check.SystemWrites;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.workload.check.Finding;
 import dev.understudy.workload.check.HostedMachine;
 import dev.understudy.workload.check.Reruns;
 import dev.understudy.workload.history.Request;
@@ -191,6 +192,11 @@ final class Deployment implements Reruns {
   @Override
   public List<Request> systemCalls(String key) {
     return systemCalls.of(key);
+  }
+
+  @Override
+  public List<Finding> failedLaterCalls() {
+    return systemCalls.failed();
   }
 
   @Override

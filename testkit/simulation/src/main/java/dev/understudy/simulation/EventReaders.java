@@ -46,12 +46,22 @@ final class EventReaders {
     final @Nullable String key;
     Cursor owed = Cursor.OLDEST;
 
+    /** The latest event when the workload was over. */
+    Cursor goal = EventRows.START;
+
     /** Null while the reader waits for another partition. */
     @Nullable Cursor reached = EventRows.START;
 
     Place(int partition, @Nullable String key) {
       this.partition = partition;
       this.key = key;
+    }
+
+    /** A recovery may have given up the goal, or the event at which the reader waits. */
+    boolean hasCaughtUp(Cursor latest) {
+      return reached == null
+          || reached.equals(latest)
+          || (latest.isAfter(reached) && !goal.isAfter(reached));
     }
   }
 
@@ -82,11 +92,16 @@ final class EventReaders {
     }
   }
 
+  /** What has been emitted so far is owed. A service may go on emitting for ever. */
+  void closeAccounts() {
+    places.forEach(place -> place.goal = checker.latest(place.partition, place.key));
+  }
+
   /** Says what has yet to happen in one of those partitions, now that the workload is over. */
   @Nullable String objection(IntPredicate among) {
     for (Place place : places) {
       Cursor latest = checker.latest(place.partition, place.key);
-      if (place.reached != null && !place.reached.equals(latest) && among.test(place.partition)) {
+      if (!place.hasCaughtUp(latest) && among.test(place.partition)) {
         return "a reader of %s in partition %d has stopped at %s, and not at %s"
             .formatted(
                 place.key == null ? "the feed" : place.key, place.partition, place.reached, latest);

@@ -64,6 +64,9 @@ final class Settling {
   }
 
   void run(Load load, Clients clients) {
+    if (load.isApplication() && !couldSettle()) {
+      load.excuseUnfinishedActions();
+    }
     if (messages != null) {
       awaitMessages(messages.ledger);
     }
@@ -101,6 +104,7 @@ final class Settling {
   /** Wherever a write could be committed, readers must catch up and old events must go. */
   private void awaitReaders(EventReaders all) {
     world.deliverKeyed();
+    all.closeAccounts();
     IntPredicate owed = circumstances::canCommit;
     BooleanSupplier isOver = () -> mustStop() || all.objection(owed) == null;
     long endNanos = world.nanos() + LIMIT.toNanos();

@@ -9,6 +9,7 @@ import dev.understudy.service.Schema;
 import dev.understudy.service.Signature;
 import dev.understudy.simulation.check.MessageLedger;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.workload.check.Finding;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -78,5 +79,14 @@ final class SystemCalls {
     SystemCommand command = commandsById.get(write.id());
     // A message's claim needs the rows of other keys. MessagesOnce checks it.
     return command == null || MessageLedger.messageOf(command) != null || command.claim(model);
+  }
+
+  List<Finding> failed() {
+    return byKeyAndId.keySet().stream()
+        .sorted()
+        .flatMap(key -> of(key).stream())
+        .filter(this::wasUndone)
+        .map(call -> Finding.ofFailedLaterCall(call.key(), call.op(), String.valueOf(call.error())))
+        .toList();
   }
 }

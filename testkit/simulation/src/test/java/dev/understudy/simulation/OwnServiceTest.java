@@ -380,7 +380,9 @@ public class OwnServiceTest {
   @ParameterizedTest
   @ValueSource(ints = {20, 600})
   void aTimerMayThrowOnlyWhereTheModelDoes(int rate) {
-    assertEquals("", runInOnePartition(FailsLater.class, Map.of(), rate));
+    String agreed = runInOnePartition(FailsLater.class, Map.of(), rate);
+    // An objection to the history would come before this one.
+    assertTrue(agreed.startsWith("a timer's or a message's call of add"), agreed);
     String found = runInOnePartition(FailsLater.class, Map.of("always", "false"), rate);
     assertTrue(found.contains("not linearizable") && found.contains("too late"), found);
   }

@@ -8,6 +8,7 @@ public final class ReportNumbers {
   public static final String UNDECIDED_KEYS = "undecided_keys";
   public static final String GOODPUT = "goodput_per_s";
   public static final String UNREAD_KEYS = "unread_keys";
+  public static final String UNFINISHED_ACTIONS = "unfinished_actions";
   public static final String UNFIRED_FAULTS = "unfired_faults";
 
   public static final List<String> SUMMED =
@@ -22,7 +23,8 @@ public final class ReportNumbers {
           "overloads",
           "requests_checked",
           UNDECIDED_KEYS,
-          UNREAD_KEYS);
+          UNREAD_KEYS,
+          UNFINISHED_ACTIONS);
 
   /** Every part of a load sees the same cluster, so these do not add up. */
   public static final List<String> OF_CLUSTER =

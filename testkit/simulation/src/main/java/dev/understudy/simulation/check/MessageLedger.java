@@ -13,10 +13,12 @@ import dev.understudy.state.mail.Parcel;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
@@ -60,6 +62,20 @@ public final class MessageLedger {
   /** Other keys may have sent messages before the first entry that was given. */
   public void judgeOnly(Predicate<String> senders) {
     isJudged = senders;
+  }
+
+  /** Those keys, and all to which a chain of messages leads from one of them. */
+  public Set<String> withAllReachedFrom(Set<String> keys) {
+    Set<String> reached = new HashSet<>(keys);
+    for (int known = 0; known < reached.size(); ) {
+      known = reached.size();
+      for (Followed source : partitions) {
+        source.sent.keySet().stream()
+            .filter(pair -> reached.contains(pair.from))
+            .forEach(pair -> reached.add(pair.to));
+      }
+    }
+    return reached;
   }
 
   /** Notes what an entry with an effect sends. */

@@ -9,6 +9,7 @@ import dev.understudy.workload.scenario.ScenarioException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -154,14 +155,16 @@ final class ScenarioDraw {
       drawn = drawn.with("fleet.zones", places.pick(2, 3, 3));
       FaultDraw.addZoneFault(places, faults, stormMillis);
     }
-    // A file's limits are for its own faults. The promises hold under any.
+    // A file's limits are for its own faults, but for that on actions which are meant to go on.
+    Map<String, Double> limits = new HashMap<>(drawn.expect());
+    limits.keySet().retainAll(List.of(ReportNumbers.UNFINISHED_ACTIONS));
     return new Scenario(
         drawn.fleet(),
         drawn.workload(),
         drawn.settings(),
         drawn.bursts(),
         faults,
-        Map.of(),
+        limits,
         drawn.origin());
   }
 

@@ -37,4 +37,14 @@ public record Finding(String key, boolean certain, String message, List<Request>
         ? message
         : message + ": " + String.join("; ", requests.stream().map(Request::toString).toList());
   }
+
+  /** No client hears of it, and the model would fail in the same way. */
+  public static Finding ofFailedLaterCall(String key, String method, String error) {
+    return new Finding(
+        key,
+        true,
+        "a timer's or a message's call of %s on %s has failed (%s). If that is meant, have a Workload return true from allowsFailedLaterCalls()"
+            .formatted(method, key, error),
+        List.of());
+  }
 }

@@ -25,4 +25,9 @@ public interface Invariants {
   default boolean allowsDroppedCalls() {
     return false;
   }
+
+  /** Whether it is as it should be if a timer's or a message's call fails, and so is set aside. */
+  default boolean allowsFailedLaterCalls() {
+    return allowsDroppedCalls();
+  }
 }

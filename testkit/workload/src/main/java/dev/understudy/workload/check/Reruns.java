@@ -77,4 +77,9 @@ public interface Reruns {
       }
     };
   }
+
+  /** The calls of timers and messages that have failed, also on keys that no client has called. */
+  default List<Finding> failedLaterCalls() {
+    return List.of();
+  }
 }

@@ -29,6 +29,8 @@ final class Actors {
   private final Set<RunningActor> running = new LinkedHashSet<>();
   private @Nullable RunningActor server;
   private boolean serves;
+  private boolean checks;
+  private long unfinished;
   private boolean hasPassedCheck;
   private @Nullable Finding failedCheck;
 
@@ -76,6 +78,7 @@ final class Actors {
   }
 
   void check() {
+    checks = true;
     add(
         new Action(
             "check",
@@ -106,8 +109,28 @@ final class Actors {
     }
   }
 
-  /** Ends the actions of a phase. */
-  void giveUp() {
+  /** How many were given up although they had had all the time that a phase waits for. */
+  long unfinished() {
+    return unfinished;
+  }
+
+  void excuseUnfinished() {
+    unfinished = 0;
+  }
+
+  /** Ends the actions of a phase. A check that does not end counts as an unread key. */
+  void giveUp(long now) {
+    waiting.forEach(action -> caller.skip(action.operation, action.user, action.intended, now));
+    if (!checks) {
+      unfinished +=
+          running.stream()
+              .filter(actor -> now - actor.startNanos >= LoadDriver.PATIENCE_NANOS)
+              .count();
+    }
+    endAll();
+  }
+
+  private void endAll() {
     waiting.clear();
     List<RunningActor> left = List.copyOf(running);
     running.clear();
@@ -116,7 +139,7 @@ final class Actors {
 
   /** Frees every thread. The loop must have stopped. */
   void close() {
-    giveUp();
+    endAll();
     RunningActor last = server;
     server = null;
     if (last != null) {

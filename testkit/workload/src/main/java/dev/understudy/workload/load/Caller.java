@@ -220,7 +220,7 @@ final class Caller {
   void giveUp(long now) {
     listener = (outcome, at) -> {};
     if (actors != null) {
-      actors.giveUp();
+      actors.giveUp(now);
     }
     endOpen(now, false);
   }

@@ -133,6 +133,11 @@ public final class Load {
     actors().forEach(Actors::excuseFailedCheck);
   }
 
+  /** A fault that lasts explains the actions that have not come to an end so far. */
+  public void excuseUnfinishedActions() {
+    actors().forEach(Actors::excuseUnfinished);
+  }
+
   /** How many clients this part has. */
   public int clients() {
     return Math.max(1, part.share(scenario.workload().clients()));
@@ -204,6 +209,9 @@ public final class Load {
       Checker checker = new Checker(reruns, workload, hints);
       verdict = revision == null ? checker.check(history()) : checker.check(history(), revision);
       verdict = verdict.plus(new Verdict(0, actors().flatMap(each -> each.findings()).toList()));
+      if (!workload.allowsFailedLaterCalls()) {
+        verdict = verdict.plus(new Verdict(0, reruns.failedLaterCalls()));
+      }
     }
     return verdict;
   }
@@ -222,6 +230,7 @@ public final class Load {
         .with("requests_checked", checked.requests())
         .with(ReportNumbers.UNDECIDED_KEYS, checked.undecidedKeys())
         .with(ReportNumbers.UNREAD_KEYS, unreadKeys())
+        .with(ReportNumbers.UNFINISHED_ACTIONS, actors().mapToLong(Actors::unfinished).sum())
         .withViolations(checked.violations());
   }
 

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** One action of an application, from its start in the next turn of the loop to its end. */
 final class RunningActor implements Actor<Object> {
   final Actors.Action action;
+  final long startNanos;
 
   private final boolean outlastsPhases;
   private final Actors actors;
@@ -50,6 +51,7 @@ final class RunningActor implements Actor<Object> {
     this.caller = caller;
     this.env = env;
     intended = action.intended();
+    startNanos = caller.now();
     coroutine = new Coroutine(() -> action.code().accept(this));
     env.schedule(0, this::resume);
   }

@@ -25,6 +25,9 @@ final class Gaps {
               "written keys were not read back at the end, so their writes may be lost"),
           new Gap(ReportNumbers.UNDECIDED_KEYS, "keys were only partly checked"),
           new Gap(
+              ReportNumbers.UNFINISHED_ACTIONS,
+              "actions of the application had not ended after 30 s"),
+          new Gap(
               ReportNumbers.UNFIRED_FAULTS,
               "faults never happened, since the run ended before their time"));
 
