@@ -83,9 +83,9 @@ final class WatchCommand implements Callable<Integer> {
             options.clientSettings().withLoadAllRoutes(all))) {
       Printer printer = new Printer(cluster);
       if (key == null) {
-        followAll(cluster.encodedEvents(), printer);
+        followAll(cluster, printer);
       } else {
-        follow(cluster.schema().keySpelled(key), cluster.encodedEvents(), printer);
+        follow(cluster.schema().keySpelled(key), cluster, printer);
       }
       return 0;
     } catch (CallFailedException failed) {
@@ -98,10 +98,10 @@ final class WatchCommand implements Callable<Integer> {
     }
   }
 
-  private void follow(String followed, RemoteEvents<byte[]> events, Printer printer)
-      throws IOException {
+  private void follow(String followed, Connection cluster, Printer printer) throws IOException {
+    RemoteEvents<byte[]> events = cluster.encodedEvents();
     Cursor cursor = after.equals("now") ? events.now(followed).join() : Cursor.parse(after);
-    save(cursor);
+    save(cursor.equals(Cursor.OLDEST) ? cluster.outset() : cursor);
     while (count > 0) {
       List<Event<byte[]>> page =
           (noWait
@@ -119,10 +119,11 @@ final class WatchCommand implements Callable<Integer> {
     }
   }
 
-  private void followAll(RemoteEvents<byte[]> events, Printer printer) throws IOException {
+  private void followAll(Connection cluster, Printer printer) throws IOException {
+    RemoteEvents<byte[]> events = cluster.encodedEvents();
     FeedCursor cursor = after.equals("now") ? events.feedNow().join() : FeedCursor.parse(after);
     try (Feed<byte[]> feed = noWait ? events.feedSoFar(cursor) : events.feed(cursor)) {
-      save(cursor);
+      save(cursor.withOldestAs(cluster.outset()));
       while (count > 0) {
         Feed.Batch<byte[]> batch = feed.next().join();
         printer.print(batch.events());

@@ -80,7 +80,7 @@ public final class Client {
     routes = first.routes;
     directory = first.directory;
     dispatcher = first.dispatcher;
-    watches = new Watches(env, first.switchboard, routes, this::readIn);
+    watches = new Watches(env, first.switchboard, routes, clock, this::readIn);
   }
 
   public boolean isReady() {

@@ -26,6 +26,14 @@ public record FeedCursor(List<Cursor> partitions) {
         : new FeedCursor(Arrays.stream(text.split(",", -1)).map(Cursor::parse).toList());
   }
 
+  /** The same with another cursor wherever it has {@link Cursor#OLDEST}. */
+  public FeedCursor withOldestAs(Cursor other) {
+    return new FeedCursor(
+        partitions.isEmpty()
+            ? List.of(other)
+            : partitions.stream().map(each -> each.equals(Cursor.OLDEST) ? other : each).toList());
+  }
+
   @Override
   public String toString() {
     return partitions.isEmpty()

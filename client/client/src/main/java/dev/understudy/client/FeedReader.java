@@ -1,5 +1,6 @@
 package dev.understudy.client;
 
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.api.Cursor;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
@@ -22,7 +23,12 @@ public final class FeedReader {
   private static final int LEAST_PAGE_EVENTS = 16;
   private static final int ENOUGH_BYTES = 1 << 20;
 
+  /** For so long after its start, the oldest is whatever a partition still has when it answers. */
+  private static final long STARTING_NANOS = 5_000_000_000L;
+
   private final Watches watches;
+  private final Cursor outset;
+  private final long startedNanos;
   private final boolean waits;
   private final int limit;
   private Cursor[] cursors;
@@ -69,7 +75,9 @@ public final class FeedReader {
         watches.env.rarely("a feed reads in tiny pages")
             ? 2
             : Math.max(LEAST_PAGE_EVENTS, Math.min(EventQuery.MOST_EVENTS, HELD_EVENTS / count));
-    cursors = (given.isEmpty() ? List.of(Cursor.OLDEST) : given).toArray(Cursor[]::new);
+    outset = watches.outset();
+    startedNanos = watches.env.nanos();
+    cursors = after.withOldestAs(outset).partitions().toArray(Cursor[]::new);
     watches.feeds.add(this);
     followAll();
   }
@@ -107,12 +115,26 @@ public final class FeedReader {
   }
 
   private void follow(int partition) {
+    follow(partition, cursors[partition]);
+  }
+
+  /** Nodes of the first feature level know no outset, and say that it does not hold. */
+  private boolean takesWhatIsLeft() {
+    return watches.env.nanos() - startedNanos < STARTING_NANOS
+        || watches.switchboard.heardLevel() < Levels.SECOND;
+  }
+
+  private void follow(int partition, Cursor after) {
     Watches.Reader reader =
         new Watches.Reader() {
           @Override
           public void onPage(EventPage page) {
+            if (page.verdict() != EventPage.Verdict.HOLDS && after.equals(outset) && takesWhatIsLeft()) {
+              follow(partition, Cursor.OLDEST);
+            } else {
             ready.add(new Ready(partition, page));
             deliverSoon();
+            }
           }
 
           @Override
@@ -121,12 +143,12 @@ public final class FeedReader {
           }
         };
     if (waits) {
-      PageRequest wait = watches.awaitFeed(partition, cursors[partition], limit, reader);
+      PageRequest wait = watches.awaitFeed(partition, after, limit, reader);
       requests[partition] = wait;
-      // A cursor that is saved with "the oldest" in it would pass over what expires meanwhile.
+      // An event's cursor is better than the outset, which depends on how long events are kept.
       wait.onceLooked(() -> cursors[partition] = wait.cursor());
     } else {
-      requests[partition] = watches.readFeed(partition, cursors[partition], limit, reader);
+      requests[partition] = watches.readFeed(partition, after, limit, reader);
     }
   }
 

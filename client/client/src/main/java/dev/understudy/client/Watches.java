@@ -1,5 +1,6 @@
 package dev.understudy.client;
 
+import dev.understudy.service.events.Outset;
 import dev.understudy.api.Cursor;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Partitioning;
@@ -34,6 +35,7 @@ public final class Watches {
   final Set<FeedReader> feeds = new LinkedHashSet<>();
   final Map<Integer, WatchLink> links = new LinkedHashMap<>();
 
+  private final ClusterClock clock;
   private final Map<Integer, WatchedPartition> partitions = new LinkedHashMap<>();
   RecentPushes recent = new RecentPushes();
   private final ArrayDeque<Idle> idle = new ArrayDeque<>();
@@ -62,7 +64,8 @@ public final class Watches {
 
   private record Idle(Topic topic, long checkNanos) {}
 
-  Watches(Environment env, Switchboard switchboard, Routes routes, Reads reads) {
+  Watches(Environment env, Switchboard switchboard, Routes routes, ClusterClock clock, Reads reads) {
+ this.clock = clock;
     this.env = env;
     this.switchboard = switchboard;
     this.routes = routes;
@@ -71,6 +74,11 @@ public final class Watches {
 
   public int partitions() {
     return routes.partitions();
+  }
+
+  /** What a reader that begins now at {@link Cursor#OLDEST} may save in its place. */
+  public Cursor outset() {
+    return Outset.at(clock.millis(env.nanos()));
   }
 
   /** Reads what a key has now. It fails as any read does. */

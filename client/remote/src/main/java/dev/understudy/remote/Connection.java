@@ -1,5 +1,6 @@
 package dev.understudy.remote;
 
+import dev.understudy.api.Cursor;
 import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
@@ -108,6 +109,11 @@ public final class Connection implements AutoCloseable {
   /** For a tool that has no class for them. */
   public RemoteEvents<byte[]> encodedEvents() {
     return new RemoteEvents<>(this, Function.identity());
+  }
+
+  /** See {@link dev.understudy.client.Watches#outset}. */
+  public Cursor outset() {
+    return onLoop(() -> client.watches().outset());
   }
 
   int partitions() {

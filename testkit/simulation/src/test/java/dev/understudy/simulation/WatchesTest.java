@@ -243,6 +243,49 @@ class WatchesTest {
     }
   }
 
+  /** The cursor of a feed's first batch, which most partitions have not added to. */
+  private static FeedCursor earlyCursor(Story story) {
+    Indexer first = new Indexer(story.client, FeedCursor.OLDEST);
+    story.await(() -> !first.keys.isEmpty());
+    first.feed.close();
+    return first.cursor;
+  }
+
+  @Test
+  void anEarlyCursorBecomesTooOldForThePartitionsThatHadNotAnswered() {
+    try (Story story = story("fleet.partitions", 12)) {
+      List<String> keys = IntStream.range(0, 40).mapToObj(i -> "u" + i).toList();
+      keys.forEach(key -> story.client.send("append", key, "long ago").await());
+      story.run(ofSeconds(2 * EmittingInbox.KEEP_SECONDS));
+      keys.forEach(key -> story.client.send("append", key, "hi").await());
+      FeedCursor saved = earlyCursor(story);
+
+      Indexer soon = new Indexer(story.client, saved);
+      story.run(ofSeconds(2 * EmittingInbox.KEEP_SECONDS));
+      Indexer late = new Indexer(story.client, saved);
+      story.run(ofSeconds(1));
+
+      assertEquals(Verdict.HOLDS, soon.verdict);
+      assertTrue(!soon.keys.isEmpty());
+      assertEquals(Verdict.TOO_OLD, late.verdict);
+    }
+  }
+
+  @Test
+  void aFeedThatIsCutOffFromItsStartIsToldOfWhatExpired() {
+    try (Story story = story()) {
+      StoryClient reader = new StoryClient(story);
+      Runnable mend = story.world.cut(story.nodes(), List.of(reader.machine));
+      Indexer indexer = new Indexer(reader, FeedCursor.OLDEST);
+      story.client.append("missed");
+      story.run(ofSeconds(3 * EmittingInbox.KEEP_SECONDS));
+      mend.run();
+      story.run(ofSeconds(5));
+
+      assertEquals(Verdict.TOO_OLD, indexer.verdict);
+    }
+  }
+
   @Test
   void aClientKeepsNothingOfAFeedThatHasCaughtUpAndEnded() {
     try (Story story = story()) {

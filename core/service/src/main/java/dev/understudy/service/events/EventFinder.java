@@ -78,9 +78,14 @@ public final class EventFinder {
   }
 
   /** Takes the last event that there has been before those that are kept behind the cursor. */
-  private static Verdict verdictOn(Cursor after, Cursor previous) {
+  private Verdict verdictOn(Cursor after, Cursor previous) {
     if (after.equals(previous) || after.equals(Cursor.OLDEST)) {
       return Verdict.HOLDS;
+    } else if (Outset.isOne(after)) {
+      long keepMillis = FeedHead.of(groups.system(EventRows.feed()).get(HEAD)).keepMillis();
+      return previous.equals(EventRows.START) || Outset.cameTooLateFor(after, previous, keepMillis)
+          ? Verdict.HOLDS
+          : Verdict.TOO_OLD;
     } else if (previous.isAfter(after)) {
       return Verdict.TOO_OLD;
     }

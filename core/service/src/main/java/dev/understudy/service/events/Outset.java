@@ -1,0 +1,25 @@
+package dev.understudy.service.events;
+
+import dev.understudy.api.Cursor;
+
+/**
+ * The cursor of a reader that began at the oldest event and has yet to get one. Unlike {@link
+ * Cursor#OLDEST} it can become too old, since it has the time of that beginning as its serial. It
+ * sorts before every event.
+ */
+public final class Outset {
+  private Outset() {}
+
+  public static Cursor at(long clusterMillis) {
+    return new Cursor(0, Math.max(EventRows.START.serial(), clusterMillis));
+  }
+
+  static boolean isOne(Cursor cursor) {
+    return cursor.millis() == 0 && cursor.isAfter(EventRows.START);
+  }
+
+  /** Whether an event's time was over when the reader began, so that it was never owed. */
+  static boolean cameTooLateFor(Cursor outset, Cursor event, long keepMillis) {
+    return event.millis() < outset.serial() - keepMillis;
+  }
+}
