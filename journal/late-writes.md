@@ -14,13 +14,15 @@ Both need feature level 2, at which an expired id no longer closes its key. The 
 - Comparing whole milliseconds. Lettuce still had 1 of 117,944 writes swapped. `IdRanks` also compares within one, once the ids have shown a counter. Doing that always would refuse most of a resent backlog of random ids.
 - Letting any expiry make the rest of a key's writes late. With shuffled resends, a write with `AFTER` was refused because its own successor had expired.
 - Remembering every read that has an id. A program that gives a read and a write the same id would have lost the write. A read now asks for it with `AFTER`.
+- Judging only ids from before the connection. A second tester had node-redis time a command out on a connection that never ended (281 of 2,500 writes out of order), and hid Lettuce's resends behind a clock that was 0.8 s fast. Both look like threads that share a connection. So old ids are judged only for node-redis, and the first second only for a clock that is plainly fast.
 
 ## What remains without `AFTER`, and why
 
 - A write that the library drops, as ioredis does with the rest of a pipeline. The gateway gets A and then C, byte for byte as from a program that never made B.
 - A late write on another connection than the one that overtook it. A UUID names no sender, so it looks like the write of a second client.
+- A resend within milliseconds, dated by a clock that is fast by less than 0.1 s.
 - A swap within a millisecond, of ids that are random or have not yet shown otherwise.
 
 ## Cost
 
-Threads that share a connection and a key can get a false refusal for writes that they made during an outage. So can prefetched ids that are used out of order after a reconnect. Random ids pass for counted ones on under 1 of 1,000 reconnects with a backlog (`IdRanksTest`).
+Threads that share a connection and a key can get a false refusal for writes that they made during an outage. So can prefetched ids that are used out of order after a reconnect, or at any time with node-redis. So can threads with a fast clock in a connection's first second, and a shuffled backlog on more keys than `KeyDates` has room for. Random ids pass for counted ones on under 1 of 1,000 reconnects with a backlog (`IdRanksTest`).

@@ -16,7 +16,7 @@ final class Call {
   final Callback callback;
 
   /** When its caller made it, which may be well before it reached the loop and started. */
-  final long madeNanos;
+  long madeNanos;
 
   long startedNanos;
 

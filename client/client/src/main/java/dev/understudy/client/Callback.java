@@ -17,6 +17,11 @@ public interface Callback {
     return false;
   }
 
+  /** If this is later than the making of the call, its time-out counts from here. */
+  default long timeCountsFromNanos() {
+    return Long.MIN_VALUE;
+  }
+
   /** Once this is false the call is not sent, or not again, and ends without an answer. */
   default boolean isWanted() {
     return true;

@@ -60,7 +60,7 @@ public final class Chain {
     }
 
     void onExpired() {
-      if (position < firstExpired && condition != null) {
+      if (position < firstExpired && condition != null && !reads) {
         firstExpired = position;
         // Attempts that are under way do not say that they are late, and must find no turn.
         id++;

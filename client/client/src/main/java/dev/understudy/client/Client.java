@@ -101,7 +101,7 @@ public final class Client {
     return schema;
   }
 
-  /** The enabled feature level, as of its latest connection to a server. */
+  /** The enabled feature level, as last heard. */
   public int level() {
     return switchboard.heardLevel();
   }
@@ -124,7 +124,7 @@ public final class Client {
     refreshSchema();
   }
 
-  /** Asks nodes for the time again. Otherwise only a client that makes calls follows a step. */
+  /** Asks nodes for the time, the feature level and the managers, all of which can change. */
   public void checkTime() {
     dispatcher.survey.repeat();
   }

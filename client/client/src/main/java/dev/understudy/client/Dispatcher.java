@@ -41,6 +41,7 @@ final class Dispatcher implements NodeConnection.Listener {
 
   private final Environment env;
   private final ClientSettings settings;
+  private final Switchboard switchboard;
   private final Routes routes;
   private final Directory directory;
   private final ClusterClock clock;
@@ -62,6 +63,7 @@ final class Dispatcher implements NodeConnection.Listener {
       ClusterClock clock) {
     this.env = env;
     this.settings = settings;
+    this.switchboard = switchboard;
     this.routes = routes;
     this.directory = directory;
     this.clock = clock;
@@ -137,6 +139,9 @@ final class Dispatcher implements NodeConnection.Listener {
     for (Lane lane : troubled) {
       while (sweeper.isOutOfTime(lane, now)) {
         Call oldest = lane.oldest();
+        if (renewTime(oldest)) {
+          continue;
+        }
         if (oldest.link != null) {
           oldest.link.outbox.onTimedOut();
         }
@@ -156,6 +161,17 @@ final class Dispatcher implements NodeConnection.Listener {
     } else {
       links.pace.onTroubledLanes(0, now);
     }
+  }
+
+  /** Returns whether its caller has let its time begin anew. */
+  private boolean renewTime(Call call) {
+    long fromNanos = call.callback.timeCountsFromNanos();
+    if (fromNanos <= call.madeNanos) {
+      return false;
+    }
+    call.madeNanos = fromNanos;
+    call.deadlineNanos = shedder.deadlineOf(fromNanos);
+    return true;
   }
 
   private void offer(Lane lane, NodeConnection link, long now) {
@@ -199,7 +215,10 @@ final class Dispatcher implements NodeConnection.Listener {
       onSuspected(links.existing(hint.node()));
     } else if (message instanceof CallMessage.Pong pong) {
       clock.onNodeTime(pong.clusterWallMillis(), env.nanos());
-      survey.onTimeFrom(link.node);
+      survey.onTimeFrom(link);
+    } else if (message instanceof CallMessage.Bearings bearings) {
+      switchboard.onHeardLevel(bearings.level());
+      directory.learnManagers(bearings.managers());
     }
   }
 
@@ -400,6 +419,7 @@ final class Dispatcher implements NodeConnection.Listener {
   @Override
   public boolean isWorthSending(Call call, long now) {
     Lane lane = call.lane;
+    renewTime(call);
     if (now > call.deadlineNanos && lane.waitsForTurn(now)) {
       shedder.shed(call, now);
     } else if (now > call.deadlineNanos) {

@@ -1,7 +1,7 @@
 package dev.understudy.client;
 
-import dev.understudy.protocol.wire.Levels;
 import dev.understudy.api.Cursor;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.events.StoredEvent;
@@ -66,7 +66,6 @@ public final class FeedReader {
   /** Unless it waits, it leaves each partition once it has caught up, and then brings no events. */
   public FeedReader(Watches watches, FeedCursor after, boolean waits) {
     int count = watches.partitions();
-    List<Cursor> given = after.partitions();
     requireFits(after, count);
     this.waits = waits;
 
@@ -129,11 +128,13 @@ public final class FeedReader {
         new Watches.Reader() {
           @Override
           public void onPage(EventPage page) {
-            if (page.verdict() != EventPage.Verdict.HOLDS && after.equals(outset) && takesWhatIsLeft()) {
+            if (page.verdict() != EventPage.Verdict.HOLDS
+                && after.equals(outset)
+                && takesWhatIsLeft()) {
               follow(partition, Cursor.OLDEST);
             } else {
-            ready.add(new Ready(partition, page));
-            deliverSoon();
+              ready.add(new Ready(partition, page));
+              deliverSoon();
             }
           }
 

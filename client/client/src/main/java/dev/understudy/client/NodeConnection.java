@@ -6,6 +6,7 @@ import dev.understudy.protocol.ConnectionClock;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Upload;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
   private boolean suspected;
 
   private boolean firstDial;
+  private int builtLevel;
 
   /** The most slack that the first dial has been given, as the last of a crowd waits longest. */
   private long slackNanos;
@@ -149,6 +151,12 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
         upload.onPing();
       }
       channel.send(message);
+    }
+  }
+
+  void askBearings() {
+    if (builtLevel >= Levels.SECOND) {
+      send(new CallMessage.AskBearings());
     }
   }
 
@@ -332,6 +340,7 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     if (failedNanos != 0) {
       links.redials.onSuccess();
     }
+    builtLevel = hello.levels().built();
     clock.set(0, links.env.nanos());
     heard();
   }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks nodes for the time before a client's first call. An id that is written down cannot be dated
- * again when it proves too old, so no single clock may date it.
+ * again when it proves too old, so no single clock may date it. Each repeat also keeps an idle
+ * client in touch, as nodes and managers are replaced.
  */
 final class TimeSurvey {
   /** The clock believes the later of two, so one that is behind does no harm. */
@@ -36,6 +37,7 @@ final class TimeSurvey {
   private int wanted = ENOUGH_NODES;
   private int partition;
   private int rounds;
+  private boolean isRepeat;
 
   TimeSurvey(Environment env, Routes routes, NodeConnections links, Directory directory) {
     this.env = env;
@@ -59,6 +61,7 @@ final class TimeSurvey {
   /** Asks the nodes that answered last time, and others if those no longer do. */
   void repeat() {
     if (hasStarted() && timer == null) {
+      isRepeat = true;
       heard.clear();
       timer = env.schedule(LATE_ROUND_NANOS, this::nextRound);
       onRoute(partition);
@@ -69,7 +72,7 @@ final class TimeSurvey {
     boolean late = ++rounds > ROUNDS_BEFORE_READY;
     timer = env.schedule(late ? LATE_ROUND_NANOS : ROUND_NANOS, this::nextRound);
     partition = (env.random().nextInt() >>> 1) % routes.partitions();
-    if (routes.route(partition) == null) {
+    if (isRepeat || routes.route(partition) == null) {
       directory.wantRoute(partition);
     }
     onRoute(partition);
@@ -101,9 +104,12 @@ final class TimeSurvey {
     }
   }
 
-  void onTimeFrom(int node) {
-    if (timer != null && !heard.contains(node)) {
-      heard.add(node);
+  void onTimeFrom(NodeConnection link) {
+    if (timer != null && !heard.contains(link.node)) {
+      heard.add(link.node);
+      if (isRepeat) {
+        link.askBearings();
+      }
       finishIfEnough();
     }
   }

@@ -1,6 +1,5 @@
 package dev.understudy.client;
 
-import dev.understudy.service.events.Outset;
 import dev.understudy.api.Cursor;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Partitioning;
@@ -8,6 +7,7 @@ import dev.understudy.protocol.routes.Routes;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
+import dev.understudy.service.events.Outset;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -64,8 +64,9 @@ public final class Watches {
 
   private record Idle(Topic topic, long checkNanos) {}
 
-  Watches(Environment env, Switchboard switchboard, Routes routes, ClusterClock clock, Reads reads) {
- this.clock = clock;
+  Watches(
+      Environment env, Switchboard switchboard, Routes routes, ClusterClock clock, Reads reads) {
+    this.clock = clock;
     this.env = env;
     this.switchboard = switchboard;
     this.routes = routes;

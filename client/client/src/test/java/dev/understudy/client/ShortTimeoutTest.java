@@ -38,6 +38,33 @@ class ShortTimeoutTest {
     return outcome;
   }
 
+  @Test
+  void aCallsTimeCountsFromWhenItsCallerSays() {
+    Client client = warmClient(600);
+    primary.holdsRequests = true;
+    long lastProgressNanos = cluster.clientEnv.nanos() + ofSeconds(2).toNanos();
+    client.write(
+        "k",
+        COMMAND,
+        new Callback() {
+          @Override
+          public void onDone(Outcome ended, byte[] body) {
+            outcome = ended;
+          }
+
+          @Override
+          public long timeCountsFromNanos() {
+            return Math.min(lastProgressNanos, cluster.clientEnv.nanos());
+          }
+        });
+    outcome = null;
+
+    world.runFor(ofMillis(2400));
+    assertEquals(null, outcome);
+    world.runFor(ofMillis(600));
+    assertEquals(Outcome.UNKNOWN, outcome);
+  }
+
   private void writeUntilAnswered(Client client, Duration within) {
     long deadline = primary.env.nanos() + within.toNanos();
     while (write(client) != Outcome.OK) {

@@ -5,6 +5,7 @@ import dev.understudy.client.FeedReader;
 import dev.understudy.client.Outcome;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.StoredEvent;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class Feed<E> implements AutoCloseable {
   private final RemoteEvents<E> events;
   private final FeedReader reader;
-  private @Nullable Handout<Batch<E>> open;
+  private @Nullable Delivery open;
 
   /**
    * At least one event, until a feed that does not wait has ended.
@@ -33,19 +34,19 @@ public final class Feed<E> implements AutoCloseable {
   }
 
   /**
-   * Waits for events, through any outage. It returns the same batch again if the last wait for it
-   * timed out. If a future fails or is cancelled, so is every later one, since events would
-   * otherwise be left out.
+   * Waits for events, through any outage. It returns the same batch again if the last wait for it,
+   * or for a stage that depends on it, timed out. That stage may still have run. If a future fails
+   * or is cancelled, so is every later one, since events would otherwise be left out.
    */
   public synchronized CompletableFuture<Batch<E>> next() {
-    if (open == null || open.wasTaken()) {
-      CompletableFuture<Batch<E>> batch = new CompletableFuture<>();
-      open = Handout.of(batch);
-      events.cluster.startFor(batch, () -> reader.next(new Delivery(batch)));
+    if (open == null || open.handout.wasTaken(open.wasRead)) {
+      Delivery next = new Delivery();
+      open = next;
+      events.cluster.startFor(next.future, () -> reader.next(next));
     } else {
-      open = open.again();
+      open.handout = open.handout.again(open.future);
     }
-    return open;
+    return open.handout;
   }
 
   /** Fails the batch that is awaited, and all later ones. */
@@ -55,15 +56,29 @@ public final class Feed<E> implements AutoCloseable {
   }
 
   private final class Delivery implements FeedReader.Reader {
-    private final CompletableFuture<Batch<E>> future;
+    private final CompletableFuture<Batch<E>> future = new CompletableFuture<>();
+    private Handout<Batch<E>> handout = Handout.of(future);
+    private volatile boolean wasRead;
 
-    Delivery(CompletableFuture<Batch<E>> future) {
-      this.future = future;
+    private List<Event<E>> notingReads(List<Event<E>> decoded) {
+      return new AbstractList<>() {
+        @Override
+        public Event<E> get(int index) {
+          wasRead = true;
+          return decoded.get(index);
+        }
+
+        @Override
+        public int size() {
+          wasRead = true;
+          return decoded.size();
+        }
+      };
     }
 
     @Override
     public void onEvents(List<StoredEvent> found, FeedCursor cursor) {
-      RemoteEvents.settle(future, () -> new Batch<>(events.decode(found), cursor));
+      RemoteEvents.settle(future, () -> new Batch<>(notingReads(events.decode(found)), cursor));
     }
 
     @Override

@@ -6,55 +6,77 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
 /**
- * A future that knows whether its holder got the value. One that has stopped waiting did not,
- * though the future completes a moment later.
+ * A future that knows whether its holder got the value, from itself or from any of its stages. One
+ * that has stopped waiting did not, though the future completes a moment later.
  */
 final class Handout<T> extends CompletableFuture<T> {
-  private final CompletableFuture<T> source;
-  private volatile boolean lastLookMissed;
+  private final Receipt receipt;
 
-  private Handout(CompletableFuture<T> source) {
-    this.source = source;
+  private static final class Receipt {
+    volatile boolean wasAskedFor;
+    volatile boolean lastLookMissed;
+
+    /** Whether the holder has ended a stage itself, as with {@link #orTimeout}. */
+    volatile boolean wasCutShort;
+  }
+
+  private Handout(Receipt receipt) {
+    this.receipt = receipt;
   }
 
   static <T> Handout<T> of(CompletableFuture<T> source) {
-    Handout<T> handout = new Handout<>(source);
-    var unused =
-        source.handle(
-            (value, failure) ->
-                failure == null ? handout.complete(value) : handout.completeExceptionally(failure));
+    Handout<T> handout = new Handout<>(new Receipt());
+    var unused = source.handle(handout::settle);
     return handout;
   }
 
-  boolean wasTaken() {
-    return hasSucceeded() && !hasStandIn() && !lastLookMissed;
+  private boolean settle(T value, Throwable failure) {
+    return failure == null ? super.complete(value) : super.completeExceptionally(failure);
+  }
+
+  /**
+   * Whether its holder has got the value.
+   *
+   * @param wasUsed whether the value itself says so. Nothing else tells of {@link #anyOf}.
+   */
+  boolean wasTaken(boolean wasUsed) {
+    return hasSucceeded()
+        && (wasUsed || receipt.wasAskedFor)
+        && !receipt.lastLookMissed
+        && !receipt.wasCutShort;
   }
 
   /** A future of the same value. */
-  Handout<T> again() {
-    return hasSucceeded() && hasStandIn() ? of(source) : this;
+  Handout<T> again(CompletableFuture<T> source) {
+    receipt.wasAskedFor = false;
+    receipt.lastLookMissed = false;
+    receipt.wasCutShort = false;
+    return hasSucceeded() ? of(source) : this;
   }
 
   private boolean hasSucceeded() {
     return super.isDone() && !isCompletedExceptionally();
   }
 
-  /** Whether its holder has completed it, as with {@link #completeOnTimeout}. */
-  private boolean hasStandIn() {
-    return !source.isDone() || source.isCompletedExceptionally() || source.join() != super.join();
-  }
-
   @Override
   public T get(long timeout, TimeUnit unit)
       throws InterruptedException, ExecutionException, TimeoutException {
-    lastLookMissed = true;
-    return taken(super.get(timeout, unit));
+    try {
+      return taken(super.get(timeout, unit));
+    } catch (InterruptedException | TimeoutException missed) {
+      receipt.lastLookMissed = true;
+      throw missed;
+    }
   }
 
   @Override
   public T get() throws InterruptedException, ExecutionException {
-    lastLookMissed = true;
-    return taken(super.get());
+    try {
+      return taken(super.get());
+    } catch (InterruptedException missed) {
+      receipt.lastLookMissed = true;
+      throw missed;
+    }
   }
 
   @Override
@@ -70,19 +92,42 @@ final class Handout<T> extends CompletableFuture<T> {
   @Override
   public boolean isDone() {
     boolean done = super.isDone();
-    lastLookMissed = !done;
+    receipt.lastLookMissed = !done;
     return done;
   }
 
-  /** A stage that depends on this one is sure to get the value. */
   @Override
-  public <U> CompletableFuture<U> newIncompleteFuture() {
-    lastLookMissed = false;
-    return new CompletableFuture<>();
+  public boolean complete(T value) {
+    cutShort();
+    return super.complete(value);
   }
 
-  private T taken(T value) {
-    lastLookMissed = false;
+  @Override
+  public boolean completeExceptionally(Throwable failure) {
+    cutShort();
+    return super.completeExceptionally(failure);
+  }
+
+  @Override
+  public boolean cancel(boolean mayInterrupt) {
+    cutShort();
+    return super.cancel(mayInterrupt);
+  }
+
+  private void cutShort() {
+    if (!super.isDone()) {
+      receipt.wasCutShort = true;
+    }
+  }
+
+  @Override
+  public <U> CompletableFuture<U> newIncompleteFuture() {
+    return taken(new Handout<>(receipt));
+  }
+
+  private <V> V taken(V value) {
+    receipt.wasAskedFor = true;
+    receipt.lastLookMissed = false;
     return value;
   }
 }

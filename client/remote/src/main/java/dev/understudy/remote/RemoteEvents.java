@@ -87,7 +87,7 @@ public final class RemoteEvents<E> {
             .mapToObj(
                 at ->
                     ask(
-                        "",
+                        null,
                         null,
                         (watches, then) -> watches.readFeed(at, null, 1, then),
                         EventPage::latest))
@@ -113,7 +113,7 @@ public final class RemoteEvents<E> {
   }
 
   private <R> CompletableFuture<R> ask(
-      String key,
+      @Nullable String key,
       @Nullable Cursor after,
       BiFunction<Watches, Watches.Reader, Watches.Request> start,
       Function<EventPage, R> result) {
@@ -138,6 +138,9 @@ public final class RemoteEvents<E> {
     cluster.startFor(
         future,
         () -> {
+          if (key != null) {
+            cluster.schema().requireUsualSpelling(key);
+          }
           Watches.Request request = start.apply(cluster.client().watches(), reader);
           future.whenComplete((value, failure) -> cluster.runOnLoop(request::cancel));
         });

@@ -1,5 +1,6 @@
 package dev.understudy.protocol;
 
+import dev.understudy.env.Address;
 import dev.understudy.protocol.wire.AboutPartition;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;
@@ -139,6 +140,12 @@ public sealed interface CallMessage {
 
   record Pong(long clusterWallMillis) implements CallMessage {}
 
+  /** Only for a node whose greeting shows a build of the second feature level. */
+  record AskBearings() implements CallMessage {}
+
+  /** What a client learned at its start, and may have changed since. */
+  record Bearings(int level, List<Address> managers) implements CallMessage {}
+
   /** The node's reading of the {@link ConnectionClock}, for a client that sends deadlines. */
   record Age(long millis) implements CallMessage {}
 
@@ -177,5 +184,7 @@ public sealed interface CallMessage {
           .with(7, Age.class)
           .with(40, Share.class)
           .with(80, Suspected.class)
-          .with(81, AskForSuspects.class);
+          .with(81, AskForSuspects.class)
+          .with(90, AskBearings.class)
+          .with(91, Bearings.class);
 }

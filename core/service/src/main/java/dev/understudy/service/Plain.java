@@ -1,17 +1,10 @@
 package dev.understudy.service;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.DeserializationContext;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.module.SimpleDeserializers;
-import com.fasterxml.jackson.databind.module.SimpleModule;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Shape.Kind;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -32,7 +25,7 @@ final class Plain {
     return switch (shape.required().kind()) {
       case STRING -> text;
       case ENUM -> shape.required().hasPart(text) ? text : nullOr(shape, text);
-      case RECORD, LIST, SET, MAP -> Json.parse(text);
+      case RECORD, LIST, SET, MAP -> text.strip().equals("null") ? null : new JsonText(text);
       default -> nullOr(shape, text);
     };
   }
@@ -46,6 +39,10 @@ final class Plain {
   }
 
   static void write(Shape shape, @Nullable Object value, Encoder out) {
+    if (value instanceof JsonText json) {
+      write(shape, json.valueAs(shape), out);
+      return;
+    }
     if (shape.isOptional()) {
       out.putBoolean(value != null);
       if (value != null) {
@@ -55,6 +52,9 @@ final class Plain {
     }
     if (value == null) {
       throw new IllegalArgumentException("a value of type " + shape + " is missing");
+    } else if (value instanceof JsonText.Encoded encoded) {
+      out.putRaw(encoded.bytes(), 0, encoded.bytes().length);
+      return;
     }
     switch (shape.kind()) {
       case STRING -> Scalars.writeArgument(Kind.STRING, as(String.class, shape, value), out);
@@ -88,16 +88,21 @@ final class Plain {
   }
 
   private static void writeRecord(Shape shape, Map<?, ?> fields, Encoder out) {
-    for (Object name : fields.keySet()) {
-      if (!shape.hasPart(String.valueOf(name))) {
-        throw new UnknownPart(Scalars.quote(String.valueOf(name)) + " is not a field of " + shape);
-      }
-    }
+    fields.keySet().forEach(name -> shapeOfField(shape, String.valueOf(name)));
     List<@Nullable Object> values = new ArrayList<>();
     shape.parts().forEach(field -> values.add(fields.get(field.name())));
     int start = Tuples.begin(out);
     writeFields(shape.parts(), values, out);
     Tuples.finish(out, start);
+  }
+
+  static Shape shapeOfField(Shape record, String name) {
+    for (Field field : record.parts()) {
+      if (field.name().equals(name)) {
+        return field.shape();
+      }
+    }
+    throw new UnknownPart(Scalars.quote(name) + " is not a field of " + record);
   }
 
   static void writeFields(List<Field> fields, List<?> values, Encoder out) {
@@ -122,7 +127,7 @@ final class Plain {
     return type.cast(value);
   }
 
-  private static String mismatch(Shape shape, Object value) {
+  static String mismatch(Shape shape, Object value) {
     return Scalars.quote(value.toString()) + " is not a valid " + shape;
   }
 
@@ -165,50 +170,15 @@ final class Plain {
     return values;
   }
 
-  /** A class of its own, so that a process that reads no JSON never loads the parser. */
+  /** A class of its own, so that a process that prints no JSON never loads the mapper. */
   private static final class Json {
-    private static final ObjectMapper MAPPER =
-        new ObjectMapper()
-            .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-            .registerModule(numerals());
-
-    /** A number as it was written, since no one Java type holds both -0.0 and 1.50. */
-    private record Numeral(String text) {
-      @Override
-      public String toString() {
-        return text;
-      }
-    }
-
-    private static final class Numerals extends JsonDeserializer<Object> {
-      @Override
-      public Object deserialize(JsonParser parser, DeserializationContext context)
-          throws IOException {
-        return new Numeral(parser.getText());
-      }
-    }
-
-    private static SimpleModule numerals() {
-      SimpleModule module = new SimpleModule();
-      module.setDeserializers(new SimpleDeserializers(Map.of(Number.class, new Numerals())));
-      return module;
-    }
+    private static final ObjectMapper MAPPER = new ObjectMapper();
 
     static String print(Object value) {
       try {
         return MAPPER.writeValueAsString(value);
       } catch (JsonProcessingException impossible) {
         throw new IllegalStateException(impossible);
-      }
-    }
-
-    static @Nullable Object parse(String text) {
-      try {
-        return MAPPER.readValue(text, Object.class);
-      } catch (JsonProcessingException bad) {
-        throw new IllegalArgumentException(
-            Scalars.quote(text) + " is not JSON: " + bad.getOriginalMessage(), bad);
       }
     }
   }

@@ -248,7 +248,7 @@ class WatchesTest {
     Indexer first = new Indexer(story.client, FeedCursor.OLDEST);
     story.await(() -> !first.keys.isEmpty());
     first.feed.close();
-    return first.cursor;
+    return first.cursors.get(0);
   }
 
   @Test
@@ -305,6 +305,7 @@ class WatchesTest {
     FeedReader feed;
     final boolean waits;
     final List<String> keys = new ArrayList<>();
+    final List<FeedCursor> cursors = new ArrayList<>();
     FeedCursor cursor;
     Verdict verdict = Verdict.HOLDS;
 
@@ -323,6 +324,7 @@ class WatchesTest {
     public void onEvents(List<StoredEvent> events, FeedCursor behind) {
       events.forEach(event -> keys.add(event.key()));
       cursor = behind;
+      cursors.add(behind);
       if (waits || !events.isEmpty()) {
         feed.next(this);
       }

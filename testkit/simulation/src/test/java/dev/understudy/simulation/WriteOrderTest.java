@@ -140,6 +140,39 @@ class WriteOrderTest {
   }
 
   @Test
+  void anExpiredReadMakesNoWriteLate() {
+    try (GatewayStory the = new GatewayStory("settings.id_window", "5s")) {
+      String read = "ID " + expiredId(the) + " AFTER NONE " + UNREAD;
+      assertEquals(
+          "3 UNKNOWN 4", the.ask(the.connect(), append(the.newId()), read, append(the.newId())));
+    }
+  }
+
+  @Test
+  void aWriteThatTimedOutInItsLibrarysQueueIsLateOnTheSameConnection() {
+    try (GatewayStory the = new GatewayStory()) {
+      Conversation kept = the.connect();
+      the.ask(kept, "CLIENT SETINFO LIB-NAME node-redis");
+      the.story.run(Duration.ofSeconds(2));
+      String first = the.newId();
+      String second = the.newId();
+      the.story.run(Duration.ofSeconds(5));
+      assertEquals("1 LATE", the.ask(kept, append(second), append(first)));
+    }
+  }
+
+  @Test
+  void aFastClockHidesNoResend() {
+    try (GatewayStory the = new GatewayStory()) {
+      long ahead = the.story.client.client.clusterMillis() + 800;
+      the.story.run(Duration.ofMillis(50));
+      Conversation again = the.connect();
+      the.story.run(Duration.ofMillis(10));
+      assertEquals("1 LATE", the.ask(again, append("a-2-" + (ahead + 2)), append("a-1-" + ahead)));
+    }
+  }
+
+  @Test
   void aSwapWithinOneMillisecondIsRefused() {
     try (GatewayStory the = new GatewayStory()) {
       String first = the.story.client.client.newId().toString();

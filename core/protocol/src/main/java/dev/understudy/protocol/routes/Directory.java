@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,12 +42,13 @@ public final class Directory implements Channel.Handler<RouteMessage> {
 
   private final Environment env;
   private final Switchboard switchboard;
-  private final List<Address> managers;
+  private final List<Address> given;
   private final Routes routes;
   private final Listener listener;
   private final TreeSet<Integer> wantedPages = new TreeSet<>();
   private final Set<Integer> wantedPartitions = new LinkedHashSet<>();
   private final BitSet staleManagers = new BitSet();
+  private List<Address> managers;
   private boolean wantsOverview;
   private boolean awaitsLeader;
   private @Nullable Channel<RouteMessage> channel;
@@ -67,7 +69,8 @@ public final class Directory implements Channel.Handler<RouteMessage> {
       Listener listener) {
     this.env = env;
     this.switchboard = switchboard;
-    this.managers = List.copyOf(managers);
+    given = List.copyOf(managers);
+    this.managers = given;
     this.routes = routes;
     this.listener = listener;
     manager = (env.random().nextInt() >>> 1) % managers.size();
@@ -81,6 +84,19 @@ public final class Directory implements Channel.Handler<RouteMessage> {
     finder = null;
     switchboard.identify(cluster, Member.NOBODY);
     askSoon();
+  }
+
+  /**
+   * Takes a node's list of the managers. The given addresses stay, since that node may be behind,
+   * or reach the managers by another network.
+   */
+  public void learnManagers(List<Address> heard) {
+    List<Address> all = Stream.concat(given.stream(), heard.stream()).distinct().toList();
+    if (!managers.containsAll(all)) {
+      manager = Math.max(0, all.indexOf(managers.get(manager)));
+      managers = all;
+      staleManagers.clear();
+    }
   }
 
   public void wantOverview() {

@@ -27,11 +27,8 @@ public record Hello(
    */
   private static final int SERVERS_VERSION = 3;
 
-  /** Servers and operators need it of each other, and a client of its servers. */
+  /** Each side of a connection needs it of the other. */
   static final int REVISION = 6;
-
-  /** A client of this revision differs only in that its calls have no deadline. */
-  private static final int LEAST_CLIENTS_REVISION = 5;
 
   private static final int MAGIC = 0x59445355;
   private static final Codec<Body> BODY = Records.codec(Body.class);
@@ -75,7 +72,7 @@ public record Hello(
           : "an earlier release and this one cannot work together: stop every node and manager,"
               + " and start them all with the new release";
     }
-    return revision >= LEAST_CLIENTS_REVISION
+    return revision >= REVISION
         ? ""
         : "this client's release is too old for the cluster: upgrade the client";
   }

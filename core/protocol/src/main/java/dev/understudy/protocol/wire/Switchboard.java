@@ -66,11 +66,13 @@ public final class Switchboard {
     return level;
   }
 
-  /**
-   * The highest that a server has called enabled in its greeting, which is how clients learn it.
-   */
+  /** The highest that a server has called enabled, which is how clients learn it. */
   public int heardLevel() {
     return heardLevel;
+  }
+
+  public void onHeardLevel(int enabled) {
+    heardLevel = Math.max(heardLevel, enabled);
   }
 
   /** Keeps older builds out from now on, or stops this process if it is one. */
@@ -90,7 +92,7 @@ public final class Switchboard {
   /** Takes the greeting of a listener whose certificate allows it to serve what was dialled. */
   void onAnswered(Hello.Purpose dialed, Hello hello) {
     if (!isForeign(hello)) {
-      heardLevel = Math.max(heardLevel, hello.levels().enabled());
+      onHeardLevel(hello.levels().enabled());
     }
     if (obeysManagers
         && dialed.isServedBy(Rights.MANAGER)

@@ -12,16 +12,13 @@ import org.junit.jupiter.api.Test;
 
 class HelloTest {
   @Test
-  void onlyAClientOfTheLastReleaseIsTalkedTo() {
+  void aReleaseWithoutDeadlinesIsToldWhatToUpgrade() {
     for (Hello.Purpose purpose : Hello.Purpose.values()) {
-      Hello last = new Hello(1, purpose, Member.NOBODY, "", 5, new Levels(0, 0));
-      assertEquals(purpose.isOpenTo(Rights.CLIENT), last.objectionToRevision(true).isEmpty());
-      assertTrue(last.objectionToRevision(false).contains("stop every node and manager"));
+      Hello old = new Hello(1, purpose, Member.NOBODY, "", 5, new Levels(0, 0));
+      assertTrue(old.objectionToRevision(false).contains("stop every node and manager"));
       assertEquals(
           purpose.isOpenTo(Rights.CLIENT) ? "upgrade the client" : "stop every node and manager",
-          new Hello(1, purpose, Member.NOBODY, "", 4, new Levels(0, 0))
-              .objectionToRevision(true)
-              .split("[:,] ", -1)[1]);
+          old.objectionToRevision(true).split("[:,] ", -1)[1]);
     }
   }
 

@@ -200,7 +200,10 @@ final class ConnectionCalls {
 
     @Override
     public boolean fitsInChain() {
-      if (writes()) {
+      if (queue.startedAtLevel != 0 && queue.startedAtLevel != backend.client.level()) {
+        // The levels guard what follows an expired write in different ways.
+        return false;
+      } else if (writes()) {
         // The results of those that are open together must all be held.
         return comingResultBytes <= exchanges.fewResultBytes();
       }
@@ -218,6 +221,7 @@ final class ConnectionCalls {
       // Only in a chain has a write a condition, and a read an id.
       boolean needsOne = shared == null && invocation.id() != null;
       Chain chain = needsOne ? Chain.ofOne() : shared;
+      queue.startedAtLevel = backend.client.level();
       sharesChain = shared != null;
       untried = chain != null && !writes() && queue.hasReturnedLittle(method.id()) == null;
       untriedReads += untried ? 1 : 0;
@@ -260,6 +264,11 @@ final class ConnectionCalls {
     }
 
     @Override
+    public long timeCountsFromNanos() {
+      return queue.progressNanos;
+    }
+
+    @Override
     public boolean isWanted() {
       return !pipeline.isOver();
     }
@@ -290,7 +299,7 @@ final class ConnectionCalls {
               new Reply.Failure("EARLY", text(body) + ": send both again, under the same ids");
           end();
         } else if (expired) {
-          exchange.whenTold = order.onExpired(invocation.key());
+          exchange.whenTold = writes() ? order.onExpired(invocation.key()) : null;
           exchange.reply = new Reply.Failure("UNKNOWN", text(body) + ABOUT_EXPIRY);
           end();
         } else {
@@ -322,6 +331,10 @@ final class ConnectionCalls {
     private void onResult(byte[] result) {
       if (invocation.after() != null && writes()) {
         order.onPlaced(invocation.key(), Objects.requireNonNull(invocation.id()));
+      }
+      // A connection that is ending must do so in a bounded time.
+      if (lastToStart == Long.MAX_VALUE) {
+        queue.progressNanos = backend.env.nanos();
       }
       repeatsKeys |= sharesChain;
       budget.onResult(method, result.length);

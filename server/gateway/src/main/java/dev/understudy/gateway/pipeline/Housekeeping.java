@@ -22,12 +22,12 @@ final class Housekeeping {
 
   private static final Set<String> GREETINGS = Set.of("HELLO", "CLIENT", "INFO", "SELECT", "PING");
 
-  /** They read every integer into a double. */
-  private static final List<String> JAVASCRIPT_LIBRARIES = List.of("IOREDIS", "NODE-REDIS");
-
   private final Client client;
   private final ServiceCommands catalog;
   private boolean resp3;
+  private boolean isNodeRedis;
+
+  /** The libraries for JavaScript read every integer into a double. */
   private boolean roundsLongs;
 
   /** A client sends a whole transaction before it reads that MULTI was refused. */
@@ -41,6 +41,10 @@ final class Housekeeping {
   /** Whether libraries send it as they connect. */
   static boolean isGreeting(String name) {
     return GREETINGS.contains(name);
+  }
+
+  boolean isNodeRedis() {
+    return isNodeRedis;
   }
 
   boolean speaksResp3() {
@@ -86,7 +90,8 @@ final class Housekeeping {
 
   private Object noteLibrary(Command command) {
     if (command.size() == 4 && command.isKeyword(2, "LIB-NAME")) {
-      roundsLongs = JAVASCRIPT_LIBRARIES.stream().anyMatch(command.keyword(3)::startsWith);
+      isNodeRedis = command.keyword(3).startsWith("NODE-REDIS");
+      roundsLongs = isNodeRedis || command.keyword(3).startsWith("IOREDIS");
     }
     return Reply.OK;
   }

@@ -12,7 +12,9 @@ final class IdRanks {
   /** The longest counter of a UUID has 42. */
   private static final int PLACE_BITS = 43;
 
-  /** Over 8 minutes, which is longer than any id holds. */
+  private static final long LAST_PLACE = (1L << PLACE_BITS) - 1;
+
+  /** Over 8 minutes. Beyond them, a rank has room only for the millisecond. */
   private static final long REACH_MILLIS = 1L << (62 - PLACE_BITS);
 
   /** Evidence is counted in bits: random ids give so much once in 2 to that power. */
@@ -40,13 +42,17 @@ final class IdRanks {
   }
 
   long of(RequestId id) {
-    long millis = Math.max(-REACH_MILLIS, Math.min(REACH_MILLIS, id.issuedMillis() - aroundMillis));
-    return millis << PLACE_BITS | id.placeInMillisecond(PLACE_BITS);
+    return rankAt(id.issuedMillis(), id.placeInMillisecond(PLACE_BITS));
   }
 
   /** Whether it is known to have been made before the id of that rank. */
   boolean isBefore(RequestId id, long rank) {
-    int randomBits = evidence >= ENOUGH_EVIDENCE ? 0 : PLACE_BITS;
-    return of(id) >> randomBits < rank >> randomBits;
+    return (evidence >= ENOUGH_EVIDENCE ? of(id) : rankAt(id.issuedMillis(), LAST_PLACE)) < rank;
+  }
+
+  private long rankAt(long issuedMillis, long place) {
+    long millis = issuedMillis - aroundMillis;
+    long near = Math.max(-REACH_MILLIS, Math.min(REACH_MILLIS, millis));
+    return (near << PLACE_BITS) + (Math.abs(millis) < REACH_MILLIS ? place : millis - near);
   }
 }

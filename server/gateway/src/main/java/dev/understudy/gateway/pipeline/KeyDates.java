@@ -42,7 +42,7 @@ final class KeyDates {
 
   /** Old connections must leave room for new ones, which need it most. */
   private boolean takeRoom() {
-    boolean taken = !closed && takenBytes < room.free() / 64 && room.take(BYTES_A_KEY);
+    boolean taken = !closed && takenBytes < room.free() / 8 && room.take(BYTES_A_KEY);
     takenBytes += taken ? BYTES_A_KEY : 0;
     return taken;
   }

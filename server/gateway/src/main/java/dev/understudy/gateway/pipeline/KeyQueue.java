@@ -28,6 +28,12 @@ final class KeyQueue<T extends KeyQueue.Member> {
   /** By method: whether all results that reads have brought here were small. */
   private Map<Integer, Boolean> returnedLittle = Map.of();
 
+  /** When a command last got its result. Those behind it have only waited for their turn. */
+  long progressNanos = Long.MIN_VALUE;
+
+  /** The feature level at which the latest command began, or 0. */
+  int startedAtLevel;
+
   private int open;
   private int openReads;
   private int waitingWrites;

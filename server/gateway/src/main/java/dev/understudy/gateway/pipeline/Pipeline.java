@@ -235,7 +235,7 @@ public final class Pipeline {
       Object reply = name.equals("QUIT") ? quit() : housekeeping.answer(name, command);
       if (reply != null) {
         if (Housekeeping.isGreeting(name)) {
-          order.onGreeting();
+          order.onGreeting(housekeeping.isNodeRedis());
         }
         answer(command, reply);
         return;

@@ -7,12 +7,18 @@ import java.util.function.LongSupplier;
 
 /**
  * Finds the writes of one connection that have missed their place on their key, by the dates of
- * their ids. A library can mix up only what it held before it was connected. Whatever is made later
- * comes as it was sent, and threads that share the connection may send in any order.
+ * their ids. A library can mix up only what it held before it was connected, or until it timed out.
+ * All else comes as it was sent, and threads that share the connection may send in any order.
  */
 final class WriteOrder {
   /** By how much the clock that dates a sender's ids may be ahead. */
   private static final long CLOCK_ERROR_MILLIS = 1000;
+
+  /** A smaller lead may only be the gateway's own error. */
+  private static final long PLAINLY_AHEAD_MILLIS = 100;
+
+  /** After so long, node-redis fails a command in its queue, and keeps the later ones. */
+  private static final long QUEUE_TIMEOUT_MILLIS = 5000;
 
   private final LongSupplier clusterMillis;
   private IdRanks ranks;
@@ -28,6 +34,7 @@ final class WriteOrder {
 
   private long beganMillis;
   private boolean hasWritten;
+  private boolean queueTimesOut;
 
   /** By how much the sender's clock has been seen to be ahead. */
   private long aheadMillis;
@@ -41,7 +48,8 @@ final class WriteOrder {
   }
 
   /** A library counts as connected only once its opening commands are answered. */
-  void onGreeting() {
+  void onGreeting(boolean itsQueueTimesOut) {
+    queueTimesOut = itsQueueTimesOut;
     if (!hasWritten) {
       beganMillis = clusterMillis.getAsLong();
     }
@@ -65,8 +73,17 @@ final class WriteOrder {
     return issuedMillis - aheadMillis < beganMillis;
   }
 
+  private boolean mayBeResent(long issuedMillis) {
+    // Resent ids are older than they seem, so they show only a part of a clock's lead.
+    long unseenLeadMillis =
+        aheadMillis > PLAINLY_AHEAD_MILLIS ? CLOCK_ERROR_MILLIS - aheadMillis : 0;
+    long ageMillis = clusterMillis.getAsLong() - issuedMillis;
+    return isFromBefore(issuedMillis - unseenLeadMillis)
+        || (queueTimesOut && ageMillis >= QUEUE_TIMEOUT_MILLIS - CLOCK_ERROR_MILLIS);
+  }
+
   boolean isOvertaken(String key, RequestId id) {
-    return isFromBefore(id.issuedMillis()) && ranks.isBefore(id, written.get(key));
+    return mayBeResent(id.issuedMillis()) && ranks.isBefore(id, written.get(key));
   }
 
   /** A write has taken its place, or is sure to if any later one does. */
