@@ -121,6 +121,7 @@ class WriteOffTest {
   void aLaterAndPoorerDryRunDoesNotLowerWhatAnEarlierOneKeeps() {
     try (Story story = new Story(1)) {
       StoryOperator operator = leaveOnlyAFormer(story);
+      story.start(1);
       story.wipe(1);
       story.start(1);
       story.run(ofSeconds(5));
