@@ -5,6 +5,7 @@ import dev.understudy.cli.cluster.ClusterLayout.Place;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Rights;
 import dev.understudy.process.options.SecurityOptions;
 import dev.understudy.process.support.Json;
@@ -107,7 +108,13 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   public Operations operations() {
-    return new Operations(shape().managerAddresses(), security(Rights.OPERATOR));
+    return new Operations(shape().managerAddresses(), id(), security(Rights.OPERATOR));
+  }
+
+  /** It is 0 until the cluster has been seen up. */
+  private synchronized long id() {
+    String address = file.clusterAddress();
+    return address == null ? 0 : ClusterAddress.idOf(Address.parseAll(address), 0);
   }
 
   /** Whether a majority of the managers is likely to be running. */
@@ -145,6 +152,10 @@ public final class LocalCluster implements AutoCloseable {
     Security security = security(Rights.OPERATOR);
     for (LocalProcess process : down) {
       addressesOf(process).forEach(address -> Ports.requireFree(security.bindable(address)));
+    }
+    if (!down.isEmpty()) {
+      Greetings.requireWelcome(
+          processes().stream().filter(LocalProcess::isRunning).toList(), shape().host(), security);
     }
     for (LocalProcess process : down) {
       Place place = process.place();

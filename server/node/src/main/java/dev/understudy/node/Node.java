@@ -132,11 +132,13 @@ public final class Node {
     return running == null ? null : running.state.ailment();
   }
 
-  /** Whether it is registered and owes no copy, and nothing here keeps it from serving. */
+  /** Whether it owes no copy that it could get now, and nothing here keeps it from serving. */
   public boolean isReady() {
     return running != null
-        && running.replicas != null
-        && running.parts.managers().readiness().isReady(running.replicas.counters.isServing());
+        && running
+            .parts
+            .managers()
+            .isReady(running.replicas != null && running.replicas.counters.isServing());
   }
 
   /** Whether it has left, and its directory holds data that no other working node has. */

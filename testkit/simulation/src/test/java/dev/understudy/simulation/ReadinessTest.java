@@ -159,9 +159,6 @@ class ReadinessTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a node is ready only once it has registered",
-      withExceptions = AssertionError.class)
   void soDoNodesThatStartBeforeTheManagers() {
     try (Story story = withSlowCopies(3)) {
       stop(story, story.cluster.nodes);
@@ -173,6 +170,40 @@ class ReadinessTest {
         story.await(() -> areReady(order.subList(0, order.indexOf(host) + 1)));
       }
       assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void soDoMachinesThatEachHaveAManagerAndANode() {
+    try (Story story = withSlowCopies(3)) {
+      stop(story, story.cluster.nodes);
+      stop(story, story.cluster.managers);
+
+      for (int n = 0; n < 3; n++) {
+        for (Host host : List.of(story.cluster.managers.get(n), story.cluster.nodes.get(n))) {
+          host.release();
+          story.await(host::isReady);
+        }
+      }
+
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withoutManagersANodeIsUnreadyBesidePeersThatHaveGoneOn(boolean cutFromThem) {
+    try (Story story = withSlowCopies(3)) {
+      stop(story, story.cluster.nodes.subList(0, 1));
+      story.client.append("missed");
+      story.cluster.managers.forEach(host -> host.hold(Machine::kill));
+      if (cutFromThem) {
+        story.world.cut(List.of(story.node(0)), List.of(story.node(1), story.node(2)));
+      }
+
+      story.start(0);
+
+      assertFalse(story.world.runUntil(story.cluster.nodes.get(0)::isReady, ofSeconds(20)));
     }
   }
 

@@ -14,6 +14,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.protocol.wire.Checksums;
@@ -184,6 +185,54 @@ class RebuildMemoryTest {
       story.config().nodes().forEach(node -> story.stop(node, Machine::powerLoss));
       new StoryOperator(story).recover();
       assertEquals(List.of("new history"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aLaterRebuildDoesNotGoBackToIt() {
+    try (Story story = new Story(1, "fleet.nodes", 6)) {
+      List<Integer> late = forgetARecovery(story);
+      new StoryOperator(story).recover();
+      story.awaitWhole(3);
+      story.client.append("since");
+      late.forEach(story::start);
+      story.run(ofSeconds(10));
+
+      rebuild(story, 3, List.of());
+      new StoryOperator(story).recover();
+
+      assertEquals(List.of("old history", "since"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void twoRebuildsFromDisjointNodesIssueDifferentTerms() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
+      story.client.append("common");
+      story.leaveTheModel();
+      long[] terms = new long[2];
+      for (int node = 0; node < 2; node++) {
+        story.stop(0, Machine::powerLoss);
+        if (node == 0) {
+          story.stop(1, Machine::powerLoss);
+        }
+        wipeManagers(story, 3);
+        StoryOperator operator = new StoryOperator(story);
+        Command command = new Command(story);
+        command.startAndInterrupt();
+        story.start(node);
+        story.run(ofSeconds(3));
+        operator.ask(
+            new OperatorMessage.WriteOff(List.of(1 - node), List.of(), false, true),
+            OperatorMessage.Progress.class);
+        operator.recover();
+        terms[node] =
+            operator
+                .ask(new OperatorMessage.AskPartition(0), OperatorMessage.PartitionStatus.class)
+                .version();
+      }
+
+      assertTrue(Math.abs(terms[0] - terms[1]) > 1000, Arrays.toString(terms));
     }
   }
 

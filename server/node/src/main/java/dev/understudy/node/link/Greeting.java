@@ -12,8 +12,10 @@ import dev.understudy.protocol.wire.Switchboard;
 public final class Greeting implements Channel.Handler<PeerMessage> {
   private final int node;
   private final Runnable onAnswer;
+  private final Runnable onTurnedAway;
 
-  private Greeting(int node, Runnable onAnswer) {
+  private Greeting(int node, Runnable onAnswer, Runnable onTurnedAway) {
+    this.onTurnedAway = onTurnedAway;
     this.node = node;
     this.onAnswer = onAnswer;
   }
@@ -21,11 +23,17 @@ public final class Greeting implements Channel.Handler<PeerMessage> {
   /** The caller closes the result when it has waited long enough. */
   public static Channel<PeerMessage> send(
       Switchboard switchboard, NodeAddress target, Runnable onAnswer) {
+    return send(switchboard, target, onAnswer, () -> {});
+  }
+
+  /** The last callback runs if nothing listens there, or no node that has registered. */
+  public static Channel<PeerMessage> send(
+      Switchboard switchboard, NodeAddress target, Runnable onAnswer, Runnable onTurnedAway) {
     return switchboard.connect(
         target.address(),
         Hello.Purpose.REPLICATION,
         PeerMessage.CODEC,
-        new Greeting(target.node(), onAnswer));
+        new Greeting(target.node(), onAnswer, onTurnedAway));
   }
 
   @Override
@@ -40,5 +48,9 @@ public final class Greeting implements Channel.Handler<PeerMessage> {
   public void onMessage(Channel<PeerMessage> channel, PeerMessage message) {}
 
   @Override
-  public void onClosed(Channel<PeerMessage> channel, Channel.Ending ending, String reason) {}
+  public void onClosed(Channel<PeerMessage> channel, Channel.Ending ending, String reason) {
+    if (ending != Channel.Ending.BROKEN) {
+      onTurnedAway.run();
+    }
+  }
 }

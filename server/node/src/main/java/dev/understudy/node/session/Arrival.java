@@ -8,10 +8,8 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,14 +29,10 @@ final class Arrival implements Channel.Handler<ReportMessage> {
   private final Environment env;
   private final Switchboard switchboard;
   private final List<Address> managers;
-  private final Runnable noneRuns;
   private final Consumer<ReportMessage.Appointment> then;
 
   /** A slow manager's answer still counts while the next one is asked. */
   private final Map<Address, Channel<ReportMessage>> asked = new LinkedHashMap<>();
-
-  /** Silence is not among the reasons, since that manager may run beyond a cut. */
-  private final Set<Address> notRunning = new LinkedHashSet<>();
 
   private @Nullable Timer timer;
   private long pauseNanos = FIRST_PAUSE_NANOS;
@@ -46,17 +40,15 @@ final class Arrival implements Channel.Handler<ReportMessage> {
   private long knocks;
   private int rejections;
 
-  /** One callback runs when no manager can be dialled, and the last at the appointed time. */
+  /** The callback runs at the appointed time. */
   Arrival(
       Environment env,
       Switchboard switchboard,
       List<Address> managers,
-      Runnable noneRuns,
       Consumer<ReportMessage.Appointment> then) {
     this.env = env;
     this.switchboard = switchboard;
     this.managers = managers;
-    this.noneRuns = noneRuns;
     this.then = then;
     turn = env.random().nextInt(managers.size());
   }
@@ -87,12 +79,6 @@ final class Arrival implements Channel.Handler<ReportMessage> {
     rejections = ending == Channel.Ending.REJECTED ? rejections + 1 : 0;
     if (rejections == managers.size()) {
       env.halt("no manager accepts this node: " + reason);
-    }
-    if (ending != Channel.Ending.REJECTED) {
-      managers.stream().filter(each -> channel.equals(asked.get(each))).forEach(notRunning::add);
-      if (notRunning.size() == managers.size()) {
-        noneRuns.run();
-      }
     }
     pauseNanos = Math.min(2 * pauseNanos, LONGEST_PAUSE_NANOS);
     after(env.random().nextLong(pauseNanos / 2, pauseNanos), this::knock);

@@ -6,10 +6,13 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Era;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.report.ReportMessage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** How far a node has followed the managers' decisions, and in which era. */
@@ -17,6 +20,7 @@ final class ConfigFeed {
   private final Environment env;
   private final Managers.Listener node;
   private final HeardVersion heard;
+  private final Consumer<List<NodeAddress>> onPeers;
   private final Map<Integer, Address> addresses = new HashMap<>();
   private Era era = Era.FIRST;
 
@@ -30,7 +34,12 @@ final class ConfigFeed {
 
   private int partitions;
 
-  ConfigFeed(Environment env, Managers.Listener node, HeardVersion heard) {
+  ConfigFeed(
+      Environment env,
+      Managers.Listener node,
+      HeardVersion heard,
+      Consumer<List<NodeAddress>> onPeers) {
+    this.onPeers = onPeers;
     this.env = env;
     this.node = node;
     this.heard = heard;
@@ -53,7 +62,9 @@ final class ConfigFeed {
   }
 
   void learnAddress(NodeAddress address) {
-    addresses.putIfAbsent(address.node(), address.address());
+    if (addresses.putIfAbsent(address.node(), address.address()) == null) {
+      tellPeers();
+    }
   }
 
   /** Until it has taken a delta's last configuration, this node counts as having missed it. */
@@ -77,11 +88,7 @@ final class ConfigFeed {
         takeAll();
       }
       era = told.isAfter(era) ? told : era;
-      for (NodeAddress peer : synced.addresses()) {
-        if (current || !addresses.containsKey(peer.node())) {
-          addresses.put(peer.node(), peer.address());
-        }
-      }
+      takeAddresses(synced.addresses(), current);
       if (!registered || (current && synced.schema().length > 0)) {
         node.onSchema(synced.schema());
       }
@@ -104,6 +111,24 @@ final class ConfigFeed {
         gapless
             ? new ReportMessage.Ack(syncedVersion)
             : new ReportMessage.Resync(syncedVersion, node.heldPartitions()));
+  }
+
+  private void takeAddresses(List<NodeAddress> told, boolean current) {
+    boolean news = !isRegistered();
+    for (NodeAddress peer : told) {
+      if (current || !addresses.containsKey(peer.node())) {
+        news |= !peer.address().equals(addresses.put(peer.node(), peer.address()));
+      }
+    }
+    if (news) {
+      tellPeers();
+    }
+  }
+
+  private void tellPeers() {
+    List<NodeAddress> peers = new ArrayList<>();
+    new TreeMap<>(addresses).forEach((peer, address) -> peers.add(new NodeAddress(peer, address)));
+    onPeers.accept(peers);
   }
 
   void onTaken() {

@@ -15,6 +15,7 @@ import dev.understudy.protocol.operations.Span;
 import dev.understudy.protocol.operations.Spans;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.report.Stage;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.machine.Position;
@@ -48,6 +49,7 @@ public final class ManagerSession implements Managers {
   private final ConfigFeed feed;
   private final Registration registration;
   private final Leave leave;
+  private final ColdStart coldStart;
 
   private ManagerSession(
       Environment env,
@@ -63,7 +65,8 @@ public final class ManagerSession implements Managers {
     this.identity = identity;
     this.node = node;
     heard = new HeardVersion(env);
-    feed = new ConfigFeed(env, node, heard);
+    coldStart = new ColdStart(env, switchboard);
+    feed = new ConfigFeed(env, node, heard, coldStart::onPeers);
     group =
         new ManagerGroup(
             env, address -> new ManagerLink(env, switchboard, address, new Conversation()));
@@ -115,7 +118,6 @@ public final class ManagerSession implements Managers {
             env,
             switchboard,
             distinct,
-            session.readiness()::onNoManagerRuns,
             appointment -> {
               session.group.setFleetSize(appointment.fleetSize());
               distinct.forEach(session.group::add);
@@ -215,8 +217,12 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
-  public Readiness readiness() {
-    return reporter.readiness();
+  public boolean isReady(boolean serving) {
+    return feed.isRegistered()
+        ? reporter.readiness().isReady(serving)
+        : coldStart.isUnderWay()
+            && reporter.readiness().stage() != Stage.NEW
+            && group.all().stream().noneMatch(ManagerLink::isRejected);
   }
 
   @Override
@@ -407,7 +413,7 @@ public final class ManagerSession implements Managers {
         env.halt("the managers refused this node: " + rejected.reason());
       }
       if (newLeader) {
-        readiness().onLeader();
+        coldStart.onLeader();
         petitions.onNewLeader(link);
         if (!(message instanceof ReportMessage.Reported)) {
           reporter.onNewLeader();
@@ -432,7 +438,7 @@ public final class ManagerSession implements Managers {
     public void onClosed(ManagerLink link) {
       group.onNotLeader(link);
       if (link.isRejected() && !group.hasLeader()) {
-        readiness().onRejected();
+        reporter.readiness().onRejected();
       }
     }
 

@@ -76,7 +76,8 @@ public interface Managers {
   /** Whether the managers, in letting this node leave, have said that the peer has failed. */
   boolean hasFailed(int peer);
 
-  Readiness readiness();
+  /** Whether a supervisor may go on to the next process. */
+  boolean isReady(boolean serving);
 
   /** Notes a step of a failover, of which the leader hears after the next report. */
   void noteStep(Span.Step step, long wallMillis);

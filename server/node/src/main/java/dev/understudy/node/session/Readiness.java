@@ -5,14 +5,13 @@ import dev.understudy.protocol.report.Debt;
 import dev.understudy.protocol.report.Stage;
 
 /** Whether a supervisor may go on to the next node. Without a leader, its last word stands. */
-public final class Readiness {
+final class Readiness {
   /** An empty file, which keeps a directory {@link Stage#NEW} across restarts. */
   private static final String NEW_MARK = "never-ready";
 
   private final Disk disk;
   private Stage stage;
   private Debt debt = Debt.COPIES;
-  private boolean awaitsManagers;
 
   Readiness(Disk disk, boolean blank) {
     this.disk = disk;
@@ -24,23 +23,13 @@ public final class Readiness {
   }
 
   /** A node that waits for its peers cannot serve, and they may start only once it is ready. */
-  public boolean isReady(boolean serving) {
-    return awaitsManagers || debt == Debt.DEFERRED || (debt == Debt.NONE && serving);
+  boolean isReady(boolean serving) {
+    return debt == Debt.DEFERRED || (debt == Debt.NONE && serving);
   }
 
   /** The managers may be a new cluster, in which a replacement would be ready with no data. */
   void onRejected() {
-    awaitsManagers = false;
     debt = Debt.COPIES;
-  }
-
-  /** The managers may start only once this node is ready. A new directory stays unready. */
-  void onNoManagerRuns() {
-    awaitsManagers = stage != Stage.NEW;
-  }
-
-  void onLeader() {
-    awaitsManagers = false;
   }
 
   Stage stage() {

@@ -1,0 +1,11 @@
+# `recover` emptied intact partitions
+
+**Found by** a tester of the operator's commands, on real processes (`checks/bugs/operator/recover-empties-intact-partitions`).
+
+**How it showed.** With 6,000 partitions, dry runs called thousands of them EMPTY beside three live nodes. Accepting that lost up to 1,604 of 10,000 writes.
+
+**Cause.** A node listed all its partitions for each question, and the managers took an answer later than 500 ms for no copy.
+
+**Fix.** The look-up takes constant time. `Inspector` asks 500 questions at a time for as long as answers come, and the command is refused if a node that is up has not answered.
+
+**Test.** `RecoverTest`.
