@@ -31,7 +31,8 @@ spec:
             - node
             - --id=$(ID)
             - --zone=$(ZONE)
-            - --host=$(POD).servers
+            # Clients dial this name, also from other namespaces.
+            - --host=$(POD).servers.$(NAMESPACE).svc
             - --bind=$(POD_IP)
             - --port=7400
             - --http-port=7480
@@ -44,11 +45,13 @@ spec:
             - { name: ID, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
             - { name: ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['zone']" } } }
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: NAMESPACE, valueFrom: { fieldRef: { fieldPath: metadata.namespace } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           startupProbe:
             httpGet: { path: /health, port: 7480, scheme: HTTPS }
             timeoutSeconds: 3
-            failureThreshold: 180
+            # A week. Converting an earlier release's data can take hours, and a restart only delays it.
+            failureThreshold: 60480
           livenessProbe:
             httpGet: { path: /health, port: 7480, scheme: HTTPS }
             timeoutSeconds: 3

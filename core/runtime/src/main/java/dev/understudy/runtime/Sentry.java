@@ -56,6 +56,10 @@ public final class Sentry {
       while (!hasEnded(process)) {
         Thread.sleep(1);
       }
+      if (threadsOf(process).isEmpty()) {
+        // A folder can also be hidden or unmounted. Only an ended process closes this input.
+        follower.join();
+      }
       for (long pauseMillis : PAUSES_MILLIS) {
         Thread.sleep(pauseMillis);
         for (InetSocketAddress reader : readers) {

@@ -7,13 +7,16 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import dev.understudy.env.Address;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.DatagramPacket;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.SocketTimeoutException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SentryTest {
   /** A process with a companion, which prints its seal. */
@@ -28,17 +31,48 @@ class SentryTest {
   }
 
   @Test
+  void aProcessThatIsOnlyHiddenGetsNoObituary(@TempDir Path scratch) throws Exception {
+    Path folder = scratch.resolve("shown");
+    Path status = Files.createDirectories(folder.resolve("task/1")).resolve("status");
+    Files.writeString(status, "\nState:\tS\nVmSize:\t1 kB\nSigPnd:\t0\n");
+    Path sizes = folder.resolve("statm");
+    assertEquals(0, new ProcessBuilder("mkfifo", sizes.toString()).start().waitFor());
+    Process sentry = start(Sentry.class, folder.toString());
+    try (DatagramSocket reader = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
+      PrintStream input = new PrintStream(sentry.getOutputStream(), true, US_ASCII);
+      input.println(
+          "01\n" + reader.getLocalAddress().getHostAddress() + " " + reader.getLocalPort());
+      // The pipe opens only once the sentry has seen the process run.
+      Files.writeString(sizes, "0");
+      Files.move(folder, scratch.resolve("hidden"));
+
+      DatagramPacket obituary = new DatagramPacket(new byte[1], 1);
+      reader.setSoTimeout(3000);
+      assertThrows(SocketTimeoutException.class, () -> reader.receive(obituary));
+
+      input.close();
+      reader.setSoTimeout(30_000);
+      reader.receive(obituary);
+    } finally {
+      sentry.destroyForcibly();
+    }
+  }
+
+  private static Process start(Class<?> program, String argument) throws IOException {
+    return new ProcessBuilder(
+            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Xmx32m",
+            "-cp",
+            System.getProperty("java.class.path"),
+            program.getName(),
+            argument)
+        .start();
+  }
+
+  @Test
   void aPausedProcessGetsNoObituaryAndAKilledOneDoes() throws Exception {
     try (DatagramSocket reader = new DatagramSocket(0, InetAddress.getLoopbackAddress())) {
-      Process process =
-          new ProcessBuilder(
-                  Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                  "-Xmx32m",
-                  "-cp",
-                  System.getProperty("java.class.path"),
-                  Accompanied.class.getName(),
-                  Integer.toString(reader.getLocalPort()))
-              .start();
+      Process process = start(Accompanied.class, Integer.toString(reader.getLocalPort()));
       try {
         long seal = Long.parseLong(process.inputReader(US_ASCII).readLine());
         DatagramPacket obituary =

@@ -102,6 +102,18 @@ class InitLeftOnTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void norIsOneReadyIfNoOldNodeHasEverCalledThem(int managers) {
+    try (Fleet fleet = new Fleet(managers).running()) {
+      fleet.nodes.forEach(Machine::kill);
+      fleet.managers.forEach(Machine::wipe);
+      fleet.managers.forEach(fleet::start);
+
+      assertEquals(0, fleet.replaceInTurn(fleet.nodes));
+    }
+  }
+
   @Test
   void anOperatorStartsAfreshByStoppingTheOldNodesAndRestartingTheManagers() {
     try (Fleet fleet = new Fleet(1).running()) {
@@ -113,7 +125,8 @@ class InitLeftOnTest {
       manager.kill();
 
       assertTrue(fleet.startAndProbe(manager));
-      assertEquals(3, fleet.replaceInTurn(fleet.nodes));
+      fleet.nodes.forEach(fleet::start);
+      fleet.nodes.forEach(node -> fleet.world.await(fleet.probes.get(node), PATIENCE));
     }
   }
 

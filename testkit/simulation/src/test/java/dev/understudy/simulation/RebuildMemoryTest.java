@@ -13,6 +13,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.inbox.StoredInbox;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
@@ -233,6 +234,36 @@ class RebuildMemoryTest {
       }
 
       assertTrue(Math.abs(terms[0] - terms[1]) > 1000, Arrays.toString(terms));
+    }
+  }
+
+  @Test
+  void aManagerThatMissedARecoveryDoesNotReviveWhatWasGivenUp() {
+    try (Story story = new Story(1, "fleet.nodes", 6)) {
+      List<Integer> first = story.config().nodes();
+      story.client.append("given up");
+      Host away = story.cluster.managers.get(2);
+      away.hold(Machine::kill);
+      first.forEach(node -> story.stop(node, Machine::powerLoss));
+      new StoryOperator(story).recover();
+      story.awaitWhole(3);
+      story.client.append("new history");
+      List<Integer> late = story.config().members().stream().map(Member::node).toList();
+      late.forEach(node -> story.stop(node, Machine::powerLoss));
+      story.leaveTheModel();
+
+      wipeManagers(story, 2);
+      away.release();
+      first.forEach(story::start);
+      new Command(story).startAndInterrupt();
+      new StoryOperator(story)
+          .ask(
+              new OperatorMessage.WriteOff(late, List.of(), false, true),
+              OperatorMessage.Progress.class);
+
+      story.assertWaits(ofSeconds(20));
+      late.forEach(story::start);
+      assertEquals(List.of("new history"), story.client.bodies());
     }
   }
 

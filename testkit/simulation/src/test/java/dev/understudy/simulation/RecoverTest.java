@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
@@ -11,7 +12,9 @@ import dev.understudy.emulator.Monitor;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.RecoverAll;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.simulation.trace.Step;
@@ -278,6 +281,20 @@ class RecoverTest {
       story.world.cutOneWay(story.managers(), List.of(story.node(source)));
       String reason = new StoryOperator(story).ask(new Recover(0, 0), Refused.class).reason();
       assertTrue(reason.contains("node:" + source + ", which is up"), reason);
+    }
+  }
+
+  @Test
+  void itDoesNotSayToEraseDisksThatOtherPartitionsWaitFor() {
+    try (Story story = new Story(1, "fleet.partitions", 2)) {
+      blackOutAndStartOne(story);
+      StoryOperator operator = new StoryOperator(story);
+
+      String forOne = operator.ask(new Recover(0, 0), Recovery.class).toErase();
+      assertFalse(forOne.contains("Erase the missing disks"), forOne);
+      assertTrue(forOne.contains("KEEP the disks and images of node:1, node:2"), forOne);
+      String forAll = operator.ask(new RecoverAll(0), RecoveryOfAll.class).toErase();
+      assertTrue(forAll.contains("Erase the missing disks of node:1, node:2"), forAll);
     }
   }
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -139,6 +140,29 @@ class ZonesTest {
       mend.run();
       operator.awaitWhole();
       assertEquals(0, story.count(copyReceived()));
+    }
+  }
+
+  @Test
+  void aLostZoneKeepsItsReplicasThoughStandInsHaveMadeThePartitionsWhole() {
+    try (Story story = inThreeZones(1)) {
+      zone(story, 2).forEach(Machine::isolate);
+      story.run(ofSeconds(2));
+      Runnable mend = story.world.cut(zone(story, 0).subList(0, 6), zone(story, 1).subList(0, 6));
+      story.run(ofSeconds(6));
+      mend.run();
+      story.run(ofSeconds(30));
+      long copies = story.count(copyReceived());
+
+      story.world.heal();
+      story.run(ofSeconds(20));
+
+      for (int user = 0; user < 500; user++) {
+        List<Member> members = story.config("user" + user).members();
+        assertEquals(
+            List.of(0, 1, 2), members.stream().map(each -> each.node() % 3).sorted().toList());
+      }
+      assertEquals(copies, story.count(copyReceived()));
     }
   }
 

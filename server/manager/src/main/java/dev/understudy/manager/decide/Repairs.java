@@ -10,6 +10,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +64,7 @@ final class Repairs {
     }
     trimLearners(draft);
     if (!draft.formers().isEmpty()
+        && !keepsABetterPlacedFormer(draft)
         && draft.vouchers().isEmpty()
         && !Facts.any(draft.members(), each -> !facts.isSound(draft, each))
         && mayDropUnknownCopies(draft)) {
@@ -207,10 +209,7 @@ final class Repairs {
           || missing == 0) {
         continue;
       }
-      boolean cutOff = facts.cuts.areZonesCut(draft.primary().node(), view.node());
-      long dueNanos =
-          fleet.zoneOutages().copyDueNanos(view, cutOff, shortSinceNanos, policy.copyDelayNanos());
-      boolean patient = !facts.hasPassed(dueNanos, draft);
+      boolean patient = isAwaited(view, shortSinceNanos, draft);
       if (draft.isIntactFormer(former.node())) {
         missing -= patient || view.health() == Health.SLOW ? 1 : 0;
       } else if (!facts.state.placement().hasRoom(view.node(), draft.partition, holders(draft))) {
@@ -228,6 +227,47 @@ final class Repairs {
     if (missing > 0) {
       copyToAnyone(draft, holders(draft));
     }
+  }
+
+  private boolean isAwaited(NodeView former, long sinceNanos, Draft draft) {
+    boolean cutOff = facts.cuts.areZonesCut(draft.primary().node(), former.node());
+    return !facts.hasPassed(
+        fleet.zoneOutages().copyDueNanos(former, cutOff, sinceNanos, policy.copyDelayNanos()),
+        draft);
+  }
+
+  /**
+   * Stand-ins can make a partition whole in fewer zones than it had. A former in a zone that it now
+   * lacks is awaited like any other, and takes the place of a member that shares a zone.
+   */
+  private boolean keepsABetterPlacedFormer(Draft draft) {
+    List<Integer> zones = draft.members().stream().map(this::zoneOf).toList();
+    List<Member> crowded =
+        Facts.those(
+            draft.members(),
+            each ->
+                each.node() != draft.primary().node()
+                    && Collections.frequency(zones, zoneOf(each)) > 1);
+    boolean awaited = false;
+    for (Member former : crowded.isEmpty() ? List.<Member>of() : draft.formers()) {
+      NodeView view = facts.view(former);
+      if (!draft.isIntactFormer(former.node())
+          || view.record().draining()
+          || zones.contains(zoneOf(former))) {
+        continue;
+      } else if (draft.learners.isEmpty()
+          && zones.size() == facts.replicas()
+          && isReady(view, draft)) {
+        draft.learners.add(new Config.Learner(view.node(), former.disk(), sources(draft).get(0)));
+        draft.outgoing = crowded.get(0).node();
+      }
+      awaited |= draft.isLearner(former.node()) || isAwaited(view, view.changedNanos(), draft);
+    }
+    return awaited;
+  }
+
+  private int zoneOf(Member life) {
+    return facts.view(life).record().rack().zone();
   }
 
   private void drain(Draft draft) {

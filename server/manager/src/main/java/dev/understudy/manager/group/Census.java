@@ -296,7 +296,14 @@ final class Census {
   private RebuiltState rebuilt(long newEpoch) {
     Map<Integer, RebuiltState.Disk> disks = new TreeMap<>();
     answers.forEach((node, answer) -> disks.put(node, diskOf(answer)));
-    return new RebuiltState(Objects.requireNonNull(plan), newEpoch, disks, isRemembered());
+    return new RebuiltState(Objects.requireNonNull(plan), newEpoch, disks, knowsEveryRecovery());
+  }
+
+  /** The managers that are left may have missed one, which then only its nodes can tell of. */
+  private boolean knowsEveryRecovery() {
+    return isRemembered()
+        && everyone().stream()
+            .allMatch(node -> answers.containsKey(node) || removed.contains(node));
   }
 
   private RebuiltState.Disk diskOf(Answer answer) {

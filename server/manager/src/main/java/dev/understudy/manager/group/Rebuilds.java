@@ -316,7 +316,7 @@ public final class Rebuilds {
       return new Progress(
           true,
           0,
-          ("would rebuild the managers without %s. The partitions of which it is a member would"
+          ("would rebuild the managers without %s. Any partition may have been recovered there, so all would"
                   + " wait for `understudy recover`.")
               .formatted(names));
     }

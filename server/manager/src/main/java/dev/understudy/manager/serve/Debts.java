@@ -34,7 +34,8 @@ public final class Debts {
    */
   public Debt of(NodeView view, ReportMessage.Report report) {
     if (!state.isLaidOut()) {
-      return Debt.DEFERRED;
+      // It may be the first of an old cluster's nodes to be emptied, while the others are down.
+      return Debt.COPIES;
     }
     Stage stage = report.stage();
     if (stage == Stage.RUNNING && view.entry().isCompleteEverywhere()) {

@@ -16,10 +16,12 @@ import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -134,7 +136,7 @@ final class Recoveries {
     }
     return accepted && !isRecovered(found, version)
         ? new Refused(hasChanged(partition))
-        : describe(found, version);
+        : describe(found, version, neededBeside(List.of(found)));
   }
 
   private static String hasChanged(int partition) {
@@ -147,6 +149,11 @@ final class Recoveries {
         open.stream()
             .filter(each -> accepted == 0 || !view.isServing(state.config(each.config.partition())))
             .toList();
+    Set<Integer> needed =
+        neededBeside(
+            accepted == 0
+                ? found
+                : found.stream().filter(each -> isRecovered(each, version)).toList());
     return new RecoveryOfAll(
         version,
         found.size() - open.size(),
@@ -157,12 +164,23 @@ final class Recoveries {
         stuck.stream()
             .sorted(Comparator.comparing(each -> each.source().isPresent()))
             .limit(OperatorMessage.MAX_PAGE)
-            .map(each -> describe(each, version))
+            .map(each -> describe(each, version, needed))
             .toList(),
-        Stakes.toErase(found, state));
+        Stakes.toErase(found, state, needed));
   }
 
-  private Recovery describe(Inspection found, long version) {
+  /** The machines whose disks may hold the last copies of other partitions. */
+  private Set<Integer> neededBeside(List<Inspection> taken) {
+    Set<Integer> partitions =
+        taken.stream().map(each -> each.config.partition()).collect(Collectors.toSet());
+    return view.unavailable().stream()
+        .filter(config -> !partitions.contains(config.partition()))
+        .flatMap(config -> config.nodes().stream())
+        .map(NodeIds::machine)
+        .collect(Collectors.toSet());
+  }
+
+  private Recovery describe(Inspection found, long version, Set<Integer> needed) {
     return new Recovery(
         found.config.partition(),
         version,
@@ -170,7 +188,7 @@ final class Recoveries {
         found.source().map(Member::node).orElse(NodeIds.NONE),
         found.kept().index(),
         Stakes.loss(found, state),
-        Stakes.toErase(List.of(found), state));
+        Stakes.toErase(List.of(found), state, needed));
   }
 
   private boolean isRecovered(Inspection found, long version) {

@@ -8,6 +8,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.service.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** What an operator is told before consenting to a recovery. */
 final class Stakes {
@@ -56,18 +57,29 @@ final class Stakes {
             : "");
   }
 
-  /** What could bring the given-up history back with nothing to show it. */
-  static String toErase(List<Inspection> found, ClusterState state) {
+  /**
+   * What could bring the given-up history back with nothing to show it.
+   *
+   * @param needed the machines of other partitions that are unavailable
+   */
+  static String toErase(List<Inspection> found, ClusterState state, Set<Integer> needed) {
     List<Integer> nodes = new ArrayList<>();
     for (Inspection each : found) {
       nodes.addAll(each.absent());
       nodes.addAll(Wait.withoutTheirDisks(each.config.partition(), state));
     }
+    List<Integer> kept =
+        nodes.stream().filter(node -> needed.contains(NodeIds.machine(node))).distinct().toList();
+    nodes.removeAll(kept);
     return "After the recovery, erase every earlier image of a manager's or a node's disk, and the disk of any manager that is away."
         + (nodes.isEmpty()
             ? ""
             : " Erase the missing disks of %s too, unless they rejoin first."
                 .formatted(MachineNames.of(nodes, ", ")))
-        + " Started together, they would serve the old history, and nothing could tell.";
+        + " Started together, they would serve the old history, and nothing could tell."
+        + (kept.isEmpty()
+            ? ""
+            : " But KEEP the disks and images of %s while other partitions wait for them."
+                .formatted(MachineNames.of(kept, ", ")));
   }
 }

@@ -24,7 +24,7 @@ public final class RebuiltState {
 
   private final ClusterPlan plan;
   private final long version;
-  private final boolean remembered;
+  private final boolean knowsEveryRecovery;
   private final Map<Integer, Disk> disks;
 
   /**
@@ -38,10 +38,11 @@ public final class RebuiltState {
    * Begins an epoch.
    *
    * @param disks the disk of each node that has answered. Every other has been written off.
-   * @param remembered whether a manager is left that remembers the cluster
+   * @param knowsEveryRecovery whether a manager is left, and every node that it knows has answered
    */
-  public RebuiltState(ClusterPlan plan, long epoch, Map<Integer, Disk> disks, boolean remembered) {
-    this.remembered = remembered;
+  public RebuiltState(
+      ClusterPlan plan, long epoch, Map<Integer, Disk> disks, boolean knowsEveryRecovery) {
+    this.knowsEveryRecovery = knowsEveryRecovery;
     this.plan = plan;
     this.version = epoch << ClusterState.INDEX_BITS;
     this.disks = disks;
@@ -60,14 +61,14 @@ public final class RebuiltState {
    * Whether no later configuration can have saved a write unseen. A later term needs a member's
    * answer, and a later version of this term needs its primary, which may have proposed any
    * learner. Each stores the later one first, and may go on alone or with strangers from there, so
-   * only all of them together can deny it. A recovery needs none of them, so only a manager can
-   * deny that.
+   * only all of them together can deny it. A recovery needs none of them, so only all nodes
+   * together can deny that.
    *
    * @param displaced see {@link Notes}. One whose disk is still away is heard when it returns.
    */
   public boolean isLatest(Config last, List<Member> displaced) {
     Member primary = last.primary();
-    return remembered
+    return knowsEveryRecovery
         && (primary.equals(Member.NOBODY) || answers(last, primary.node(), primary.disk()))
         && last.members().stream().allMatch(each -> answers(last, each.node(), each.disk()))
         && (last.members().isEmpty()
