@@ -8,23 +8,28 @@ import java.io.IOException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /**
  * The last release must understand this build. So each line that describes its messages must begin
  * one of today's, and a line that ends in a full stop cannot grow. Before a release, and after a
- * mere renaming, copy {@code target/messages.txt} over the file.
+ * mere renaming, copy {@code target/messages.txt} and {@code target/records.txt} over the files.
  */
 class ReleasedMessagesTest {
-  private static final Path RELEASED = Path.of("src/test/resources/released-messages.txt");
+  private static final Pattern DERIVED =
+      Pattern.compile("(?:Records\\.(codec|growing)\\(|kind\\(\"\\w+\", )([\\w.]+)\\.class\\)");
   private static final Pattern PACKAGE = Pattern.compile("\\b[a-z][a-z.]*\\.");
   private static final List<String> FAMILIES =
       List.of(
@@ -50,9 +55,59 @@ class ReleasedMessagesTest {
         describe(member.type(), member.frozen());
       }
     }
-    Files.write(Path.of("target/messages.txt"), lines);
+    assertBeginWith("messages.txt");
+  }
 
-    List<String> released = Files.readAllLines(RELEASED);
+  /**
+   * These are nearly all stored, so their released layouts must be read for ever. To change one,
+   * give it a new format number, keep the old record for reading, and rename that in the file.
+   */
+  @Test
+  void everyOtherDerivedLayoutIsStillDeclared() throws IOException {
+    for (String modules : List.of("../../core", "../../server")) {
+      try (DirectoryStream<Path> all = Files.newDirectoryStream(Path.of(modules))) {
+        for (Path module : all) {
+          // A recording needs the build that made it.
+          if (!module.endsWith("process")) {
+            describeDerivedIn(module.resolve("src/main/java"));
+          }
+        }
+      }
+    }
+    assertBeginWith("records.txt");
+  }
+
+  private void describeDerivedIn(Path sources) throws IOException {
+    try (Stream<Path> files = Files.isDirectory(sources) ? Files.walk(sources) : Stream.of()) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        String source = Files.readString(file);
+        String user = sources.relativize(file).toString().replace(".java", "").replace('/', '.');
+        for (MatchResult use : DERIVED.matcher(source).results().toList()) {
+          describe(resolve(use.group(2), user, source), !"growing".equals(use.group(1)));
+        }
+      }
+    }
+  }
+
+  /** The class that a name stands for in another's source. */
+  private static Class<?> resolve(String name, String user, String source) {
+    Matcher imported =
+        Pattern.compile("import ([\\w.]+\\.)" + name.split("\\.", -1)[0] + ";").matcher(source);
+    String home =
+        imported.find() ? imported.group(1) : user.substring(0, user.lastIndexOf('.') + 1);
+    String nested = name.replace('.', '$');
+    return ReflectionSupport.tryToLoadClass(user + "$" + nested)
+        .orElse(
+            () ->
+                ReflectionSupport.tryToLoadClass(
+                    home.replaceAll("([A-Z]\\w*)\\.", "$1\\$") + nested))
+        .getOrThrow(IllegalStateException::new);
+  }
+
+  private void assertBeginWith(String file) throws IOException {
+    Files.write(Path.of("target", file), lines);
+
+    List<String> released = Files.readAllLines(Path.of("src/test/resources/released-" + file));
     assertFalse(released.isEmpty());
     assertEquals(
         List.of(),
