@@ -10,8 +10,8 @@
 
 **Not chosen.** To stop reading from the link would hold up heartbeats, and the node would be taken for dead. To have catch-ups heed "saturated" comes too late for what is on its way.
 
-**Still open.** This mended the catch-up. The bulk load still ended two of three nodes, and what fills their heaps now is not known.
+**A second cause.** That mended the catch-up, but the bulk load still ended nodes, with only 110 to 150 MB live. An `Encoder` that held two large rows doubled to 16 MB for its next field. Java 17 does not move large arrays, and found no gap that long. Large buffers now grow by a small share, and no node ended in 6 runs, where 3 of 4 had lost one. Larger heap regions did not help, and the guess that native code was holding off the collector was wrong. Nothing rules out such a lack of gaps altogether.
 
-**Tests.** `AdmissionTest` and `ReplicaTest`.
+**Tests.** `AdmissionTest`, `EncoderTest` and `ReplicaTest`.
 
 **Cost.** Heaps under 512 MB admit fewer requests. Entries that met a full log are sent twice, and reads of their partition wait meanwhile.

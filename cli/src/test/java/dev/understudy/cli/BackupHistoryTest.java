@@ -1,5 +1,6 @@
 package dev.understudy.cli;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -74,6 +75,24 @@ class BackupHistoryTest {
     source.run("backup", "--to", scratch.resolve("other")).exits(0);
     target.up().run("restore", "--from", backup).exits(0);
     assertEquals(List.of("kept"), target.inbox("ann"));
+  }
+
+  @Test
+  void aDamagedArchiveOfLostWritesIsNotReplaced() throws Exception {
+    source.up().run("backup", "--to", backup, "--archive", 1).exits(0);
+    source.run("call", "append", "ann", "only archived").exits(0);
+    source.run("backup", "--to", backup, "--archive", 1, "--resume").exits(0);
+    Path archive;
+    try (Stream<Path> files = Files.list(backup)) {
+      archive = files.filter(file -> file.toString().endsWith(".archive")).findAny().orElseThrow();
+    }
+    byte[] damaged = Files.readAllBytes(archive);
+    damaged[damaged.length / 2] ^= 1;
+    Files.write(archive, damaged);
+    loseAllAndRecover();
+
+    source.run("backup", "--to", backup).refuses(1, "may be their only copy");
+    assertArrayEquals(damaged, Files.readAllBytes(archive));
   }
 
   @Test

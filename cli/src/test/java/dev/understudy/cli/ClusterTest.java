@@ -149,7 +149,8 @@ class ClusterTest {
       JsonNode status = run("status", "--cluster", address, "--key", key, "--json").json();
       assertEquals(key, status.get("hot_keys").get(0).get("key").asText());
       int primary = Integer.parseInt(status.get("primary").asText().substring("node:".length()));
-      assertTrue(get(firstNodesPort + primary, "/metrics").contains("per_second{key=\"a\\\"b\\n"));
+      String metrics = get(firstNodesPort + primary, "/metrics");
+      assertTrue(metrics.contains("hot_key_requests_per_second{") && !metrics.contains("key="));
     }
   }
 

@@ -79,7 +79,7 @@ final class Predecessor {
   /** The last entry that it has of each partition. */
   private List<Position> endsOf(Manifest backup) throws IOException {
     List<Position> saved = backup.parts().stream().map(Manifest.Part::position).toList();
-    if (!backup.archived()) {
+    if (!backup.archived() || !DurableFiles.exists(directory.archive(backup))) {
       return saved;
     }
     try {
@@ -95,8 +95,10 @@ final class Predecessor {
               })
           .toList();
     } catch (IllegalArgumentException damaged) {
-      System.err.println(damaged.getMessage() + ". That archive is replaced.");
-      return saved;
+      throw new Failure(
+          ("%s. So nobody can tell whether the cluster still has its entries, and the backup in %s"
+                  + " may be their only copy. Back up into another directory, or move this one aside.")
+              .formatted(damaged.getMessage(), directory.path()));
     }
   }
 

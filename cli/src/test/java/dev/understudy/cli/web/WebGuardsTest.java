@@ -66,12 +66,26 @@ class WebGuardsTest {
   }
 
   private static boolean isAnswered(Socket socket) {
+    return isAnswered(socket, "localhost");
+  }
+
+  private static boolean isAnswered(Socket socket, String host) {
     try (socket) {
-      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      socket
+          .getOutputStream()
+          .write(("GET / HTTP/1.1\r\nHost: " + host + "\r\n\r\n").getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8).contains(" 200 ");
     } catch (IOException refused) {
       return false;
     }
+  }
+
+  @Test
+  void aPageOfAnotherSiteCannotReadThroughLoopback() throws Exception {
+    serve(Security.LOOPBACK);
+    assertFalse(isAnswered(connect(), "localhost.example.com:" + address.port()));
+    assertTrue(isAnswered(connect(), "127.0.0.1:" + address.port()));
+    assertTrue(isAnswered(connect(), "[::1]"));
   }
 
   @Test

@@ -17,6 +17,8 @@ import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.work.Ailment;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** A node on one loop. */
@@ -153,13 +155,18 @@ public final class NodeRole implements ProcessRole, Observer {
               "With less free, writes that add data are refused.",
               disk.reserveBytes());
     }
+    // Metrics are stored for long and seen by many, so they name no user.
+    Map<Integer, Long> hottest = new TreeMap<>();
     for (KeyLoad hot : node.hotKeys()) {
+      hottest.merge(hot.partition(), hot.requestsPerSecond(), Math::max);
+    }
+    for (Map.Entry<Integer, Long> hot : hottest.entrySet()) {
       metrics
-          .labelled("loop", loop, "partition", String.valueOf(hot.partition()), "key", hot.key())
+          .labelled("loop", loop, "partition", String.valueOf(hot.getKey()))
           .gauge(
               "node_hot_key_requests_per_second",
-              "Requests to a key that takes a tenth of the loop's or more.",
-              hot.requestsPerSecond());
+              "Requests to the partition's hottest key, if it takes a tenth of the loop's or more.",
+              hot.getValue());
     }
   }
 }

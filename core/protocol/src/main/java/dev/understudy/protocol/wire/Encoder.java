@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A growing buffer of little-endian and variable-length values. */
 public final class Encoder {
+  private static final int LARGE_BYTES = 1 << 20;
+
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle INT =
@@ -144,7 +146,13 @@ public final class Encoder {
       if (length > limit || count > limit) {
         throw new BufferOverflowException();
       }
-      bytes = Arrays.copyOf(bytes, Math.max(bytes.length * 2, Math.addExact(length, count)));
+      int needed = Math.addExact(length, count);
+      // The collector does not move large arrays, so a heap that is half free may lack a long gap.
+      int room =
+          needed < LARGE_BYTES
+              ? Math.max(bytes.length * 2, needed)
+              : Math.addExact(needed, count < LARGE_BYTES ? needed / 4 : needed / 64);
+      bytes = Arrays.copyOf(bytes, room);
     }
   }
 }

@@ -35,6 +35,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.ssl.SslHandler;
+import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -61,6 +62,7 @@ public final class WebServer implements AutoCloseable {
   private final RealEnvironment loop;
   private final Security security;
   private final Site site;
+  private final String ownHost;
   private final Descriptors descriptors = new Descriptors();
 
   /** Oldest first, each with its caller. */
@@ -76,7 +78,8 @@ public final class WebServer implements AutoCloseable {
     }
   }
 
-  private WebServer(Security security, Site site) {
+  private WebServer(String ownHost, Security security, Site site) {
+    this.ownHost = ownHost;
     this.security = security;
     this.site = site;
     loop = RealEnvironment.start(RuntimeOptions.client("http", security, Halt::process));
@@ -84,7 +87,7 @@ public final class WebServer implements AutoCloseable {
 
   public static WebServer start(Address address, Security security, Site site) {
     InetSocketAddress local = security.bindable(address);
-    WebServer server = new WebServer(security, site);
+    WebServer server = new WebServer(address.host(), security, site);
     var bound =
         new ServerBootstrap()
             .group(server.loop.eventLoop())
@@ -177,6 +180,10 @@ public final class WebServer implements AutoCloseable {
       if (!request.method().equals(HttpMethod.GET) && !request.method().equals(HttpMethod.HEAD)) {
         return refuse(405, "this server is read-only");
       }
+      if (security.tls() == null && !security.insecure() && !namesThisMachine(request)) {
+        return refuse(
+            421, "use localhost or an IP address in the URL, or give --tls or --insecure");
+      }
       try {
         QueryStringDecoder uri = new QueryStringDecoder(request.uri());
         return site.isPublic(uri.path()) || mayLook(context.pipeline().get(SslHandler.class))
@@ -185,6 +192,14 @@ public final class WebServer implements AutoCloseable {
       } catch (IllegalArgumentException bad) {
         return refuse(400, String.valueOf(bad.getMessage()));
       }
+    }
+
+    /** Any web page could point a name of its own at loopback, and read through the browser. */
+    private boolean namesThisMachine(HttpRequest request) {
+      String host = request.headers().get(HttpHeaderNames.HOST, ownHost).replaceFirst(":\\d*$", "");
+      return host.equalsIgnoreCase(ownHost)
+          || host.equalsIgnoreCase("localhost")
+          || NetUtil.createByteArrayFromIpAddressString(host) != null;
     }
 
     private static boolean mayLook(@Nullable SslHandler tls) {

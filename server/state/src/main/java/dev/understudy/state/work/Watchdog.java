@@ -233,10 +233,15 @@ final class Watchdog {
       return;
     }
     each.revokedNanos += TICK_NANOS;
-    if (each.stage == Stage.REVOKED && each.revokedNanos > STRAY_NANOS) {
+    // One that waits in the JDK notices nothing, and may still end within its time.
+    if (each.stage == Stage.REVOKED && each.revokedNanos > STRAY_NANOS && isOverdue(each)) {
       each.stage = Stage.STRAY;
       env.log(Environment.Level.ALARM, describe(each) + ". Only a restart of this node ends it.");
     }
+  }
+
+  private boolean isOverdue(Aside each) {
+    return each.ranNanos / each.running.call().patience() > limitNanos;
   }
 
   private boolean hoards(Aside each, double heapShare) {
@@ -250,7 +255,7 @@ final class Watchdog {
     Invocation call = each.running.call();
     if (!call.isLimited()) {
       return null;
-    } else if (each.ranNanos / call.patience() > limitNanos) {
+    } else if (isOverdue(each)) {
       return "ran for over " + limitNanos / 1_000_000 * call.patience() + " ms";
     } else if (each.allocatedBytes() > call.memoryBytes()) {
       return "allocated over " + (call.memoryBytes() >> 20) + " MiB (see call_memory)";

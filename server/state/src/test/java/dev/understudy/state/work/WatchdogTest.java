@@ -1,6 +1,7 @@
 package dev.understudy.state.work;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.env.Environment;
@@ -10,6 +11,7 @@ import dev.understudy.runtime.Security;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,8 @@ class WatchdogTest {
       RealEnvironment.start(
           RuntimeOptions.client("node", Security.LOOPBACK, alarm::completeExceptionally));
   private final WorkQueue queue = new WorkQueue(controlled(), Long.MAX_VALUE, () -> () -> {});
+  private final Semaphore ticks = new Semaphore(0);
+  private volatile boolean areAbandoned;
   private volatile double heapShareOfACall;
   private volatile boolean hasThreads = true;
 
@@ -66,11 +70,23 @@ class WatchdogTest {
     assertTrue(slow.ran.get(1, MINUTES));
   }
 
+  @Test
+  void callsThatOutlastTheirPrimaryWithinTheirTimeEndNoNode() throws Exception {
+    areAbandoned = true;
+    IntStream.range(0, 10).forEach(each -> call(SLOW));
+    ticks.acquire(200);
+
+    assertNull(CompletableFuture.supplyAsync(queue::ailment, real::execute).get(1, MINUTES));
+  }
+
   private Environment controlled() {
     InvocationHandler handler =
         (self, method, arguments) ->
             switch (method.getName()) {
-              case "heapShare" -> inSlowCalls.get() * heapShareOfACall;
+              case "heapShare" -> {
+                ticks.release();
+                yield inSlowCalls.get() * heapShareOfACall;
+              }
               case "replaceWorker" -> hasThreads ? method.invoke(real, arguments) : null;
               case "log" -> alarm.complete((String) arguments[1]);
               default -> method.invoke(real, arguments);
@@ -139,6 +155,11 @@ class WatchdogTest {
           inSlowCalls.incrementAndGet();
           release.join();
         }
+      }
+
+      @Override
+      protected boolean isAbandoned() {
+        return areAbandoned;
       }
 
       @Override
