@@ -19,6 +19,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * The log that follows a backup, as far as it was last synced or copied. Opening it checks all of
@@ -145,6 +146,10 @@ final class Archive {
 
   List<Leg> legs(int partition) {
     return legs.get(partition);
+  }
+
+  List<Arrival> gaps() {
+    return legs.stream().flatMap(List::stream).flatMap(leg -> Stream.ofNullable(leg.gap)).toList();
   }
 
   Leg lastLeg(int partition) {

@@ -86,6 +86,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private final boolean[] located;
   private final List<ArchivedTerms> lineages;
   private final Map<Integer, Position> saved = new HashMap<>();
+  private final GapTimes gapTimes;
   private final Whereabouts whereabouts;
   private final ObjIntConsumer<Position> tail;
   private byte[] schema = {};
@@ -119,6 +120,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     this.mender = mender;
     this.directory = directory;
     isServing = earlier == null;
+    gapTimes = new GapTimes(earlier);
     synced =
         earlier == null
             ? new Archive.End(0, Instant.parse(plan.began()).toEpochMilli())
@@ -184,6 +186,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
         () -> {
           long byMillis = Math.max(env.wallMillis(), traced.wallMillis() + ArchiveCut.SKEW_MILLIS);
           Archive.Arrival gap = arrival(throughMillis[partition], byMillis, traced.schema());
+          gapTimes.add(gap);
           append(Archive.block(partition, part, gap, synced.throughMillis()));
           lineages.set(partition, new ArchivedTerms(part.position()));
           saved.remove(partition);
@@ -360,9 +363,9 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   }
 
   private Archive.End written() {
-    return new Archive.End(
-        bytes,
-        isServing ? Arrays.stream(throughMillis).min().orElseThrow() : synced.throughMillis());
+    long heardMillis =
+        isServing ? Arrays.stream(throughMillis).min().orElseThrow() : synced.throughMillis();
+    return new Archive.End(bytes, gapTimes.lastWholeMoment(heardMillis));
   }
 
   @Override

@@ -66,27 +66,15 @@ public final class SavedBackup implements AutoCloseable {
       return;
     }
     long millis = at == null ? through().toEpochMilli() : at.toEpochMilli();
-    for (Archive.Arrival gap = gapAround(millis); gap != null; gap = gapAround(millis)) {
-      if (at != null) {
-        throw new IllegalArgumentException(
-            "the archive had fallen behind, and lacks some of the log from %s to %s. Choose another time"
-                .formatted(
-                    Instant.ofEpochMilli(gap.afterMillis()), Instant.ofEpochMilli(gap.byMillis())));
-      }
-      millis = gap.afterMillis();
+    GapTimes gaps = new GapTimes(archive);
+    Archive.Arrival gap = gaps.around(millis);
+    if (at != null && gap != null) {
+      throw new IllegalArgumentException(
+          "the archive had fallen behind, and lacks some of the log from %s to %s. Choose another time"
+              .formatted(
+                  Instant.ofEpochMilli(gap.afterMillis()), Instant.ofEpochMilli(gap.byMillis())));
     }
-    legsMillis = millis;
-  }
-
-  private Archive.@Nullable Arrival gapAround(long millis) {
-    for (int partition = 0; archive != null && partition < manifest.parts().size(); partition++) {
-      for (Leg leg : archive.legs(partition)) {
-        if (leg.gap != null && leg.gap.afterMillis() < millis && !leg.hasBegunBy(millis)) {
-          return leg.gap;
-        }
-      }
-    }
-    return null;
+    legsMillis = gaps.lastWholeMoment(millis);
   }
 
   private Leg leg(int partition) {
