@@ -76,7 +76,7 @@ class WatchdogTest {
     IntStream.range(0, 10).forEach(each -> call(SLOW));
     ticks.acquire(200);
 
-    assertNull(CompletableFuture.supplyAsync(queue::ailment, real::execute).get(1, MINUTES));
+    assertNull(CompletableFuture.supplyAsync(queue::ailment, real).get(1, MINUTES));
   }
 
   private Environment controlled() {
