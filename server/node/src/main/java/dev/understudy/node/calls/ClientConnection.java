@@ -165,7 +165,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       isMuted = false;
       channel().setReading(true);
     }
-    largeReads.startThoseThatFit();
+    largeReads.onTick();
     if (isMuted || largeReads.anyWait()) {
       calls.behind.add(this);
     }
@@ -176,6 +176,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     private final @Nullable CallMeter meter = calls.meter;
     private final long cameNanos = meter == null ? 0 : parts.env().nanos();
     private final long deadlineNanos;
+    private final int partition;
     private final int method;
     private final boolean reads;
 
@@ -184,6 +185,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
 
     Attempt(Request request) {
       deadlineNanos = clock.nanosAt(request.deadline());
+      partition = request.partition();
       method = Glance.methodOf(Calls.commandOf(request));
       reads = request instanceof CallMessage.ReadRequest;
       calls.shares.onOpened(++openCalls);
@@ -255,7 +257,8 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
             keptBytes = expectedBytes;
             calls.route(this, request);
           };
-      if (!largeReads.offer(new Deferred(Calls.commandOf(request).length, expectedBytes, route))) {
+      if (!largeReads.offer(
+          partition, new Deferred(Calls.commandOf(request).length, expectedBytes, route))) {
         refuse(request);
       }
     }
@@ -279,7 +282,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       uncheckedBytes += body.length;
       send(new CallMessage.Response(tag, status, body));
       if (keptBytes > 0) {
-        largeReads.onEnded(keptBytes);
+        largeReads.onEnded(partition, keptBytes);
       }
     }
 

@@ -1,6 +1,9 @@
 package dev.understudy.node.calls;
 
 import java.util.ArrayDeque;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
@@ -15,11 +18,27 @@ final class LargeReads {
 
   private static final long MOST_WAITING_BYTES = 1 << 20;
 
+  /** Reads that give no result for so many ticks wait for something else, and keep no room. */
+  private static final int STALLED_TICKS = 3;
+
   private final LongSupplier unsentBytes;
-  private final ArrayDeque<Deferred> waiting = new ArrayDeque<>(0);
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
+  private final Map<Integer, Running> running = new TreeMap<>();
+  private int quietTicks;
   private long waitingBytes;
   private long expectedBytes;
   private boolean starting;
+
+  private record Waiting(int partition, Deferred read) {}
+
+  /** One partition's reads that have started. */
+  private static final class Running {
+    /** Those that wait until it is no longer stalled. */
+    final ArrayDeque<Waiting> behind = new ArrayDeque<>(0);
+
+    long bytes;
+    boolean isStalled;
+  }
 
   LargeReads(LongSupplier unsentBytes) {
     this.unsentBytes = unsentBytes;
@@ -29,36 +48,69 @@ final class LargeReads {
    * Takes a read with the size of its result. Returns false if too many wait. Otherwise {@link
    * #onEnded} must follow its start.
    */
-  boolean offer(Deferred read) {
-    if (waitingBytes > MOST_WAITING_BYTES) {
+  boolean offer(int partition, Deferred read) {
+    Running own = running.get(partition);
+    if (waitingBytes
+        > (own != null && own.isStalled ? MOST_WAITING_BYTES / 2 : MOST_WAITING_BYTES)) {
       return false;
     }
-    waiting.add(read);
+    waiting.add(new Waiting(partition, read));
     waitingBytes += read.heldBytes();
     startThoseThatFit();
     return true;
   }
 
-  void onEnded(int resultBytes) {
+  void onEnded(int partition, int resultBytes) {
+    Running own = Objects.requireNonNull(running.get(partition));
+    if (own.isStalled) {
+      own.isStalled = false;
+      expectedBytes += own.bytes;
+      while (!own.behind.isEmpty()) {
+        waiting.addFirst(own.behind.removeLast());
+      }
+    }
+    own.bytes -= resultBytes;
     expectedBytes -= resultBytes;
+    if (own.bytes == 0) {
+      running.remove(partition);
+    }
+    quietTicks = 0;
     startThoseThatFit();
   }
 
-  void startThoseThatFit() {
+  void onTick() {
+    if (++quietTicks >= STALLED_TICKS && expectedBytes > ROOM_BYTES) {
+      running.values().forEach(each -> each.isStalled = true);
+      expectedBytes = 0;
+    }
+    startThoseThatFit();
+  }
+
+  private void startThoseThatFit() {
     if (!starting) {
       starting = true;
       while (!waiting.isEmpty() && expectedBytes + unsentBytes.getAsLong() <= ROOM_BYTES) {
-        Deferred read = waiting.remove();
-        waitingBytes -= read.heldBytes();
-        expectedBytes += read.size();
-        read.start().run();
+        startUnlessStalled(waiting.remove());
       }
       starting = false;
     }
   }
 
+  private void startUnlessStalled(Waiting next) {
+    Running own = running.computeIfAbsent(next.partition, absent -> new Running());
+    if (own.isStalled) {
+      own.behind.add(next);
+      return;
+    }
+    quietTicks = 0;
+    waitingBytes -= next.read.heldBytes();
+    own.bytes += next.read.size();
+    expectedBytes += next.read.size();
+    next.read.start().run();
+  }
+
   boolean anyWait() {
-    return !waiting.isEmpty();
+    return waitingBytes > 0;
   }
 
   /** Whether a result is far larger than what room was kept for, and finds no other. */
@@ -69,5 +121,7 @@ final class LargeReads {
 
   void clear() {
     waiting.clear();
+    running.values().forEach(each -> each.behind.clear());
+    waitingBytes = 0;
   }
 }

@@ -44,6 +44,9 @@ public final class Track extends Warmable {
   /** The number of its list in the {@link Gathering}, which may be gone. */
   long gatheredAt;
 
+  /** The weight of its tasks other than calls. */
+  long otherBytes;
+
   int calls;
   private int callsOut;
   private int usualCost = 1;

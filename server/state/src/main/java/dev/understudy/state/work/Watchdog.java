@@ -275,6 +275,13 @@ final class Watchdog {
     }
   }
 
+  long bytesBehindSlowCalls() {
+    return aside.stream()
+        .filter(each -> each.stage == Stage.RUNNING && each.method != 0)
+        .mapToLong(each -> Objects.requireNonNull(each.running.task().track()).otherBytes)
+        .sum();
+  }
+
   boolean hasCallsAside() {
     return anyAside;
   }

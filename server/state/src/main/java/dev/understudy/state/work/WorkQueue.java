@@ -156,7 +156,7 @@ public final class WorkQueue {
       gathering.release(track, enqueue);
     }
     enqueue(task);
-    bytes += task.weightBytes();
+    count(task, task.weightBytes());
     if (task.isCall()) {
       busyTracks += Objects.requireNonNull(track).calls++ == 0 ? 1 : 0;
       openCalls++;
@@ -176,7 +176,7 @@ public final class WorkQueue {
    */
   public void addLater(Task task) {
     gathering.add(Objects.requireNonNull(task.track()), task);
-    bytes += task.weightBytes();
+    count(task, task.weightBytes());
     unripeBytes += task.weightBytes();
     unripeTasks++;
     // Entries that wait for more than a slice of others leave the processor's cache.
@@ -230,9 +230,21 @@ public final class WorkQueue {
     add(new Errand<>(track, work, then));
   }
 
-  /** Calls get room of their own, or those that give way to applying would fill the queue. */
+  private void count(Task task, int addedBytes) {
+    bytes += addedBytes;
+    Track track = task.track();
+    if (track != null && !task.isCall()) {
+      track.otherBytes += addedBytes;
+    }
+  }
+
+  /**
+   * Calls get room of their own, or those that give way to applying would fill the queue. So do the
+   * entries that wait behind a slow call, which had their room when their writes ran.
+   */
   public boolean isFull() {
-    return bytes - Math.min(callBytes, fullBytes) > fullBytes;
+    long excess = bytes - Math.min(callBytes, fullBytes) - fullBytes;
+    return excess > 0 && excess > Math.min(2 * fullBytes, watchdog.bytesBehindSlowCalls());
   }
 
   /** Whether there is enough to keep the worker going, though far from too much. */
@@ -391,7 +403,7 @@ public final class WorkQueue {
     warmer.touch(tasks);
     int sum = 0;
     for (int i = 0; i < tasks.size(); i++) {
-      bytes -= tasks.get(i).weightBytes();
+      count(tasks.get(i), -tasks.get(i).weightBytes());
       sum += tasks.get(i).warmOutcome();
     }
     warmer.keep(sum);

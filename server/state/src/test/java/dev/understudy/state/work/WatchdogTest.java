@@ -1,6 +1,7 @@
 package dev.understudy.state.work;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -55,6 +56,27 @@ class WatchdogTest {
 
     assertTrue(call(QUICK).ran.get(1, MINUTES));
     assertTrue(inSlowCalls.get() * heapShareOfACall < 0.5, inSlowCalls + " calls run");
+  }
+
+  @Test
+  void entriesBehindASlowCallDoNotFillTheQueueForOthers() throws Exception {
+    Call slow = call(SLOW);
+    assertTrue(call(QUICK).ran.get(1, MINUTES));
+    real.execute(() -> queue.add(new Apply(slow.track, 18 << 20)));
+    assertFalse(real.call(queue::isFull).get(1, MINUTES));
+
+    real.execute(() -> queue.add(new Apply(slow.track, 40 << 20)));
+    assertTrue(real.call(queue::isFull).get(1, MINUTES));
+  }
+
+  private record Apply(Track track, int weightBytes) implements WorkQueue.Task {
+    @Override
+    public @Nullable Invocation run() {
+      return null;
+    }
+
+    @Override
+    public void finish() {}
   }
 
   @Test
