@@ -78,7 +78,7 @@ class BackupHistoryTest {
   }
 
   @Test
-  void aDamagedArchiveOfLostWritesIsNotReplaced() throws Exception {
+  void aDamagedArchiveIsNotReplaced() throws Exception {
     source.up().run("backup", "--to", backup, "--archive", 1).exits(0);
     source.run("call", "append", "ann", "only archived").exits(0);
     source.run("backup", "--to", backup, "--archive", 1, "--resume").exits(0);
@@ -89,7 +89,6 @@ class BackupHistoryTest {
     byte[] damaged = Files.readAllBytes(archive);
     damaged[damaged.length / 2] ^= 1;
     Files.write(archive, damaged);
-    loseAllAndRecover();
 
     source.run("backup", "--to", backup).refuses(1, "may be their only copy");
     assertArrayEquals(damaged, Files.readAllBytes(archive));

@@ -304,12 +304,12 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
       if (failure == null && mendGaps()) {
         sinceNanos = System.nanoTime();
       }
-      requireNoLoss();
       Archive.End end = synced;
       String reached =
           "It has every write from before " + Instant.ofEpochMilli(end.throughMillis()) + ".";
       long heardNanos = allCaughtUpNanos();
       if (failure != null) {
+        requireNoLoss();
         throw new Failure(
             "the archive cannot go on: "
                 + failure.getMessage()
