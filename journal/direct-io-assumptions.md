@@ -38,4 +38,4 @@ waiting for 3.0, 4.3 and 6.3 s before and for 4.1, 5.4 and 6.5 s after, which th
 ## Left as it is
 
 - A batch of over 1 MB takes a flush for each megabyte.
-- A failed direct write may spoil its first block, which holds earlier batches. The emulator spoils only the new bytes. The log would take it for damage.
+- A failed direct write may spoil its first block, which holds earlier batches. That has since been [fixed](bugs/failed-write-spoils-earlier-batches.md).

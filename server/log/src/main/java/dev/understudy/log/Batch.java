@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
+import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +37,7 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
   /** A {@link Manifest}. Shapes of all partitions follow. */
   static final int MANIFEST = 3;
 
-  /** A {@link Manifest.Witnessed}. */
+  /** A {@link Manifest.Witnessed}. One ends each batch, as its {@link #secondCheck}. */
   static final int WITNESSED = 4;
 
   /** A partition's number, and the index and term of an entry known to be committed. */
@@ -59,6 +60,11 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
   private static final int CHECKSUM_AT = 16;
   static final int FIXED_BYTES = 20;
 
+  /** A list of one mark, of node 0, disk 0 and boot 0, up to its position. */
+  private static final byte[] CHECK_HEAD = {WITNESSED, 1, 0, 0, 0};
+
+  private static final int CHECK_BYTES = CHECK_HEAD.length + 5;
+
   /**
    * What a batch changed.
    *
@@ -76,7 +82,19 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
     }
   }
 
+  /**
+   * A checksum of another polynomial, which confirms a bit that the first has located. It has the
+   * form of a record that every release reads and makes no use of.
+   */
+  private static void secondCheck(byte[] bytes, int offset, int length, Encoder into) {
+    CRC32 crc = new CRC32();
+    crc.update(bytes, offset + FIXED_BYTES, length - FIXED_BYTES);
+    // The high bit gives the number a fixed length.
+    into.putRaw(CHECK_HEAD, 0, CHECK_HEAD.length).putVar(crc.getValue() | 1L << Integer.SIZE);
+  }
+
   static void finish(Encoder out) {
+    secondCheck(out.array(), 0, out.length(), out);
     out.setInt(LENGTH_AT, out.length());
     out.setInt(CHECKSUM_AT, 0);
     out.setInt(CHECKSUM_AT, checksumDifference(out.array(), 0, out.length()));
@@ -166,13 +184,13 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
   }
 
   /**
-   * The batch at an offset if a single flipped bit is all that is wrong with it, or null. The bit
-   * is put right in the array. A torn write leaves more wrong than that, and only damage can have
-   * come after the batch was acknowledged.
+   * If a single flipped bit is all that is wrong with the batch at an offset, puts it right in the
+   * array and returns where. Otherwise it returns -1. A torn batch of 1 MB is one bit from its
+   * checksum once in 500 times, so only one with a {@link #secondCheck} is mended.
    */
-  static @Nullable Batch mended(byte[] bytes, int offset, int limit, int segment, long salt) {
+  static int mend(byte[] bytes, int offset, int limit, int segment, long salt) {
     if (!isNearlyAHead(bytes, offset, limit, segment, salt)) {
-      return null;
+      return -1;
     }
     int length = claimedBytes(bytes, offset, limit);
     LongStream suspects = LongStream.range(0, 8L * FIXED_BYTES);
@@ -186,26 +204,26 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
     for (long bit : suspects.toArray()) {
       flip(bytes, offset, bit);
       Batch batch = at(bytes, offset, limit, segment);
-      if (batch != null && batch.salt == salt && batch.hasIntactSections(bytes)) {
-        return batch;
+      if (batch != null && batch.salt == salt && passesSecondCheck(bytes, offset, batch.end)) {
+        return offset + (int) (bit >>> 3);
       }
       flip(bytes, offset, bit);
     }
-    return null;
+    return -1;
   }
 
   private static void flip(byte[] bytes, int offset, long bit) {
     bytes[offset + (int) (bit >>> 3)] ^= (byte) (1 << (bit & 7));
   }
 
-  /** A long torn batch can be one bit from its checksum by chance, but not from these as well. */
-  private boolean hasIntactSections(byte[] bytes) {
-    try {
-      forEachSection(bytes, recordsAt, end, (partition, entries) -> {});
-      return true;
-    } catch (MalformedException torn) {
+  private static boolean passesSecondCheck(byte[] bytes, int offset, int end) {
+    int checkAt = end - CHECK_BYTES;
+    if (checkAt < offset + FIXED_BYTES) {
       return false;
     }
+    Encoder due = new Encoder(CHECK_BYTES);
+    secondCheck(bytes, offset, checkAt - offset, due);
+    return Arrays.equals(due.array(), 0, due.length(), bytes, checkAt, end);
   }
 
   /** Checks and decodes the sections among a batch's records. */

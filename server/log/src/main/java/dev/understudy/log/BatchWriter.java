@@ -64,7 +64,7 @@ final class BatchWriter {
     final List<Carry> carries = new ArrayList<>();
     final List<Runnable> whenDurable = new ArrayList<>();
     boolean manifest;
-    boolean witnessed;
+
     boolean movesPosition;
     boolean endsLog;
     long bytes;
@@ -138,11 +138,6 @@ final class BatchWriter {
     wake();
   }
 
-  void saveWitnessed() {
-    waiting.witnessed = true;
-    wake();
-  }
-
   /** Stores durable entries again. Whether they then lie in the new place is not promised. */
   void carry(Partition partition, List<Entry> entries, Runnable done) {
     waiting.carries.add(
@@ -195,7 +190,8 @@ final class BatchWriter {
     partition.encodeShape(out.putByte(Batch.SHAPE));
   }
 
-  private void wake() {
+  /** Has a batch written, even an empty one. */
+  void wake() {
     if (waiting.sinceNanos == 0) {
       waiting.sinceNanos = env.nanos();
       if (writing == null && !flushDue) {
@@ -240,9 +236,6 @@ final class BatchWriter {
     int[] changed = putPartitions(changes, withManifest);
     if (withManifest) {
       putManifest(segment);
-    } else if (changes.witnessed) {
-      Manifest.Witnessed marks = new Manifest.Witnessed(log.witnessed());
-      Manifest.Witnessed.CODEC.encode(marks, out.putByte(Batch.WITNESSED));
     }
     commitPoints.putDue(out);
     changes.endsLog = whenStopped != null;

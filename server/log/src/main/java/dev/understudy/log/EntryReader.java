@@ -43,6 +43,10 @@ final class EntryReader {
   private final Salvage salvage;
   private List<Request> waiting = new ArrayList<>();
   private List<Runnable> afterReads = new ArrayList<>();
+
+  /** The segments to search for wrong bits before the next round. */
+  private final ArrayDeque<Segment> suspects = new ArrayDeque<>();
+
   private boolean busy;
   private int rounds;
   private int failures;
@@ -179,11 +183,15 @@ final class EntryReader {
         request, partition.cuts, new Excerpt(partition, first, slot - first, request.fromIndex));
   }
 
-  private void onRead(ArrayDeque<Job> jobs, @Nullable IOException failed) {
+  private void endReading() {
     reading = false;
     List<Runnable> due = afterReads;
     afterReads = new ArrayList<>();
     due.forEach(Runnable::run);
+  }
+
+  private void onRead(ArrayDeque<Job> jobs, @Nullable IOException failed) {
+    endReading();
     if (failed != null && ++failures < MAX_FAILURES) {
       if (failures == 1) {
         log.env.log(Environment.Level.WARN, "cannot read the log: " + failed.getMessage());
@@ -212,19 +220,38 @@ final class EntryReader {
       answer(jobs.remove());
     }
     gather = null;
-    log.env.atEndOfTurn(this::startRound);
+    log.env.atEndOfTurn(this::mendSuspects);
+  }
+
+  private void mendSuspects() {
+    suspects.removeIf(segment -> !log.segments.holds(segment));
+    Segment suspect = suspects.poll();
+    if (suspect == null) {
+      startRound();
+      return;
+    }
+    reading = true;
+    Scan scan = new Scan(log.salt);
+    Runnable goOn =
+        () -> {
+          suspect.mends.putAll(scan.segments.get(0).mends);
+          endReading();
+          mendSuspects();
+        };
+    new SegmentWalk(log.env, suspect.name(), suspect.usedBytes, scan, goOn).start();
   }
 
   private void answer(Job job) {
     Partition partition = job.request.partition;
     Excerpt excerpt = job.excerpt;
     List<Entries> entries = intactStartOf(excerpt);
-    int intact = entries.size();
-    if (partition.cuts != job.cuts) {
-      // Some of what was read may no longer be in the log, so look again.
+    if (entries == null || partition.cuts != job.cuts) {
+      // Some of what was read may get mended, or no longer be in the log, so look again.
       waiting.add(job.request);
       return;
-    } else if (intact < excerpt.sections()) {
+    }
+    int intact = entries.size();
+    if (intact < excerpt.sections()) {
       if (salvage.awaitsCheckpointPast(partition, excerpt.lastIndex(intact))) {
         log.env.schedule(SharedLog.RETRY_NANOS, () -> enqueue(job.request));
         return;
@@ -241,17 +268,31 @@ final class EntryReader {
     }
   }
 
-  /** The sections before the first that is damaged. The log hears of every damaged one. */
-  private List<Entries> intactStartOf(Excerpt excerpt) {
+  /**
+   * The sections before the first that is damaged. The log hears of every damaged one. It is null
+   * if one has yet to be searched for a wrong bit.
+   */
+  private @Nullable List<Entries> intactStartOf(Excerpt excerpt) {
+    Gather read = Objects.requireNonNull(gather);
+    boolean mayBeMended = false;
     List<Entries> intact = new ArrayList<>(excerpt.sections());
     for (int section = 0; section < excerpt.sections(); section++) {
       Entries run = excerpt.entries(section);
       if (run == null) {
-        log.onUnreadable(Objects.requireNonNull(gather).damageOf(excerpt, section));
+        Segment segment = read.segmentOf(excerpt, section);
+        Damage place = read.damageOf(excerpt, section);
+        if (segment.searchedFor.add(place) && !suspects.contains(segment)) {
+          suspects.add(segment);
+        }
+        if (suspects.contains(segment)) {
+          mayBeMended = true;
+        } else {
+          log.onUnreadable(place);
+        }
       } else if (intact.size() == section) {
         intact.add(run);
       }
     }
-    return intact;
+    return mayBeMended ? null : intact;
   }
 }

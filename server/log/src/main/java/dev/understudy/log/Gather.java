@@ -75,9 +75,12 @@ final class Gather {
   }
 
   /** Where a section was read from, though its segment may have gone since. */
+  Segment segmentOf(Excerpt excerpt, int section) {
+    return Objects.requireNonNull(segments.floorEntry(excerpt.address(section))).getValue();
+  }
+
   Damage damageOf(Excerpt excerpt, int section) {
-    Segment segment =
-        Objects.requireNonNull(segments.floorEntry(excerpt.address(section))).getValue();
+    Segment segment = segmentOf(excerpt, section);
     long from = excerpt.address(section) - segment.start;
     return new Damage(segment.number, from, from + excerpt.length(section), false);
   }
@@ -110,6 +113,7 @@ final class Gather {
         start - segment.start,
         (int) (end(to - 1) - start),
         bytes -> {
+          segment.mend(bytes, start - segment.start);
           for (int at = from; at < to; at++) {
             owners[number(at)].fill(ranks[number(at)], bytes, start);
           }

@@ -16,7 +16,7 @@ record Manifest(
     Member self, long cluster, List<Mark> earlierBoots, List<Mark> witnessed, long segmentBytes) {
   static final Codec<Manifest> CODEC = Records.codec(Manifest.class);
 
-  /** The marks of other nodes, stored on their own between manifests. */
+  /** Early releases stored other nodes' marks, here and in the manifest. Nothing uses them. */
   record Witnessed(List<Mark> marks) {
     static final Codec<Witnessed> CODEC = Records.codec(Witnessed.class);
   }

@@ -87,12 +87,6 @@ public interface NodeLog {
    */
   boolean lostUnknownPartitions();
 
-  /** The marks of other nodes that were last saved. */
-  List<Mark> witnessed();
-
-  /** Replaces the saved marks of other nodes. It does not move this node's own mark. */
-  void witness(List<Mark> marks);
-
   /**
    * Says that the disk has refused a write, and may be full. What is kept for absent members then
    * goes, since they can take a full copy and this node cannot do without room.

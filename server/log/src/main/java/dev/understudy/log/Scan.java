@@ -1,7 +1,6 @@
 package dev.understudy.log;
 
 import dev.understudy.protocol.Entry;
-import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayList;
@@ -34,8 +33,6 @@ final class Scan {
   /** The clean-stop record, if the last intact batch has one. */
   @Nullable Proof cleanStop;
 
-  List<Mark> witnessed = List.of();
-
   /** The segment of the last intact batch, or 0. */
   int lastSegment;
 
@@ -53,9 +50,6 @@ final class Scan {
 
   /** Whether something unreadable follows the last intact batch: a torn write, or damage. */
   boolean badTail;
-
-  /** Whether a segment's last batch had one wrong bit, which was put right in memory. */
-  boolean mendedTail;
 
   /** If there are any, entries may be missing only because they could not be read. */
   final List<SegmentLoad.Unread> failedReads = new ArrayList<>();
@@ -171,11 +165,11 @@ final class Scan {
           newDamage.clear();
         }
         manifest = next;
-        witnessed = manifest.witnessed();
+
         partitions.values().forEach(FoundPartition::forgetShape);
         lostTrack = false;
       }
-      case Batch.WITNESSED -> witnessed = Manifest.Witnessed.CODEC.decode(in).marks();
+      case Batch.WITNESSED -> Manifest.Witnessed.CODEC.decode(in);
       case Batch.COMMITTED -> partition(in.getVarInt()).onCommitted(in);
       case Batch.KNOWN_DAMAGE -> newDamage.removeIf(Damage.Known.CODEC.decode(in)::explains);
       case Batch.NOTE -> partition(in.getVarInt()).note = in.getBytes();

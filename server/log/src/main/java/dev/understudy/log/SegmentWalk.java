@@ -9,6 +9,7 @@ final class SegmentWalk {
   /** A damaged length may claim any size, so a longer batch is checked before it is held whole. */
   private static final int UNCHECKED_BYTES = 32 << 20;
 
+  private final Environment env;
   private final Scan scan;
   private final SegmentLoad file;
   private final Segment segment;
@@ -17,7 +18,11 @@ final class SegmentWalk {
   /** Whether this is a recycled file that no batch has been written to yet. */
   private boolean startsAnEarlierSegment;
 
+  /** The last place at which a batch was due and none could be mended. */
+  private long unmendedAt = -1;
+
   SegmentWalk(Environment env, String name, long length, Scan scan, Runnable done) {
+    this.env = env;
     this.scan = scan;
     this.done = done;
     file = new SegmentLoad(env, name, length);
@@ -30,15 +35,18 @@ final class SegmentWalk {
 
   private void onFirstBatch() {
     startsAnEarlierSegment = Batch.startsAnEarlierSegment(file.window(), limit(), segment.number);
+    Batch first = Batch.at(file.window(), 0, limit(), segment.number);
+    // Only its first batch shows that a recycled file has not been written to yet.
+    segment.failed = first == null && !startsAnEarlierSegment && !file.isBlankFrom(0);
     if (scan.lastSegment == 0) {
-      scan.onFirstBatch(Batch.at(file.window(), 0, limit(), segment.number));
+      scan.onFirstBatch(first);
     }
     searchFrom(0);
   }
 
   private void searchFrom(long from) {
     long next = from;
-    while (next <= file.length() - Batch.FIXED_BYTES) {
+    while (next <= file.length() - Batch.FIXED_BYTES && !leavesANewGap(next)) {
       long position = next;
       if (!file.holds(position, Batch.FIXED_BYTES)) {
         file.hold(position, Batch.FIXED_BYTES, () -> searchFrom(position));
@@ -55,7 +63,12 @@ final class SegmentWalk {
         return;
       }
     }
-    file.hold(segment.usedBytes, Batch.FIXED_BYTES, this::onTail);
+    file.hold(
+        segment.usedBytes, Batch.FIXED_BYTES, leavesANewGap(next) ? this::onGap : this::finish);
+  }
+
+  private boolean leavesANewGap(long position) {
+    return position > segment.usedBytes && unmendedAt != segment.usedBytes;
   }
 
   /** Returns where the search goes on. */
@@ -68,24 +81,28 @@ final class SegmentWalk {
     return segment.usedBytes;
   }
 
-  private void onTail() {
-    long tail = segment.usedBytes;
+  private void onGap() {
+    long gap = segment.usedBytes;
+    unmendedAt = gap;
     if (Batch.isNearlyAHead(
-        file.window(), file.offsetOf(tail), limit(), segment.number, scan.salt)) {
-      file.hold(tail, UNCHECKED_BYTES, this::mendTail);
+        file.window(), file.offsetOf(gap), limit(), segment.number, scan.salt)) {
+      // A turn of its own keeps the stack short, however many gaps there are.
+      env.schedule(0, () -> file.hold(gap, UNCHECKED_BYTES, this::mend));
     } else {
-      finish();
+      searchFrom(gap);
     }
   }
 
-  private void mendTail() {
+  private void mend() {
+    byte[] bytes = file.window();
     int offset = file.offsetOf(segment.usedBytes);
-    Batch mended = Batch.mended(file.window(), offset, limit(), segment.number, scan.salt);
-    if (mended != null) {
-      scan.mendedTail = true;
-      scan.onBatch(mended, segment, file.window(), file.start());
+    int wrongAt = Batch.mend(bytes, offset, limit(), segment.number, scan.salt);
+    if (wrongAt >= 0) {
+      env.reached("log: mended a batch");
+      env.log(Environment.Level.WARN, "a bit of the log was wrong on the disk, and was put right");
+      segment.mends.put(file.start() + wrongAt, new byte[] {bytes[wrongAt]});
     }
-    file.hold(segment.usedBytes, Long.BYTES, this::finish);
+    searchFrom(segment.usedBytes);
   }
 
   private void finish() {

@@ -45,6 +45,7 @@ final class Segments {
   private final Runnable onRefused;
   private final TreeMap<Long, Segment> live = new TreeMap<>();
   private final ArrayDeque<Segment> retired = new ArrayDeque<>();
+  private final LastBlock lastBlock = new LastBlock();
   private @Nullable DiskFile file;
   private @Nullable Segment spare;
   private boolean preparing;
@@ -73,6 +74,10 @@ final class Segments {
 
   Segment containing(long address) {
     return live.floorEntry(address).getValue();
+  }
+
+  boolean holds(Segment segment) {
+    return live.get(segment.start) == segment;
   }
 
   Segment oldest() {
@@ -181,6 +186,7 @@ final class Segments {
         failure -> {
           if (failure == null) {
             segment.usedBytes += length;
+            lastBlock.onAppended(batch.array(), length, segment.usedBytes);
             segment.fileBytes = Math.max(segment.fileBytes, segment.usedBytes);
             warned = false;
           } else {
@@ -191,6 +197,8 @@ final class Segments {
             if (segment.usedBytes == 0) {
               live.remove(segment.start);
               delete(segment);
+            } else {
+              lastBlock.restore(env, segment, () -> holds(segment));
             }
           }
           done.onComplete(failure);

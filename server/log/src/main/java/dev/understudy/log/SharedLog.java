@@ -58,8 +58,8 @@ public final class SharedLog implements NodeLog {
   private final List<Mark> earlierBoots;
   private final boolean lostUnknown;
   private final boolean foundIdentity;
-  private final long salt;
-  private List<Mark> witnessed;
+  final long salt;
+
   private long cluster;
   private long epoch;
   private @Nullable Runnable whenOpen;
@@ -91,7 +91,7 @@ public final class SharedLog implements NodeLog {
     epoch = found.epoch();
     lostUnknown = found.lostUnknown();
     foundIdentity = found.hasIdentity();
-    witnessed = scan.witnessed;
+
     knownDamage = new Damage.Known(scan.damage);
     salt = scan.salt == 0 ? Batch.newSalt(env.random()) : scan.salt;
     // After an untraced loss the disk takes a new id. Unlike a flag, that needs nobody to clear it,
@@ -271,26 +271,13 @@ public final class SharedLog implements NodeLog {
   }
 
   @Override
-  public List<Mark> witnessed() {
-    return witnessed;
-  }
-
-  @Override
   public void makeRoom() {
     trimmer.makeRoom();
   }
 
   @Override
   public void probe() {
-    writer.saveWitnessed();
-  }
-
-  @Override
-  public void witness(List<Mark> marks) {
-    if (!marks.equals(witnessed)) {
-      witnessed = List.copyOf(marks);
-      writer.saveWitnessed();
-    }
+    writer.wake();
   }
 
   @Override
@@ -350,7 +337,7 @@ public final class SharedLog implements NodeLog {
   }
 
   Manifest manifest(long segmentBytes) {
-    return new Manifest(self, cluster, earlierBoots, witnessed, segmentBytes);
+    return new Manifest(self, cluster, earlierBoots, List.of(), segmentBytes);
   }
 
   void reportDurable(Partition partition) {
@@ -417,10 +404,7 @@ public final class SharedLog implements NodeLog {
     if (proofs.behind) {
       env.log(Environment.Level.ALARM, OLD_IMAGE_ALARM);
     }
-    if (scan.mendedTail) {
-      env.reached("log: mended a last batch");
-      env.log(Environment.Level.WARN, "a bit of the log was wrong on the disk, and was put right");
-    }
+
     Runnable open =
         () -> {
           observer.onOpened(self);

@@ -30,7 +30,7 @@ final class Sweeper {
       log.env.reached("log: a sweep begins a new file");
       log.trimmer.expire(closedEnd);
       closedEnd = log.segments.closeNewest();
-      log.writer.saveWitnessed();
+      log.writer.wake();
       askForCheckpoints(List.copyOf(log.all()), 0);
     }
   }

@@ -322,7 +322,8 @@ final class Trimmer {
     private void release() {
       long size = log.segments.liveBytes();
       boolean nearLimit = size > nearLimitBytes();
-      boolean farOver = size > settings.limitBytes() / 8 * 9;
+      // What is carried takes its room twice before the segment goes.
+      boolean farOver = size + neededBytes > settings.limitBytes() / 8 * 9;
       // Some partitions cannot checkpoint, such as those that wait for a copy. Carrying them is
       // worthwhile as long as it frees more than it writes.
       boolean forced = isOverLimit() && neededBytes < size / 2;

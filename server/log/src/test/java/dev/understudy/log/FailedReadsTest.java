@@ -67,6 +67,7 @@ class FailedReadsTest {
     host.machine.kill();
     host.drive.failSector(IdentityFile.FILE, 0);
     host.drive.flipBit(host.segments().get(0), 1000);
+    host.drive.flipBit(host.segments().get(0), 1001);
     assertTrue(String.valueOf(host.tryOpening(Host.NODE)).contains("cannot read 'identity'"));
   }
 

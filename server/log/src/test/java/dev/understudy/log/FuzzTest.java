@@ -48,7 +48,6 @@ class FuzzTest {
       host.append(batch % 4, 1 + batch % 3);
       if (batch % 7 == 6) {
         host.partition(batch % 4).truncateAfter(host.partition(batch % 4).lastIndex() - 1);
-        host.log().witness(List.of(host.log().mark()));
       }
       host.sync();
     }

@@ -141,13 +141,19 @@ final class Host implements NodeLog.Listener, Observer {
         .toList();
   }
 
-  /** Flips a bit in every stored copy of an entry. */
+  /** Spoils every stored copy of an entry, beyond what the log puts right. */
   void damage(int partition, long index) {
+    flipBits(partition, index, 2);
+  }
+
+  void flipBits(int partition, long index, int bits) {
     String command = latin(Objects.requireNonNull(entry(partition, index, 1).write()).command());
     for (String name : segments()) {
       String content = latin(drive.read(name));
       for (int at = content.indexOf(command); at >= 0; at = content.indexOf(command, at + 1)) {
-        drive.flipBit(name, at);
+        for (int bit = 0; bit < bits; bit++) {
+          drive.flipBit(name, at + bit);
+        }
       }
     }
   }

@@ -51,6 +51,7 @@ class OldDamageTest {
       writeThrough(host.partition(1).lastIndex() + 1);
     }
     host.drive.flipBit(oldest, 13);
+    host.drive.flipBit(oldest, 14);
     host.drive.flipBit(IdentityFile.FILE, 14);
     restart();
     host.settle();
@@ -81,6 +82,7 @@ class OldDamageTest {
       String oldest = host.segments().get(0);
       Batch hit = batches(oldest).stream().filter(b -> b.position() == index).findFirst().get();
       host.drive.flipBit(oldest, hit.recordsAt());
+      host.drive.flipBit(oldest, hit.recordsAt() + 1);
       spoilALastBatch();
       assertTrue(host.log().lostUnknownPartitions(), "entry " + index);
     }

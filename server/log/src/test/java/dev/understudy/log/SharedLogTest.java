@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.protocol.Mark;
-import dev.understudy.protocol.Member;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -35,19 +34,19 @@ class SharedLogTest {
 
   @Test
   void aRestartKeepsTheDiskAndRemembersWhereTheBootEnded() {
-    List<Mark> others = List.of(new Mark(new Member(2, 3, 4), 5));
+
     host.log().join(99, 0, () -> {});
     host.append(1, 3);
     host.sync();
     Mark mark = host.log().mark();
-    host.log().witness(others);
+    host.log().probe();
     host.sync();
     host.machine.powerLoss();
     host.logged.clear();
     host.open();
     assertTrue(host.log().self().sameDisk(mark.member()));
     assertEquals(List.of(mark), host.log().earlierBoots());
-    assertEquals(others, host.log().witnessed());
+
     assertEquals(99, host.log().cluster());
     assertEquals(Map.of(1, 3L), host.logged);
   }

@@ -1,8 +1,10 @@
 package dev.understudy.log;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -35,6 +37,22 @@ class SpoiltBlockTest {
 
     NodeLog log = host.open().log();
     assertTrue(log.isBehindProof() || log.lostUnknownPartitions() || host.partition(1).isDamaged());
+  }
+
+  @Test
+  void aFailedWriteCostsNoneOfThem() {
+    Host host = new Host(1, new LogSettings(64 << 10, 1 << 20, 1 << 20, 1 << 20, 0)).open();
+    for (int batch = 1; batch <= 100; batch++) {
+      host.drive.spoilDirectWrites(batch % 45 == 0 ? 1 : 0);
+      host.append(1, 1);
+      host.sync();
+    }
+    host.partition(1).uncacheThrough(100);
+    assertEquals(100, host.verify(1));
+
+    host.machine.powerLoss();
+
+    assertEquals(100, host.open().verify(1));
   }
 
   private static int lastBatchEnd(byte[] bytes, int number) {

@@ -90,6 +90,7 @@ class ShelvingTest {
         int at = latin(drive.read(name)).indexOf(latin(rig.increment("c1")));
         if (at >= 0) {
           drive.flipBit(name, at);
+          drive.flipBit(name, at + 1);
         }
       }
     }

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A machine's disk, which outlives its processes: its faults, and a look at what it holds. */
 public final class Drive {
+  private static final int BLOCK_BYTES = 4096;
+
   final Bandwidth bandwidth;
   FileSystem files = new FileSystem();
   private boolean full;
@@ -30,6 +32,7 @@ public final class Drive {
   private double fullest;
   private long syncNanos;
   private int syncsToFail;
+  private int writesToSpoil;
   private boolean stalled;
   private Predicate<String> unreadable = name -> false;
 
@@ -130,6 +133,14 @@ public final class Drive {
     syncsToFail = count;
   }
 
+  /**
+   * Fails the next writes past the page cache. Each leaves its first block blank and unreadable
+   * until that is written again, with whatever the block held before.
+   */
+  public void spoilDirectWrites(int count) {
+    writesToSpoil = count;
+  }
+
   /** Fails the reads of files with such names, which stay as they are, until it is healed. */
   public void failReads(Predicate<String> names) {
     unreadable = names;
@@ -140,7 +151,7 @@ public final class Drive {
     frozenName = name;
   }
 
-  /** Fails the reads that touch one byte of a file, until it is healed. */
+  /** Fails the reads that touch one byte of a file, until it is written or healed. */
   public void failSector(String name, long position) {
     badSectors.put(name, position);
   }
@@ -150,6 +161,7 @@ public final class Drive {
     frozenName = "";
     syncNanos = hardware.syncNanos();
     syncsToFail = 0;
+    writesToSpoil = 0;
     unreadable = name -> false;
     badSectors.clear();
     fill(false);
@@ -158,6 +170,11 @@ public final class Drive {
 
   /** Flips one bit, in a file drawn by the seed and ahead of its trailing zeros. Says where. */
   public String corrupt() {
+    return corrupt(1);
+  }
+
+  /** The same with a bit in each of so many neighbouring bytes. */
+  public String corrupt(int bits) {
     List<String> names =
         files.files.entrySet().stream()
             .filter(entry -> entry.getValue().contentEnd() > 0)
@@ -168,7 +185,9 @@ public final class Drive {
     }
     String name = names.get(random.nextInt(names.size()));
     long position = random.nextLong(file(name).contentEnd());
-    flipBit(name, position);
+    for (long at = Math.max(0, position - bits + 1); at <= position; at++) {
+      flipBit(name, at);
+    }
     return name + " at " + position;
   }
 
@@ -257,6 +276,26 @@ public final class Drive {
   boolean failsRead(String name, long position, int length) {
     long bad = badSectors.getOrDefault(name, -1L);
     return unreadable.test(name) || (position <= bad && bad - position < length);
+  }
+
+  /** A disk puts a spare sector in the place of a bad one that is written. */
+  void onWritten(String name, long position, int length) {
+    long bad = badSectors.getOrDefault(name, -1L);
+    if (position <= bad && bad - position < length) {
+      badSectors.remove(name);
+    }
+  }
+
+  boolean spoilsDirectWrite(String name, StoredFile file, long position) {
+    if (writesToSpoil == 0) {
+      return false;
+    }
+    writesToSpoil--;
+    long start = position - position % BLOCK_BYTES;
+    file.write(start, new byte[BLOCK_BYTES], (int) Math.min(BLOCK_BYTES, file.length() - start));
+    file.sync();
+    failSector(name, start);
+    return true;
   }
 
   boolean failsSync() {

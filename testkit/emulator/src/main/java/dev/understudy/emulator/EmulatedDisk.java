@@ -236,7 +236,11 @@ final class EmulatedDisk implements Disk {
           target.write(position, source, (int) room);
           throw new IOException(name + ": no space left on device");
         }
+        if (sequential && drive.spoilsDirectWrite(name, target, position)) {
+          throw new IOException(name + ": input/output error");
+        }
         target.write(position, source, length);
+        drive.onWritten(name, position, length);
       }
 
       @Override

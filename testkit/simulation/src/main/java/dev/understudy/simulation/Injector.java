@@ -268,7 +268,9 @@ final class Injector {
 
   private void corrupt(Machine machine) {
     for (int flip = 0; flip < FLIPPED_BITS; flip++) {
-      cluster.note(machine.name(), "flipped a bit in " + machine.drive().corrupt());
+      // The log puts a single bit right, and its repair by peers must be explored too.
+      int bits = world.nanos() % 4 == 0 ? 1 : 2;
+      cluster.note(machine.name(), "flipped bits in " + machine.drive().corrupt(bits));
     }
   }
 

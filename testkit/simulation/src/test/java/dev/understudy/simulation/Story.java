@@ -139,9 +139,16 @@ final class Story implements AutoCloseable {
     return node(node).drive().snapshot();
   }
 
-  /** Flips a bit where the node's log holds the text. */
+  /** Flips two bits where the node's log holds the text, as it would put one right. */
   void damage(int node, String text) {
-    damageAt(node, text, node(node).drive()::flipBit);
+    Drive drive = node(node).drive();
+    damageAt(
+        node,
+        text,
+        (file, at) -> {
+          drive.flipBit(file, at);
+          drive.flipBit(file, at + 1);
+        });
   }
 
   /** Overwrites sectors of 4 KB in a node's log, from the one in which that text starts. */

@@ -218,7 +218,9 @@ final class Runner {
         : dropped(request, Invocation.causeOf(failure));
   }
 
-  /** Whether a call is to be tried again, since room or another version can end its failure. */
+  /**
+   * Whether a call is to be tried again, since room, a version or a replica can end its failure.
+   */
   private boolean mayWait(@Nullable SystemHandler handler, Throwable failure) {
     if (handler == null) {
       return false;
@@ -228,7 +230,8 @@ final class Runner {
         failure instanceof UnknownConstant
             ? shared.host.events().mayHoldLaterRows()
             : failure instanceof VersionGap || failure instanceof UnreadableState;
-    return failure instanceof AddedBytes.Refused || (needsOtherVersion && handler.keepsItsCall());
+    return failure instanceof AddedBytes.Refused
+        || ((needsOtherVersion || failure instanceof RowCall.LostRows) && handler.keepsItsCall());
   }
 
   /** The write that is about to be kept has changed those groups without the service. */
