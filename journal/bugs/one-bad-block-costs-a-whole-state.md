@@ -10,4 +10,4 @@
 
 **Tests.** `DamagedRowsTest`. All nine cases fail without the fix.
 
-**Cost.** A steady read of about 1 MB/s for each loop. Calls that meet the block wait up to a second before they fail.
+**Cost.** A steady read of about 1 MB/s for each loop. Calls that meet the block in the first ten seconds wait. With one second, an explored seed failed a call while both peers were merely restarting.

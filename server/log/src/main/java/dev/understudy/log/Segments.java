@@ -159,7 +159,8 @@ final class Segments {
       return false;
     }
     if (file != null) {
-      if (!isClosed && newest().usedBytes + batchBytes <= newest().fileBytes) {
+      // Even a batch without entries has a header, for which a file that has grown has no room.
+      if (!isClosed && newest().usedBytes + batchBytes < newest().fileBytes) {
         return false;
       }
       file.close();

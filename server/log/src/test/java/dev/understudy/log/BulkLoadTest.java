@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.env.Disk;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.runtime.RealEnvironment;
@@ -36,6 +37,23 @@ class BulkLoadTest {
     }
     long longest = Collections.max(host.drive.list().values());
     assertTrue(longest <= 40 * MIB, longest + " bytes");
+  }
+
+  @Test
+  void aLogThatGoesIdleWhileItWaitsForItsNextSegmentSyncsAgain() {
+    Disk disk = ((SharedLog) host.log()).env.disk();
+    for (int sync = 0; sync < 10_000; sync++) {
+      disk.syncDirectory(Disk.Lane.BULK, failure -> {});
+    }
+    while (Collections.max(host.drive.list().values()) <= 64 * MIB) {
+      appendLarge(1, 3 * MIB);
+      host.sync();
+    }
+
+    host.log().probe();
+    host.world.runFor(Host.PATIENCE);
+
+    assertEquals(0, host.log().stalledNanos());
   }
 
   @Test

@@ -20,6 +20,9 @@ final class Health {
   /** An error that has lasted for so many tries is taken for damage. */
   private static final int PATIENT_TRIES = 5;
 
+  /** Calls wait for so many, in which a sound replica may restart. */
+  private static final int QUICK_TRIES = 10;
+
   private static final long LONG_PAUSE_NANOS = 10 * PAUSE_NANOS;
 
   private final RunEngine engine;
@@ -57,8 +60,7 @@ final class Health {
   }
 
   /**
-   * Whether a call that needs a bad place is to fail, and not to be sent again. That begins a
-   * moment after the damage is told, when any sound replica has taken over. Any thread may ask.
+   * Whether a call that needs a bad place is to fail, and not to be sent again. Any thread may ask.
    */
   boolean failsCalls() {
     return failsCalls;
@@ -92,10 +94,10 @@ final class Health {
         persists -> {
           engine.catalog.release(held);
           if (persists) {
-            failsCalls = failsCalls || flaw.lasts();
+            flaw.tries++;
+            failsCalls = failsCalls || flaw.tries >= QUICK_TRIES;
             env.schedule(
-                ++flaw.tries > PATIENT_TRIES ? LONG_PAUSE_NANOS : PAUSE_NANOS,
-                () -> tryAgain(flaw));
+                flaw.tries >= QUICK_TRIES ? LONG_PAUSE_NANOS : PAUSE_NANOS, () -> tryAgain(flaw));
             review();
           } else {
             forget(flaw);
