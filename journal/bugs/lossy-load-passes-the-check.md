@@ -4,8 +4,12 @@
 
 **Cause.** A key's state lacked the second load that restores an order, and one unsteady field switched the whole check off.
 
-**Fix.** Keys and heaps share that load, and only the unsteady fields are left out.
+**Fix.** Keys and heaps share that load. `FieldValues` compares the states field by field, also within collections, and only counts the values of an unsteady field.
 
-**Test.** `StateGuardsTest`.
+The first fix passed its test and did nothing on real processes. It added two default methods to `StateMachine`, and `ReloadingService`, which only a real node uses, passed on neither. One method now gives a `StateCheck` with all such questions.
+
+A `load` that reorders in another way than by reversing, as by sorting, still passes. It looks just like a right one that fills a hash table.
+
+**Test.** `StateGuardsTest`, and `checks/bugs/upgrades/lossy-load-passes-the-check-of-a-write`.
 
 **Cost.** One more `save` at each load of a key.

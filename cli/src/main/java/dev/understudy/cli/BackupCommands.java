@@ -185,6 +185,12 @@ final class BackupCommands {
             "Leave out the request ids, to save heap. A retry of a saved write then expires.")
     private boolean forgetsIds;
 
+    @Option(
+        names = "--without-tried-versions",
+        description =
+            "Restore even if a version that only some nodes ran may have left rows that this one cannot read.")
+    private boolean withoutTriedVersions;
+
     @Option(names = "--json", description = "Print the outcome as JSON.")
     private boolean json;
 
@@ -214,6 +220,9 @@ final class BackupCommands {
       try (Partitions partitions = connect();
           var source = new dev.understudy.cli.backup.SavedBackup(from)) {
         Restorer restorer = new Restorer(partitions, source, time, forgetsIds, atOnce(16));
+        if (withoutTriedVersions) {
+          restorer.doWithoutTriedVersions();
+        }
         Restorer.Report restored = restorer.restore();
         if (time != null && Instant.parse(restored.through()).plusSeconds(1).isBefore(time)) {
           System.err.println(

@@ -159,6 +159,11 @@ final class WatchCommand implements Callable<Integer> {
         if (!type.holdsAllOf(event.value())) {
           type = type.orLater(cluster.schemaAtPrimaryOf(event.key()).join());
         }
+        if (!type.holdsAllOf(event.value())) {
+          throw new Failure(
+              "the event %s has parts of a version that came after this command started. Start it again."
+                  .formatted(event.cursor()));
+        }
         lines.write(
             Json.utf8(new Line(event.key(), event.cursor().toString(), type.plain(event.value()))));
         lines.write('\n');

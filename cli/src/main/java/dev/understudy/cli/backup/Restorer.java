@@ -31,6 +31,7 @@ public final class Restorer {
   private final Partitions partitions;
   private final int atOnce;
   private final Sweep sweep;
+  private boolean needsTriedVersions = true;
 
   /**
    * What the cluster now holds: the backup of that cluster, with its writes from before that time.
@@ -57,6 +58,11 @@ public final class Restorer {
   /** Those that have fallen due since might at once delete what the operator wants back. */
   public boolean pausesTimers() {
     return time != null && partitions.schema.hasTimers();
+  }
+
+  /** An operator accepts that rows of a version which only some nodes had may be unreadable. */
+  public void doWithoutTriedVersions() {
+    needsTriedVersions = false;
   }
 
   public Report restore() {
@@ -150,6 +156,13 @@ public final class Restorer {
     if (objection != null) {
       throw new IllegalArgumentException(
           "this cluster's nodes could not have joined the one that was saved: " + objection);
+    }
+    String lack = Admissions.lackOfTriedVersion(partitions.schema.encode(), savedSchema);
+    if (lack != null && needsTriedVersions) {
+      throw new IllegalArgumentException(
+          ("this cluster's nodes could not have joined the one that was saved, had it finished an upgrade: some of its nodes may have stored %s."
+                  + " Start this cluster with that version, or add --without-tried-versions.")
+              .formatted(lack));
     }
   }
 

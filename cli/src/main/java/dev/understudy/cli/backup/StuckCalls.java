@@ -101,7 +101,7 @@ public final class StuckCalls {
     while (all.addAll(pageAfter(partition, passed))) {
       passed = all.get(all.size() - 1).item().key();
     }
-    return all;
+    return ListFailed.inFirstOrder(all);
   }
 
   /** Each try moves a call on in the index, so it may be met twice. */

@@ -3,6 +3,7 @@ package dev.understudy.service;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rules for new code that depend on the code before it, beyond those of {@link Schemas}. */
@@ -21,7 +22,7 @@ public final class Admissions {
     // Code without a version may be what has run so far, as under the first releases.
     boolean isNewCode =
         node.version() != Versions.UNNAMED && !known.isEmpty() && !known.contains(node.version());
-    objection = replacedCodec(node, enabled);
+    objection = objectionByLineage(node, enabled);
     return objection == null && isNewCode ? unseenSwap(node, enabled) : objection;
   }
 
@@ -47,12 +48,56 @@ public final class Admissions {
     String objection = Schemas.objectionToData(enabledSchema, savedSchema);
     return objection != null || savedSchema.length == 0
         ? objection
-        : replacedCodec(Schema.decode(enabledSchema), Schema.decode(savedSchema));
+        : objectionByLineage(Schema.decode(enabledSchema), Schema.decode(savedSchema));
+  }
+
+  /**
+   * What a cluster could not read if a version that was never enabled in the saved one has stored
+   * it, or null. Nothing says whether it has.
+   */
+  public static @Nullable String lackOfTriedVersion(byte[] enabledSchema, byte[] savedSchema) {
+    if (savedSchema.length == 0) {
+      return null;
+    }
+    Schema target = Schema.decode(enabledSchema);
+    Lineage tried = Schema.decode(savedSchema).lineage();
+    return Stream.concat(
+            tried.codecs().stream()
+                .flatMap(
+                    each ->
+                        unmatched(each, Schemas.codecsOf(target), Shape::isContinuedBy).stream())
+                .map(StoredType::toString),
+            tried.writes().stream()
+                .filter(each -> isBeyond(each, target))
+                .map(each -> "calls of '" + each + "'"))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static @Nullable String objectionByLineage(Schema node, Schema enabled) {
+    List<Signature> stored = enabled.lineage().writes();
+    for (Signature called : stored) {
+      Signature offered = node.counterpart(called);
+      if (offered != null && !stored.contains(offered) && !called.agreesWith(offered)) {
+        return "the cluster may hold timers or messages that call '%s', but this node has '%s'. Give the changed method a new name."
+            .formatted(called, offered);
+      }
+    }
+    return replacedCodec(node, enabled);
+  }
+
+  private static boolean isBeyond(Signature write, Schema enabled) {
+    Signature known = enabled.counterpart(write);
+    return known == null || (write.agreesWith(known) && !write.equals(write.common(known)));
   }
 
   private static @Nullable String unseenSwap(Schema node, Schema enabled) {
-    for (Signature running : enabled.methods()) {
-      Signature offered = node.method(running.name());
+    for (Signature running :
+        Stream.concat(enabled.methods().stream(), enabled.lineage().writes().stream()).toList()) {
+      Signature offered = node.counterpart(running);
+      if (offered == null) {
+        continue;
+      }
       boolean isOrderKnown =
           offered.namesParameters() && (running.namesParameters() || node.statesSameOrder());
       if (!isOrderKnown && running.hasParametersOfOneType()) {
@@ -146,7 +191,8 @@ public final class Admissions {
     Lineage needed =
         new Lineage(
             all.versions(),
-            all.codecs().stream().filter(each -> !areEnabled(each, enabled)).toList());
+            all.codecs().stream().filter(each -> !areEnabled(each, enabled)).toList(),
+            all.writes().stream().filter(each -> isBeyond(each, enabled)).toList());
     return needed.equals(enabled.lineage()) ? enabledSchema : enabled.withLineage(needed).encode();
   }
 }

@@ -3,6 +3,7 @@ package dev.understudy.service;
 import dev.understudy.api.GroupsAreKeys;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.KeyState;
+import dev.understudy.api.Migrates;
 import dev.understudy.api.SameParameterOrder;
 import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
@@ -289,18 +290,9 @@ public final class BoundService implements Service {
     }
 
     @Override
-    public boolean sameContent(byte[] one, byte[] other) {
-      return stateCodec == null || stateCodec.sameContent(one, other);
-    }
-
-    @Override
-    public boolean sameSteadyContent(byte[] one, byte[] other, byte[] oneAgain) {
-      return stateCodec == null || stateCodec.sameSteadyContent(one, other, oneAgain);
-    }
-
-    @Override
-    public boolean isLoadedInPart() {
-      return isLoadedInPart;
+    public StateCheck check() {
+      return new StateCheck(
+          stateCodec, isLoadedInPart, implementation.isAnnotationPresent(Migrates.class));
     }
 
     @Override

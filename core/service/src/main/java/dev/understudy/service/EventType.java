@@ -21,12 +21,17 @@ public final class EventType {
     this.shape = shape;
   }
 
-  /** Throws {@link IllegalArgumentException} if the service has none. */
+  /**
+   * The fullest that any version has had. Throws {@link IllegalArgumentException} if none has
+   * events.
+   */
   public static EventType of(Schema hosted) {
-    return Schemas.codecsOf(hosted).stream()
+    return hosted
+        .everStored()
         .filter(StoredType::isEvents)
-        .map(stored -> new EventType(stored.shape()))
-        .findAny()
+        .map(StoredType::shape)
+        .reduce((known, tried) -> known.isContinuedBy(tried) ? tried : known)
+        .map(EventType::new)
         .orElseThrow(
             () ->
                 new IllegalArgumentException(

@@ -29,22 +29,12 @@ public abstract class ForwardingMachine implements StateMachine {
   }
 
   @Override
-  public boolean sameContent(byte[] one, byte[] other) {
-    return machine.sameContent(one, other);
+  public StateCheck check() {
+    return machine.check();
   }
 
   @Override
   public ReleasedMachine asReleased() {
     return machine.asReleased();
-  }
-
-  @Override
-  public boolean sameSteadyContent(byte[] one, byte[] other, byte[] oneAgain) {
-    return machine.sameSteadyContent(one, other, oneAgain);
-  }
-
-  @Override
-  public boolean isLoadedInPart() {
-    return machine.isLoadedInPart();
   }
 }

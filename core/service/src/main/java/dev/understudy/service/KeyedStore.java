@@ -18,9 +18,17 @@ public interface KeyedStore extends Store, SystemRows {
   /** Has the running write send the command of a call to that call's key. */
   void send(byte[] to, byte[] call);
 
+  /** Whether a later version of the service than the call's has run in the cluster. */
+  default boolean isSuperseded() {
+    return false;
+  }
+
   /** Adds an event of the running call's key, given the time and the seed of that write. */
   default void emit(byte[] event, long keepMillis, long wallMillis, long seed) {
-    new EventWriter(this).emit(key(), event, keepMillis, wallMillis, seed);
+    EventWriter writer = new EventWriter(this);
+    // The time holds for all of the partition's events, which a later version may need for longer.
+    long millis = isSuperseded() ? Math.max(keepMillis, writer.keepMillisOfHeld()) : keepMillis;
+    writer.emit(key(), event, millis, wallMillis, seed);
   }
 
   @Override

@@ -125,9 +125,12 @@ public record Schema(
 
   /** What one node's version has stored stays when that version is withdrawn. */
   private boolean mayHold(Predicate<StoredType> kind) {
+    return everStored().anyMatch(kind);
+  }
+
+  Stream<StoredType> everStored() {
     return Stream.concat(Stream.of(Schemas.codecsOf(this)), lineage.codecs().stream())
-        .flatMap(List::stream)
-        .anyMatch(kind);
+        .flatMap(List::stream);
   }
 
   /** What each key saves, or null unless the service is a {@code KeyState}. */
@@ -223,12 +226,8 @@ public record Schema(
   }
 
   public byte[] encode() {
-    Encoder out = new Encoder(256).putVar(FORMAT).putString(name).putVar(methods.size());
-    for (Signature method : methods) {
-      out.putString(method.name()).putBoolean(method.write()).putVar(method.keyPosition());
-      new Shape(Kind.RECORD, method.parameters()).encode(out);
-      method.result().encode(out);
-    }
+    Encoder out = new Encoder(256).putVar(FORMAT).putString(name);
+    Signature.encodeAll(methods, out);
     state.encode(out);
     out.putVar(settings.size());
     for (Choice choice : settings) {
@@ -243,8 +242,11 @@ public record Schema(
     if (statesSameOrder || groupsAreKeys || !lineage.equals(Lineage.NONE)) {
       lineage.encode(out.putLong(LINEAGE_FOLLOWS).putBoolean(statesSameOrder));
       // Padding reads as false, and other schemas keep their bytes.
-      if (groupsAreKeys) {
-        out.putBoolean(true);
+      if (groupsAreKeys || !lineage.writes().isEmpty()) {
+        out.putBoolean(groupsAreKeys);
+      }
+      if (!lineage.writes().isEmpty()) {
+        Signature.encodeAll(lineage.writes(), out);
       }
       padToWholeLongs(out, start);
     }
@@ -265,20 +267,7 @@ public record Schema(
       throw new MalformedException("schema format " + format + " is not known");
     }
     String name = in.getString();
-    List<Signature> methods = new ArrayList<>();
-    for (int left = in.getCount(); left > 0; left--) {
-      Signature method =
-          Signature.of(
-              in.getString(),
-              in.getBoolean(),
-              in.getVarInt(),
-              Shape.decode(in, 0).parts(),
-              Shape.decode(in, 0));
-      if (method.keyPosition() >= method.requiredArguments()) {
-        throw new MalformedException(method.name() + " has no key");
-      }
-      methods.add(method);
-    }
+    List<Signature> methods = Signature.decodeAll(in);
     Shape state = Shape.decode(in, 0);
     List<Choice> settings = new ArrayList<>();
     for (int left = in.getCount(); left > 0; left--) {
@@ -298,6 +287,9 @@ public record Schema(
         statesSameOrder = in.getBoolean();
         lineage = Lineage.decode(in);
         groupsAreKeys = in.remaining() > 0 && in.getBoolean();
+        if (in.remaining() > 0) {
+          lineage = new Lineage(lineage.versions(), lineage.codecs(), Signature.decodeAll(in));
+        }
         // A later release may add more.
         break;
       } else {

@@ -30,6 +30,33 @@ public record Signature(
     return new Signature((int) id.getValue(), name, write, keyPosition, parameters, result);
   }
 
+  static void encodeAll(List<Signature> methods, Encoder out) {
+    out.putVar(methods.size());
+    for (Signature method : methods) {
+      out.putString(method.name).putBoolean(method.write).putVar(method.keyPosition);
+      new Shape(Shape.Kind.RECORD, method.parameters).encode(out);
+      method.result.encode(out);
+    }
+  }
+
+  static List<Signature> decodeAll(Decoder in) {
+    List<Signature> methods = new ArrayList<>();
+    for (int left = in.getCount(); left > 0; left--) {
+      Signature method =
+          of(
+              in.getString(),
+              in.getBoolean(),
+              in.getVarInt(),
+              Shape.decode(in, 0).parts(),
+              Shape.decode(in, 0));
+      if (method.keyPosition >= method.requiredArguments()) {
+        throw new MalformedException(method.name + " has no key");
+      }
+      methods.add(method);
+    }
+    return List.copyOf(methods);
+  }
+
   /** The command for arguments as typed: strings as they are, and JSON for values with parts. */
   public byte[] encodeText(List<String> arguments) {
     checkCount(arguments.size());

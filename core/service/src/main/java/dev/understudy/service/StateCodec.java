@@ -3,11 +3,7 @@ package dev.understudy.service;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.lang.reflect.AnnotatedType;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,39 +42,6 @@ final class StateCodec {
   /** Whether two states differ at most in the kinds of their collections and the order in them. */
   boolean sameContent(byte[] one, byte[] other) {
     return Arrays.equals(one, other) || Arrays.equals(withoutOrder(one), withoutOrder(other));
-  }
-
-  /** See {@link StateMachine#sameSteadyContent}. */
-  boolean sameSteadyContent(byte[] one, byte[] other, byte[] oneAgain) {
-    List<ByteBuffer> first = fieldsOf(one);
-    List<ByteBuffer> second = fieldsOf(other);
-    List<ByteBuffer> again = fieldsOf(oneAgain);
-    return IntStream.range(0, first.size())
-        .allMatch(i -> first.get(i).equals(second.get(i)) || !first.get(i).equals(again.get(i)));
-  }
-
-  private List<ByteBuffer> fieldsOf(byte[] state) {
-    List<ByteBuffer> fields = new ArrayList<>();
-    addFields(shape(), new Decoder(state), true, fields);
-    return fields;
-  }
-
-  /** Goes into records within records. A field that is absent is empty. */
-  private static void addFields(
-      Shape shape, Decoder in, boolean isPresent, List<ByteBuffer> fields) {
-    if (shape.required().kind() == Shape.Kind.RECORD) {
-      boolean hasFields = isPresent && (!shape.isOptional() || in.getBoolean());
-      int end = hasFields ? Tuples.readEnd(in) : in.position();
-      for (Field field : shape.required().parts()) {
-        addFields(field.shape(), in, in.position() < end, fields);
-      }
-      return;
-    }
-    Encoder out = new Encoder(32);
-    if (isPresent) {
-      copyWithoutOrder(shape, in, out);
-    }
-    fields.add(ByteBuffer.wrap(out.toBytes()));
   }
 
   private byte[] withoutOrder(byte[] state) {

@@ -31,22 +31,9 @@ public interface StateMachine {
   /** Gives a new instance what {@link #saveState} gave, in this version or an earlier one. */
   default void loadState(byte[] saved) {}
 
-  /** Whether two saved states differ at most in the order within their collections. */
-  default boolean sameContent(byte[] one, byte[] other) {
-    return Arrays.equals(one, other);
-  }
-
-  /**
-   * The same, but for the fields in which the first state differs from a second save of its
-   * instance. Such a field, as one that notes the time, says nothing of {@code load}.
-   */
-  default boolean sameSteadyContent(byte[] one, byte[] other, byte[] oneAgain) {
-    return sameContent(one, other) || !sameContent(one, oneAgain);
-  }
-
-  /** Whether the last {@link #loadState} has passed over a field of a later version. */
-  default boolean isLoadedInPart() {
-    return false;
+  /** A machine that passes on {@link #saveState} must pass on this too. */
+  default StateCheck check() {
+    return StateCheck.NOTHING_SAVED;
   }
 
   /** From now on a heap service's calls run as they did in the releases that logged them. */

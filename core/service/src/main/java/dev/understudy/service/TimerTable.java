@@ -79,9 +79,9 @@ public final class TimerTable {
   }
 
   /** The same for a message that has just arrived. */
-  public void keep(byte[] from, byte[] call, String failure, long retryMillis) {
+  public void keep(byte[] from, byte[] call, String failure, long nowMillis, long retryMillis) {
     if (!queueBehind(from, call)) {
-      append(from, setBack(new TimerRow(0, call), failure, retryMillis));
+      append(from, setBack(new TimerRow(nowMillis, call), failure, retryMillis));
     }
   }
 
@@ -95,23 +95,24 @@ public final class TimerTable {
   public boolean queueBehind(byte[] from, byte[] call) {
     Queued last = lastBefore(new KeptMessage(false, from, Long.MAX_VALUE));
     if (last != null) {
-      append(from, new TimerRow(0, call).dueAt(last.timer.dueMillis()));
+      append(from, new TimerRow(last.timer.atMillis(), call).dueAt(last.timer.dueMillis()));
     }
     return last != null;
   }
 
   /**
-   * Makes a call that has failed just so due again at that time. With {@link DueIndex#NEVER} it
-   * removes it, or one that has been put off, however often that has been tried since.
+   * Makes a call that has failed just so due again, or removes it. It also removes one that has
+   * been put off, however often that has been tried since.
    */
-  public void resolve(byte[] name, TimerRow failed, long dueMillis) {
-    if (failed.isPutOff() && dueMillis == DueIndex.NEVER) {
+  public void resolve(byte[] name, TimerRow failed, boolean retries) {
+    if (failed.isPutOff() && !retries) {
       replace(name, ifSet(name, failed.atMillis(), failed.call()), null);
     } else if (failed.hasFailed() && Arrays.equals(rows.get(name), failed.encode())) {
-      if (dueMillis == DueIndex.NEVER) {
+      if (!retries) {
         replace(name, failed, null);
       } else {
-        move(name, failed, failed.dueAt(Math.max(dueMillis, failed.atMillis())));
+        // So the index has such calls in their first order, and each counts as put off.
+        move(name, failed, failed.dueAt(failed.atMillis() + 1));
       }
     }
   }

@@ -60,6 +60,8 @@ public interface NodeState {
 
   SpaceGauge space();
 
+  Holdbacks holdbacks();
+
   /** The copies that are being received. */
   List<CopyProgress> copies();
 

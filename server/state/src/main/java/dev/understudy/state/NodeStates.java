@@ -6,6 +6,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.Lineage;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
@@ -50,6 +51,7 @@ public final class NodeStates implements NodeState {
   private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
   private final TreeMap<Integer, Mode> modes = new TreeMap<>();
   private long modeChanges;
+  private final Holdbacks holdbacks = new Holdbacks();
   private final List<Listener> listeners = new ArrayList<>(1);
 
   /** The cluster that the states found at the start name, or 0. */
@@ -59,6 +61,7 @@ public final class NodeStates implements NodeState {
   final boolean mayRunLoggedCalls;
 
   private volatile boolean mayHoldLaterRows;
+  private volatile Lineage.Rank ownRank = Lineage.Rank.SUPERSEDED;
   private long enabledVersion = Versions.UNNAMED;
   private volatile int partitionCount;
   private LongSupplier clusterTime = () -> 0;
@@ -167,6 +170,7 @@ public final class NodeStates implements NodeState {
 
   @Override
   public void remove(int partition) {
+    holdbacks.remove(partition);
     copies.cancel(partition);
     PartitionHandle handle = partitions.remove(partition);
     if (handle != null) {
@@ -178,9 +182,16 @@ public final class NodeStates implements NodeState {
   public void onSchema(byte[] enabledSchema) {
     Schema enabled = Schema.decode(enabledSchema);
     mayHoldLaterRows = !enabled.lineage().codecs().isEmpty();
-    if (!usesStore) {
+    ownRank = enabled.lineage().rankOf(ownVersion);
+    if (!usesStore && enabledVersion != enabled.version()) {
       enabledVersion = enabled.version();
+      holdbacks.onNewVersion();
     }
+  }
+
+  @Override
+  public Holdbacks holdbacks() {
+    return holdbacks;
   }
 
   @Override
@@ -315,6 +326,16 @@ public final class NodeStates implements NodeState {
     @Override
     public boolean mayHoldLaterRows() {
       return mayHoldLaterRows;
+    }
+
+    @Override
+    public Holdbacks holdbacks() {
+      return holdbacks;
+    }
+
+    @Override
+    public Lineage.Rank ownRank() {
+      return ownRank;
     }
 
     @Override

@@ -142,6 +142,10 @@ final class HeapRig implements AutoCloseable {
         Observer.NONE);
   }
 
+  long waitingMessages() {
+    return running.values().stream().mapToLong(node -> node.laterCalls().waitingMessages()).sum();
+  }
+
   long readyNodes() {
     return running.values().stream().filter(Node::isReady).count();
   }

@@ -19,12 +19,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Writes of a heap service that wait together. */
 public class SharedSavesTest {
   private static final int SPOILING = -1;
+  private static final int WARY = 7;
 
   public static class Spoilable extends OwnServiceTest.HeapCounters {
     @Override
     public long add(String name, int amount) {
       if (amount == SPOILING) {
         counts.put("spoiled", null);
+      } else if (amount == WARY && counts.containsKey("spoiled")) {
+        throw new AssertionError("it is spoiled");
       }
       return super.add(name, amount);
     }
@@ -87,5 +90,16 @@ public class SharedSavesTest {
       assertEquals(first.get(i).join(), rig.await(rig.send(ids.get(i), "add", "k", 1)));
     }
     assertEquals(5L, rig.call("get", "k"));
+  }
+
+  @Test
+  void noneFailsForWhatADroppedWriteDidBeforeIt() {
+    var answers =
+        IntStream.range(0, 20)
+            .mapToObj(i -> rig.send("add", "k", i % 2 == 0 ? SPOILING : WARY))
+            .toList();
+    answers.forEach(rig::await);
+
+    assertEquals(10L * WARY, rig.call("get", "k"));
   }
 }

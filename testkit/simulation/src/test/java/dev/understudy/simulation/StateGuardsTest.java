@@ -5,19 +5,28 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Codec;
 import dev.understudy.api.Events;
+import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.KeyState;
+import dev.understudy.api.Migrates;
 import dev.understudy.api.Outbox;
 import dev.understudy.api.Read;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.NamedService;
+import dev.understudy.service.Service;
 import dev.understudy.service.Services;
+import dev.understudy.service.Versions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -144,6 +153,173 @@ class StateGuardsTest {
       String answer = String.valueOf(rig.call("move", "ann", withLaterField, how));
 
       assertTrue(answer.contains("without the fields that a later version gave it"), answer);
+    }
+  }
+
+  record Note(String text, int stars) {}
+
+  record Page(List<Note> notes, long savedMillis, Optional<String> title) {}
+
+  static class Keeping implements Notes {
+    final List<Note> notes = new ArrayList<>();
+    long savedMillis = 1_700_000_000_000L;
+    Optional<String> title = Optional.empty();
+
+    @Override
+    public void add(String key, String note) {
+      notes.add(new Note(note, note.length()));
+    }
+
+    @Override
+    public List<String> all(String key) {
+      return notes.stream().map(note -> note.text + note.stars).toList();
+    }
+
+    public Page save() {
+      return new Page(notes, savedMillis, title);
+    }
+
+    public void load(Page saved) {
+      notes.addAll(saved.notes);
+    }
+  }
+
+  static class Unstarring extends Keeping {
+    @Override
+    public void load(Page saved) {
+      saved.notes.forEach(note -> notes.add(new Note(note.text, 1)));
+    }
+  }
+
+  static final class KeepingKeys extends Keeping implements KeyState<Page> {}
+
+  static final class UnstarringKeys extends Unstarring implements KeyState<Page> {}
+
+  @Migrates
+  static final class MigratingKeys extends Unstarring implements KeyState<Page> {}
+
+  static final class TitlingKeys extends Keeping implements KeyState<Page> {
+    TitlingKeys() {
+      savedMillis += 60_000;
+      title = Optional.of("untitled");
+    }
+  }
+
+  static final class KeepingHeap extends Keeping implements HeapState<Page> {}
+
+  static final class UnstarringHeap extends Unstarring implements HeapState<Page> {}
+
+  /** The last of those versions, on a node that has had them all. */
+  private static Service lastOf(Class<?>... versions) {
+    List<BoundService> code = Stream.of(versions).map(Services::bind).toList();
+    BoundService last = code.get(code.size() - 1);
+    return last.usesStore()
+        ? new NamedService(last, code.size())
+        : new Versions(
+            LongStream.rangeClosed(1, code.size()).boxed().toList(),
+            code.size(),
+            version -> code.get((int) version - 1),
+            () -> {});
+  }
+
+  private static HeapRig withOneNote(Class<?> first) {
+    HeapRig rig = new HeapRig(Services.bind(first), lastOf(first));
+    rig.call("add", "ann", "abc");
+    return rig;
+  }
+
+  @Test
+  void aNewVersionThatLosesAKeysValuesChangesItOnlyIfItSaysSo() {
+    try (HeapRig rig = withOneNote(KeepingKeys.class)) {
+      rig.restartAll(lastOf(KeepingKeys.class, UnstarringKeys.class));
+      String answer = String.valueOf(rig.call("add", "ann", "d"));
+      assertTrue(answer.contains("stored values of notes.stars"), answer);
+      rig.restartAll(lastOf(KeepingKeys.class));
+      assertEquals(List.of("abc3"), rig.call("all", "ann"));
+
+      rig.restartAll(lastOf(KeepingKeys.class, UnstarringKeys.class, MigratingKeys.class));
+      rig.call("add", "ann", "d");
+      assertEquals(List.of("abc1", "d1"), rig.call("all", "ann"));
+    }
+  }
+
+  @Test
+  void aFilledFieldAndALaterTimeAreNoLoss() {
+    try (HeapRig rig = withOneNote(KeepingKeys.class)) {
+      rig.restartAll(lastOf(KeepingKeys.class, TitlingKeys.class));
+      rig.call("add", "ann", "d");
+
+      assertEquals(List.of("abc3", "d1"), rig.call("all", "ann"));
+    }
+  }
+
+  @Test
+  void aHeapStaysOnItsVersionIfTheNextLosesValues() {
+    try (HeapRig rig = withOneNote(KeepingHeap.class)) {
+      rig.restartAll(lastOf(KeepingHeap.class, UnstarringHeap.class));
+      assertEquals(List.of("abc3"), rig.call("all", "ann"));
+      assertTrue(rig.alarms.toString().contains("notes.stars"), rig.alarms.toString());
+
+      rig.restartAll(lastOf(KeepingHeap.class, UnstarringHeap.class, KeepingHeap.class));
+      assertEquals(List.of("abc3"), rig.call("all", "ann"));
+    }
+  }
+
+  @Test
+  void aNodeThatLacksTheVersionOfAHeapLeavesItToTheOthers() {
+    try (HeapRig rig = withOneNote(KeepingHeap.class)) {
+      Service both = lastOf(KeepingHeap.class, ThrowingHeap.class);
+      rig.restartAll(both);
+      BoundService only = Services.bind(ThrowingHeap.class);
+      rig.nodes.get(0).wipe();
+      rig.start(0, new Versions(List.of(2L), 2, version -> only, () -> {}));
+      rig.run(10);
+      rig.awaitWhole();
+      rig.nodes.get(1).kill();
+      rig.nodes.get(2).kill();
+      rig.run(4);
+      assertEquals(0, rig.primary());
+      rig.start(1, both);
+      rig.start(2, both);
+      rig.run(10);
+
+      assertEquals(List.of("abc3"), rig.call("all", "ann"));
+      assertTrue(rig.status().warnings().toString().contains("[0], stay on an earlier version"));
+    }
+  }
+
+  static final class ThrowingHeap extends Keeping implements HeapState<Page> {
+    @Override
+    public void load(Page saved) {
+      throw new IllegalStateException("a slip");
+    }
+  }
+
+  static final class GreedyHeap extends Keeping implements HeapState<Page> {
+    @Override
+    public void load(Page saved) {
+      throw new OutOfMemoryError("Java heap space");
+    }
+  }
+
+  @Test
+  void aLoadThatHasFilledANodesHeapIsNotTriedThereAgain() {
+    try (HeapRig rig = withOneNote(KeepingHeap.class)) {
+      rig.restartAll(lastOf(KeepingHeap.class, GreedyHeap.class));
+      for (int terms = 0; terms < 6; terms++) {
+        Machine primary = rig.nodes.get(rig.primary());
+        rig.world.cut(
+            List.of(primary),
+            rig.world.machines().stream().filter(each -> !each.equals(primary)).toList());
+        rig.run(3);
+        rig.world.heal();
+        rig.run(5);
+        rig.awaitWhole();
+        assertEquals(List.of("abc3"), rig.call("all", "ann"));
+      }
+
+      long tries = rig.alarms.stream().filter(alarm -> alarm.contains("stays on")).count();
+      assertTrue(tries >= 1 && tries <= 3, tries + " tries");
     }
   }
 }

@@ -7,6 +7,7 @@ import dev.understudy.protocol.CommitWaits;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Era;
+import dev.understudy.protocol.Holdback;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Mark;
@@ -204,7 +205,8 @@ public sealed interface ReportMessage {
       LaterCalls laterCalls,
       @Nullable DiskUse disk,
       @Nullable Standby standby,
-      CommitWaits commitWaits)
+      CommitWaits commitWaits,
+      List<Holdback> holdbacks)
       implements ReportMessage {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */

@@ -55,6 +55,12 @@ public final class EventWriter {
     }
   }
 
+  /** For how long the partition keeps the events that it holds, or 0 if it holds none. */
+  public long keepMillisOfHeld() {
+    FeedHead head = FeedHead.of(feed.get(HEAD));
+    return head.dueMillis() == DueIndex.NEVER ? 0 : head.keepMillis();
+  }
+
   public static void requireFits(byte[] key, byte[] value) {
     requireAtMost(key, StoredEvent.MOST_KEY_BYTES, "a key with events");
     requireAtMost(value, StoredEvent.MOST_VALUE_BYTES, "an event");

@@ -76,7 +76,7 @@ final class Balancer {
           continue;
         } else if (move.copy()) {
           repairs.tryMove(draft, move.from(), fleet.view(move.to()));
-        } else if (facts.mayLead(draft, move.to())) {
+        } else if (facts.mayLead(draft, move.to()) && facts.canRun(draft, move.to())) {
           handovers.start(draft, move.to());
         }
         started.accept(draft);

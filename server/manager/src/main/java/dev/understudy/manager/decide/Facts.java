@@ -10,10 +10,12 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Holdback;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Stagger;
 import dev.understudy.protocol.Standing;
+import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -134,6 +136,12 @@ final class Facts {
     return hasPassed(yields.untilNanos(draft, node), draft);
   }
 
+  /** False if the node has said that it has no code which can load the partition's state. */
+  boolean canRun(Draft draft, int node) {
+    ReportMessage.Report report = fleet.view(node).report();
+    return report == null || !report.holdbacks().contains(new Holdback(draft.partition, false));
+  }
+
   void onFailedToFollow(Draft draft, int node) {
     following.strike(Backoff.key(draft.partition, node));
   }
@@ -207,6 +215,7 @@ final class Facts {
     List<Member> best = prefer(candidates, each -> !fleet.isMute(view(each)));
     best = prefer(best, this::takesConnections);
     best = prefer(best, each -> !cuts.isDoubted(each.node(), draft.members()));
+    best = prefer(best, each -> canRun(draft, each.node()));
     best = prefer(best, each -> !fleet.strains().isRelieved(view(each)));
     int[] nodes = new int[best.size()];
     for (int i = 0; i < nodes.length; i++) {

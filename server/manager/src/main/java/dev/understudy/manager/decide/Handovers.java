@@ -61,7 +61,8 @@ final class Handovers {
       draft.outgoing = leastNeeded(draft).node();
     }
     if ((!primary.record().isAccepting() && !facts.awaitsTurnToLeave(draft, primary))
-        || (surplus && draft.outgoing == primary.node())) {
+        || (surplus && draft.outgoing == primary.node())
+        || !facts.canRun(draft, primary.node())) {
       offer(draft, primary);
     }
     if (surplus && draft.outgoing != primary.node()) {
@@ -88,6 +89,7 @@ final class Handovers {
                   && (!view.record().draining() || primary.health() != Health.UP)
                   && each.node() != draft.outgoing
                   && facts.mayLead(draft, each.node())
+                  && (facts.canRun(draft, each.node()) || !primary.record().isAccepting())
                   && !facts.fleet.isMute(view);
             });
     if (able.isEmpty() || facts.fleet.isMute(primary)) {

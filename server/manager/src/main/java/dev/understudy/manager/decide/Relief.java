@@ -116,7 +116,9 @@ final class Relief {
         least = busy;
       }
     }
-    if (best == NodeIds.NONE || !facts.mayLead(round.draft(partition), best)) {
+    if (best == NodeIds.NONE
+        || !facts.mayLead(round.draft(partition), best)
+        || !facts.canRun(round.draft(partition), best)) {
       return false;
     }
     filled.put(best, least * (1 + share));

@@ -97,6 +97,9 @@ public final class Vitals {
                 + stopped.reason());
       }
     }
+    report.holdbacks().stream()
+        .filter(each -> !each.canRun())
+        .forEach(each -> agenda.review(each.partition()));
     view.report = report;
     view.reportedNanos = now;
   }

@@ -2,7 +2,9 @@ package dev.understudy.manager.serve;
 
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.NodeEntry;
+import dev.understudy.protocol.Holdback;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Versions;
 import java.util.HashMap;
@@ -11,6 +13,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Tells an operator why a heap service's new code does not run yet. */
 final class Rollout {
@@ -45,6 +50,30 @@ final class Rollout {
         (version, nodes) ->
             text.append("; ").append(version).append(" is on ").append(some(nodes, "nodes")));
     return List.of(text.toString());
+  }
+
+  /** Only a primary knows which version its partition runs now. */
+  static List<String> heldBack(
+      ClusterState state, Function<Integer, ReportMessage.@Nullable Report> reports) {
+    Set<Integer> partitions = new TreeSet<>();
+    for (NodeEntry entry : state.entries()) {
+      int node = entry.record().node();
+      ReportMessage.Report report = reports.apply(node);
+      if (report != null) {
+        report.holdbacks().stream()
+            .map(Holdback::partition)
+            .filter(partition -> state.config(partition).primary().node() == node)
+            .forEach(partitions::add);
+      }
+    }
+    return partitions.isEmpty()
+        ? List.of()
+        : List.of(
+            "%d partitions, such as %s, stay on an earlier version of the service, since version %s cannot load them. Their primaries' logs say why"
+                .formatted(
+                    partitions.size(),
+                    partitions.stream().limit(MOST_NAMED).toList(),
+                    Versions.name(Schema.decode(state.enabledSchema()).version())));
   }
 
   /** The names, or how many they are. */

@@ -453,6 +453,7 @@ public final class StatusView {
     warnings.addAll(disks().warnings());
     warnings.addAll(Rollout.warnings(state));
     warnings.addAll(laterCalls().warnings());
+    warnings.addAll(Rollout.heldBack(state, this::reportOf));
     warnings.addAll(spreadWarnings());
     if (fleet != null) {
       fleet.zoneOutages().warnings().limit(SAMPLE / 5).forEach(warnings::add);

@@ -57,6 +57,7 @@ final class Reporter {
     this.env = env;
     this.log = log;
     this.state = state;
+    state.holdbacks().listen(this::reportSoon);
     this.group = group;
     this.node = node;
     this.syncedVersion = syncedVersion;
@@ -172,7 +173,8 @@ final class Reporter {
             node.laterCalls(),
             state.space().use(),
             standby.equals(Standby.NONE) ? null : standby,
-            commits.report(env.nanos()));
+            commits.report(env.nanos()),
+            state.holdbacks().all());
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

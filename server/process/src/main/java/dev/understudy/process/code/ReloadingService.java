@@ -7,6 +7,7 @@ import dev.understudy.service.ReleasedMachine;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
+import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
 import java.util.Arrays;
 import java.util.List;
@@ -204,8 +205,8 @@ public final class ReloadingService implements Service {
     }
 
     @Override
-    public boolean sameContent(byte[] one, byte[] other) {
-      return machine.sameContent(one, other);
+    public StateCheck check() {
+      return machine.check();
     }
 
     private <T> T watched(Supplier<T> code) {

@@ -22,6 +22,10 @@ final class AddedBytes {
     bytes += sizeOf(key, after) - sizeOf(key, before);
   }
 
+  void onFreed(int elsewhere) {
+    bytes -= elsewhere;
+  }
+
   private static int sizeOf(byte[] key, byte @Nullable [] value) {
     return value == null ? 0 : RowCall.ROW_BYTES + key.length + value.length;
   }

@@ -11,10 +11,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs a message. One whose call does not run is taken all the same, and kept as a timer is. */
 record DeliverHandler(Deliver deliver) implements SystemHandler {
-  /** A nearly full partition leaves its messages with their senders, whose outboxes are bounded. */
+
   @Override
   public @Nullable Effect screen(Runner by, PartitionMachine machine, Request request) {
-    return request.mayGrow() ? null : Runner.NO_ROOM;
+    return null;
+  }
+
+  @Override
+  public int freedBytes() {
+    return deliver.freesRoom() ? deliver.message().weightBytes() : 0;
   }
 
   @Override
@@ -29,6 +34,10 @@ record DeliverHandler(Deliver deliver) implements SystemHandler {
 
   @Override
   public Effect afterDrop(Runner by, PartitionMachine machine, Request request, Effect dropped) {
+    if (!request.mayGrow()) {
+      // Keeping it here would take room, so it stays with its sender.
+      return Runner.NO_ROOM;
+    }
     Parcel.Message message = deliver.message();
     return Amendment.of(
         by,
@@ -44,6 +53,7 @@ record DeliverHandler(Deliver deliver) implements SystemHandler {
                   message.from(),
                   message.call(),
                   FireHandler.failureIn(dropped),
+                  request.entry().wallMillis(),
                   FireHandler.retryOf(request));
           return dropped.result();
         });

@@ -145,6 +145,7 @@ final class HeapCall extends RowCall {
 
   @Override
   protected long explainedBytes() {
-    return part < 0 ? (long) MEMORY_PER_STATE_BYTE * stateBytes() : 0;
+    // A change of version that is stopped fails no call.
+    return part < 0 && !requests.isEmpty() ? (long) MEMORY_PER_STATE_BYTE * stateBytes() : 0;
   }
 }

@@ -5,6 +5,7 @@ import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.Glance;
+import dev.understudy.service.Lineage;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -90,6 +91,9 @@ final class Instance {
     if (handler != null && result.length > 0 && !Dropped.isOverlong(result)) {
       requireReturned(result);
     }
+    if (handler != null && result.length > 0) {
+      call().onFreed(handler.freedBytes());
+    }
     outgoing.putInto(store, request, shared);
     if (marks != null) {
       marks.save(store);
@@ -169,7 +173,11 @@ final class Instance {
       return new HeapMachine(versions, store, CallRows::new);
     }
     return service.hasKeyState()
-        ? new KeyMachine(service, store, CallRows::new)
+        ? new KeyMachine(
+            service,
+            store,
+            CallRows::new,
+            () -> shared.host.events().ownRank() != Lineage.Rank.ONLY)
         : service.open(store);
   }
 
@@ -177,6 +185,11 @@ final class Instance {
     @Override
     public byte[] key() {
       return call().key();
+    }
+
+    @Override
+    public boolean isSuperseded() {
+      return shared.host.events().ownRank() == Lineage.Rank.SUPERSEDED;
     }
 
     /** A read that is in a chain has been logged. */

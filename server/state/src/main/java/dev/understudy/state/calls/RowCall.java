@@ -5,6 +5,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.calls.Instance.CallRows;
+import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.work.Invocation;
@@ -140,6 +141,12 @@ abstract class RowCall extends Invocation {
     }
   }
 
+  void onFreed(int bytes) {
+    if (growth != null) {
+      growth.onFreed(bytes);
+    }
+  }
+
   /** What a write has changed so far. */
   Changes changes() {
     return Objects.requireNonNull(changes);
@@ -187,7 +194,8 @@ abstract class RowCall extends Invocation {
   void change(CallRows group, byte[] key, byte @Nullable [] value) {
     try {
       enter();
-      if (growth != null) {
+      // A partition has at most one small mark for each other, and can take no message without it.
+      if (growth != null && !Marks.isGroup(group.name)) {
         growth.onChange(key, group.latest(key), value);
       }
       if (value == null) {

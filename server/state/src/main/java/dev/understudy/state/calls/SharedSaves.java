@@ -185,6 +185,12 @@ final class SharedSaves {
     goOn();
   }
 
+  /** The same for one entry, behind which all calls are to wait so long. */
+  void completeAfter(long nanos, Entry entry) {
+    endTurn();
+    env.schedule(nanos, () -> onCompleted(List.of(entry), 0));
+  }
+
   /** A group has failed, and so many of its writes are to be tried next. */
   void onUndone(int nextSize) {
     env.reached("a group of writes is undone");

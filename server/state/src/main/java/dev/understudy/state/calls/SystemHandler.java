@@ -50,6 +50,11 @@ interface SystemHandler {
     return false;
   }
 
+  /** The room that taking its call frees on this partition's disks, in another's rows. */
+  default int freedBytes() {
+    return 0;
+  }
+
   /** As {@link SystemCommand#claim}. */
   default boolean claim(KeyedStore store, Instance instance) {
     return true;
@@ -94,7 +99,7 @@ interface SystemHandler {
     } else if (command instanceof ResumeTimers resume) {
       return onRows(resume::runOn);
     } else if (command instanceof ResolveFailed resolve) {
-      return onRowsAt(resolve::runOn);
+      return onRows(resolve::runOn);
     } else if (command instanceof MirrorStep step) {
       return new MirrorHandler(step);
     } else if (command instanceof Transition transition) {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes of a heap service that share one save. The last one's entry carries them all, so they
- * commit together or not at all. If anything fails, none is completed, and all but the one to blame
- * run again.
+ * commit together or not at all. If anything fails, none is completed, and they run again in
+ * smaller groups. Only the first to run in a group is ever blamed for its call.
  */
 final class WriteGroup extends HeapJob {
   private static final byte[] NOTHING = {};
@@ -142,8 +142,11 @@ final class WriteGroup extends HeapJob {
   @Override
   void onFailed(HeapCall ended, Throwable failure) {
     int part = ended.part();
-    if (part >= 0 || running.size() == 1) {
-      Waiting culprit = running.get(Math.max(part, 0));
+    if (part > 0) {
+      // It has run on changes that are now undone, and may never be kept.
+      nextSize = writes.indexOf(running.get(part));
+    } else if (part == 0 || running.size() == 1) {
+      Waiting culprit = running.get(0);
       drop(culprit, ended, failure);
       nextSize = writes.indexOf(culprit) + 1;
     } else if (ended.isLoading()) {

@@ -2,8 +2,10 @@ package dev.understudy.state.engine;
 
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Observer;
+import dev.understudy.service.Lineage;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
+import dev.understudy.state.Holdbacks;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.Stop;
 import dev.understudy.state.ids.IdAccount;
@@ -61,6 +63,15 @@ public record Host(
     /** Whether a version has run whose codecs not every node has. It is asked on any thread. */
     default boolean mayHoldLaterRows() {
       return false;
+    }
+
+    /** That of this node's version of a store service. It is asked on any thread. */
+    default Lineage.Rank ownRank() {
+      return Lineage.Rank.LATEST;
+    }
+
+    default Holdbacks holdbacks() {
+      return new Holdbacks();
     }
 
     /** The cluster's time, for a read. It is for the loop. */

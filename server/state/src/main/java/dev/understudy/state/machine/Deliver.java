@@ -15,9 +15,18 @@ import dev.understudy.state.mail.Stamp;
  * @param sourceIndex the source had committed the message by this entry. A restore that keeps the
  *     delivery must keep that too.
  * @param previous the message before it, or none if all earlier ones are known to be taken
+ * @param backlogBytes what waits at the source for this partition, or 0 if the message is not to
+ *     wait for backlogs that it adds to
+ * @param freesRoom whether its copy at the source lies on every disk of this partition
  */
 public record Deliver(
-    int source, long sourceIndex, Stamp previous, Stamp stamp, Parcel.Message message)
+    int source,
+    long sourceIndex,
+    Stamp previous,
+    Stamp stamp,
+    Parcel.Message message,
+    long backlogBytes,
+    boolean freesRoom)
     implements SystemCommand {
   /** Written out, since each replica reads it for every message. */
   static final Codec<Deliver> CODEC =
@@ -28,6 +37,7 @@ public record Deliver(
             deliver.stamp.encode(out);
             Parcel.Message message = deliver.message;
             out.putBytes(message.from()).putBytes(message.to()).putBytes(message.call());
+            out.putVar(deliver.backlogBytes).putBoolean(deliver.freesRoom);
           },
           in ->
               new Deliver(
@@ -35,7 +45,14 @@ public record Deliver(
                   in.getVar(),
                   Stamp.decode(in),
                   Stamp.decode(in),
-                  new Parcel.Message(in.getBytes(), in.getBytes(), in.getBytes())));
+                  new Parcel.Message(in.getBytes(), in.getBytes(), in.getBytes()),
+                  in.remaining() > 0 ? in.getVar() : 0,
+                  in.remaining() > 0 && in.getBoolean()));
+
+  public Deliver(
+      int source, long sourceIndex, Stamp previous, Stamp stamp, Parcel.Message message) {
+    this(source, sourceIndex, previous, stamp, message, 0, false);
+  }
 
   @Override
   public byte[] call() {

@@ -1,6 +1,5 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.service.DueIndex;
 import dev.understudy.service.SystemRows;
 import dev.understudy.service.TimerTable;
 import java.util.List;
@@ -11,11 +10,10 @@ import java.util.List;
  */
 public record ResolveFailed(List<ListFailed.Failed> calls, boolean retries)
     implements SystemCommand {
-  public byte[] runOn(SystemRows store, long wallMillis) {
+  public byte[] runOn(SystemRows store) {
     for (ListFailed.Failed each : calls) {
 
-      new TimerTable(store, each.item().group())
-          .resolve(each.item().row(), each.timer(), retries ? wallMillis : DueIndex.NEVER);
+      new TimerTable(store, each.item().group()).resolve(each.item().row(), each.timer(), retries);
     }
     return new byte[0];
   }

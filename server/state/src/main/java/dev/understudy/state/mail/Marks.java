@@ -34,6 +34,10 @@ public final class Marks {
     return !noneIsPutOff;
   }
 
+  public static boolean isGroup(byte[] group) {
+    return Arrays.equals(group, GROUP);
+  }
+
   /** A group has been changed outside a call. */
   public void onAmended(byte[] group) {
     noneIsPutOff &= !Arrays.equals(group, Setbacks.group());

@@ -26,6 +26,8 @@ public final class GuardedStore implements KeyedStore {
 
     long readMillis();
 
+    boolean isSuperseded();
+
     void send(byte[] to, byte[] call);
   }
 
@@ -73,6 +75,11 @@ public final class GuardedStore implements KeyedStore {
   @Override
   public long readMillis() {
     return running().readMillis();
+  }
+
+  @Override
+  public boolean isSuperseded() {
+    return running().isSuperseded();
   }
 
   @Override

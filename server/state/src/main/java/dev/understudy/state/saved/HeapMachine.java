@@ -56,7 +56,10 @@ public final class HeapMachine implements StateMachine {
       instance = code().open(store);
     } else {
       stateBytes = saved.state().length;
-      instance = Saving.loaded(saved.state(), () -> code().open(store));
+      Saving.Restored restored =
+          Saving.restore(saved.state(), version != saved.version(), () -> code().open(store));
+      restored.requireWhole();
+      instance = restored.instance();
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a {@code KeyState} service: a row for each key, and the latest instances. */
@@ -34,6 +35,7 @@ public final class KeyMachine implements StateMachine {
   private final Service code;
   private final Store store;
   private final Groups groups;
+  private final BooleanSupplier hasOtherCodeRun;
 
   /** By group, the least recently used first. */
   private final Map<ByteBuffer, Loaded> cache = new LinkedHashMap<>(0, 0.75f, true);
@@ -42,14 +44,15 @@ public final class KeyMachine implements StateMachine {
   private @Nullable Boolean mayBeAbsent;
 
   /** The row is null if the key has none. */
-  private record Loaded(byte[] group, StateMachine instance, byte @Nullable [] row) {
+  private record Loaded(byte[] group, Saving.Restored state, byte @Nullable [] row) {
     int weightBytes() {
       return INSTANCE_BYTES + group.length + (row == null ? 0 : row.length);
     }
   }
 
   /** It must not be used after one of its methods has thrown. */
-  public KeyMachine(Service code, Store store, Groups groups) {
+  public KeyMachine(Service code, Store store, Groups groups, BooleanSupplier hasOtherCodeRun) {
+    this.hasOtherCodeRun = hasOtherCodeRun;
     this.code = code;
     this.store = store;
     this.groups = groups;
@@ -64,14 +67,15 @@ public final class KeyMachine implements StateMachine {
   @Override
   public byte[] write(byte[] command, long wallMillis, long seed) {
     Loaded before = loadFor(command);
-    byte[] result = before.instance.write(command, wallMillis, seed);
-    byte[] saved = Saving.save(before.instance);
+    before.state.requireWhole();
+    StateMachine instance = before.state.instance();
+    byte[] result = instance.write(command, wallMillis, seed);
+    byte[] saved = Saving.save(instance);
     byte[] row = rowOf(saved);
     StateMachine next = code.open(store);
     if (row != null) {
       next =
-          Saving.inOrder(
-              next, saved, Saving.reload(before.instance, saved, next), () -> code.open(store));
+          Saving.inOrder(next, saved, Saving.reload(instance, saved, next), () -> code.open(store));
     }
     if (!Arrays.equals(row, before.row)) {
       Rows rows = groups.rows(before.group);
@@ -81,13 +85,13 @@ public final class KeyMachine implements StateMachine {
         rows.put(ROW, row);
       }
     }
-    remember(new Loaded(before.group, next, row));
+    remember(new Loaded(before.group, new Saving.Restored(next, null), row));
     return result;
   }
 
   @Override
   public byte[] read(byte[] command) {
-    return loadFor(command).instance.read(command);
+    return loadFor(command).state.instance().read(command);
   }
 
   private Loaded loadFor(byte[] command) {
@@ -102,7 +106,10 @@ public final class KeyMachine implements StateMachine {
     Loaded loaded =
         new Loaded(
             group,
-            row == null ? code.open(store) : Saving.loaded(stateIn(row), () -> code.open(store)),
+            row == null
+                ? new Saving.Restored(code.open(store), null)
+                : Saving.restore(
+                    stateIn(row), hasOtherCodeRun.getAsBoolean(), () -> code.open(store)),
             row);
     remember(loaded);
     return loaded;

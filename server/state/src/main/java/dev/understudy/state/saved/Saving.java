@@ -1,9 +1,11 @@
 package dev.understudy.state.saved;
 
+import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.work.Invocation;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a state from one instance to the next. Going on only with what has been loaded makes every
@@ -36,11 +38,37 @@ final class Saving {
     }
   }
 
-  /** A new instance with a state from the rows. */
-  static StateMachine loaded(byte[] saved, Supplier<StateMachine> instances) {
+  /**
+   * A new instance with a state from the rows.
+   *
+   * @param lostField one whose stored values a save would erase, or null
+   */
+  record Restored(StateMachine instance, @Nullable String lostField) {
+    void requireWhole() {
+      if (lostField != null) {
+        throw new UnreadableState(
+            new IllegalStateException(
+                "load and save lose or change stored values of %s. If that is meant, mark the class @Migrates"
+                    .formatted(lostField)));
+      }
+    }
+  }
+
+  /** What the same code has saved was checked at that write. */
+  static Restored restore(
+      byte[] saved, boolean mayBeOfOtherCode, Supplier<StateMachine> instances) {
     StateMachine first = load(instances.get(), saved);
-    // One that has passed over a later version's field may be read, and never saved.
-    return first.isLoadedInPart() ? first : inOrder(first, saved, save(first), instances);
+    StateCheck check = first.check();
+    if (check.isLoadedInPart) {
+      // It may be read, and refuses to be saved.
+      return new Restored(first, null);
+    }
+    byte[] again = save(first);
+    String lost =
+        mayBeOfOtherCode && !check.migrates && !Arrays.equals(saved, again)
+            ? check.lostField(saved, again, again, save(first))
+            : null;
+    return new Restored(inOrder(first, saved, again, instances), lost);
   }
 
   /**
@@ -75,11 +103,22 @@ final class Saving {
     } catch (Exception thrown) {
       throw new Failed("left a state that cannot be loaded and saved again", thrown);
     }
-    if (!old.sameContent(saved, again) && !old.sameSteadyContent(saved, again, save(old))) {
+    if (!Arrays.equals(saved, again) && differ(old, saved, again)) {
       throw new Invocation.Breach(
           "left a state that differs once it is loaded, so load does not take all that save gives");
     }
     return again;
+  }
+
+  private static boolean differ(StateMachine old, byte[] saved, byte[] again) {
+    StateCheck check = old.check();
+    if (check.sameContent(saved, again)) {
+      return false;
+    }
+    byte[] next = save(old);
+    return check.sameContent(saved, next)
+        || check.lostField(saved, again, saved, next) != null
+        || check.lostField(again, saved, saved, next) != null;
   }
 
   static void requireFormat(int found, int known) {

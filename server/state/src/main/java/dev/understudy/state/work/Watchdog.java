@@ -37,6 +37,11 @@ final class Watchdog {
   /** A call is stopped once this share of the heap's free room has gone while it ran aside. */
   private static final double GREEDY_SHARE = 0.5;
 
+  /**
+   * The same for one whose state explains what it has allocated, which may be more than the heap.
+   */
+  private static final double LAST_SHARE = 0.75;
+
   /** A call that has allocated less than its part of this is not blamed for that. */
   private static final long INNOCENT_BYTES = 32 << 20;
 
@@ -74,7 +79,10 @@ final class Watchdog {
   private static final class Aside {
     final Running running;
     final LeftThread thread;
-    final double heapShareAtStart;
+
+    /** The least since then, as what an earlier call has left may have been collected. */
+    double heapShareAtStart;
+
     final int method;
     Stage stage = Stage.RUNNING;
     int part;
@@ -111,8 +119,10 @@ final class Watchdog {
     }
 
     boolean hasFilled(double heapShare, long innocentBytes) {
-      return allocatedBytes() > innocentBytes + running.call().explainedBytes()
-          && hasSeenGo(GREEDY_SHARE, heapShare);
+      long blamedBytes = allocatedBytes() - innocentBytes;
+      return blamedBytes > 0
+          && hasSeenGo(
+              blamedBytes > running.call().explainedBytes() ? GREEDY_SHARE : LAST_SHARE, heapShare);
     }
 
     /** Whether that share of the heap's free room has gone since it was set aside. */
@@ -212,6 +222,7 @@ final class Watchdog {
   private void watch(Aside each, double heapShare) {
     Invocation call = each.running.call();
     each.ranNanos += TICK_NANOS;
+    each.heapShareAtStart = Math.min(each.heapShareAtStart, heapShare);
     if (each.stage == Stage.RUNNING) {
       boolean stuck = call.inState && call.entries == each.entries;
       each.stuckInStateNanos = stuck ? each.stuckInStateNanos + TICK_NANOS : 0;

@@ -1,0 +1,73 @@
+package dev.understudy.service;
+
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.Codec;
+import dev.understudy.api.Key;
+import dev.understudy.api.Store;
+import dev.understudy.api.Timers;
+import dev.understudy.api.Write;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class WithdrawnMethodTest {
+  record First(Store store, Timers<Bank> timers) implements Bank {}
+
+  interface Bank {
+    @Write
+    default void hold(@Key String user) {}
+  }
+
+  interface Tried {
+    interface Bank extends WithdrawnMethodTest.Bank {
+      @Write
+      default void refund(@Key String user, long amount, long fee) {}
+    }
+
+    record Code(Store store, Timers<Bank> timers) implements Bank {}
+  }
+
+  interface Swapped {
+    interface Bank extends WithdrawnMethodTest.Bank {
+      @Write
+      default void refund(@Key String user, long fee, long amount) {}
+    }
+
+    record Code(Store store, Timers<Bank> timers) implements Bank {}
+  }
+
+  @Test
+  void aMethodThatOneNodesTimersMayNameKeepsItsParameters() {
+    byte[] first = Services.bind(First.class).schema();
+    byte[] tried = Services.bind(Tried.Code.class).schema();
+    byte[] enabled = Admissions.noting(first, List.of(first, tried));
+    String objection =
+        String.valueOf(Admissions.objection(Services.bind(Swapped.Code.class).schema(), enabled));
+
+    assertTrue(objection.contains("refund"), objection);
+    assertNull(Admissions.objection(first, enabled));
+    assertNull(Admissions.objection(tried, enabled));
+  }
+
+  enum Tier {
+    BASIC
+  }
+
+  record Tiered(Store store, Timers<Bank> timers, Codec<Tier> tiers) implements Bank {}
+
+  @ParameterizedTest
+  @ValueSource(classes = {Tried.Code.class, Tiered.class})
+  void aRestoreNeedsWhatOneNodeMayHaveStored(Class<?> version) {
+    byte[] first = Services.bind(First.class).schema();
+    byte[] tried = Services.bind(version).schema();
+    byte[] saved = Admissions.noting(first, List.of(first, tried));
+
+    assertNotNull(Admissions.lackOfTriedVersion(first, saved));
+    assertNull(Admissions.lackOfTriedVersion(tried, saved));
+    assertNull(Admissions.lackOfTriedVersion(first, Admissions.noting(first, List.of(first))));
+  }
+}
