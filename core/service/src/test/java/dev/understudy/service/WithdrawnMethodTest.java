@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+@SuppressWarnings("SameNameButDifferent") // Versions of a service share its name.
 class WithdrawnMethodTest {
   record First(Store store, Timers<Bank> timers) implements Bank {}
 

@@ -379,6 +379,9 @@ public final class Node {
 
     /** Another version's timers and messages run here too, whether or not this one makes any. */
     private void startWorkFor(Schema stored) {
+      if (stored.hasTimers() || stored.hasOutbox()) {
+        Objects.requireNonNull(replicas).expectLaterCalls();
+      }
       Replicas all = Objects.requireNonNull(replicas);
       if (due == null && stored.hasDueWork()) {
         due = all.expectDueWork();

@@ -238,18 +238,19 @@ class TimersTest {
   }
 
   @Test
-  void aTimerDoesNotMakeAPartitionGoOnWithOneCopy() {
+  void aTimerWaitsLikeAWriteBeforeItsPartitionGoesOnWithOneCopy() {
     try (HeapRig rig = rigOf(Bell.InAStore.class)) {
       int primary = rig.primary();
-      long start = (Long) rig.call("set", "ann", "soon", 20L);
+      long start = (Long) rig.call("set", "ann", "soon", 20_000L);
+      rig.run(1);
       rig.nodes.get((primary + 1) % 3).powerLoss();
       rig.nodes.get((primary + 2) % 3).powerLoss();
-      rig.run(30);
+      rig.run(27);
+      assertEquals(0, rig.status().alone());
+      rig.run(3);
+      assertEquals(1, rig.status().alone());
 
-      // A read that has seen it waits for its commit, and so does make the partition go on.
-      long asked = rig.world.nanos();
-      assertEquals(start + 30.0, (double) rings(rig).get(0).millis(), 10);
-      assertTrue(rig.world.nanos() - asked >= Duration.ofSeconds(8).toNanos());
+      assertEquals(start + 20_010.0, (double) rings(rig).get(0).millis(), 10);
     }
   }
 

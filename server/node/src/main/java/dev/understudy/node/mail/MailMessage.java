@@ -14,8 +14,16 @@ public sealed interface MailMessage {
    * Committed parcels, from the oldest that the source does not know to be taken.
    *
    * @param sourceIndex the source had committed them by this entry
+   * @param backlogBytes see {@link dev.understudy.state.machine.Deliver#backlogBytes}
+   * @param machines those that hold the source, and so the parcels
    */
-  record Batch(int source, int target, long sourceIndex, List<Parcel> parcels)
+  record Batch(
+      int source,
+      int target,
+      long sourceIndex,
+      List<Parcel> parcels,
+      long backlogBytes,
+      List<Integer> machines)
       implements MailMessage {}
 
   /** How a batch has ended. */
@@ -32,8 +40,10 @@ public sealed interface MailMessage {
    *
    * @param through the target has committed this parcel, and all before it
    * @param targetIndex it had done so by this entry
+   * @param messages how many of the batch it has, which may end within a parcel
    */
-  record Receipt(int source, int target, Outcome outcome, Stamp through, long targetIndex)
+  record Receipt(
+      int source, int target, Outcome outcome, Stamp through, long targetIndex, int messages)
       implements MailMessage {}
 
   /**

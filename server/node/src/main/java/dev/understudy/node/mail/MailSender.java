@@ -107,6 +107,7 @@ final class MailSender implements OutboxTable.Watcher {
     OutStream stream = backlog == null ? streams.remove(target) : streams.get(target);
     if (stream != null && backlog != null) {
       stream.messages = backlog.messages();
+      stream.backlogBytes = backlog.bytes();
     } else if (stream != null) {
       stream.close();
     }
@@ -214,6 +215,7 @@ final class MailSender implements OutboxTable.Watcher {
           OutStream stream = new OutStream(MailSender.this, each.target(), true);
           streams.put(each.target(), stream);
           stream.messages = each.messages();
+          stream.backlogBytes = each.bytes();
           stream.advance();
         }
       }

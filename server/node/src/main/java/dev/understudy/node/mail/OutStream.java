@@ -20,6 +20,12 @@ final class OutStream {
   /** A primary that answers probes and yet no batch gets it again after at most so many waits. */
   private static final int MOST_WAITS = 16;
 
+  /** Each try of a refused batch is logged. */
+  private static final long LONGEST_PAUSE_NANOS = 3_000_000_000L;
+
+  /** Streams with larger backlogs go first, but cannot keep a parcel out for longer. */
+  private static final long OVERDUE_NANOS = 10_000_000_000L;
+
   final int target;
 
   /** When it began to wait for a receipt, or to pause. */
@@ -27,6 +33,9 @@ final class OutStream {
 
   /** How many messages the outbox has for the target. */
   long messages;
+
+  /** What those take. */
+  long backlogBytes;
 
   /** Where the last batch went. */
   int node = NodeIds.NONE;
@@ -44,6 +53,12 @@ final class OutStream {
   private Stamp taken = Stamp.NONE;
   private Stamp newest = Stamp.NONE;
   private int waits;
+
+  /** Since when the target has refused and taken nothing, or 0. */
+  private long refusedNanos;
+
+  private long pausedUntilNanos;
+  private int takenOfOldest;
 
   /** It may be sent once that entry is committed. */
   private record Held(Parcel parcel, long index) {}
@@ -69,10 +84,15 @@ final class OutStream {
     isBehind |=
         heldBytes >= MOST_HELD_BYTES
             || !office.hasRoom()
+            || (isStalled() && office.isHalfFull())
             || office.env.rarely("a parcel is read back from the store");
     if (!isBehind) {
       hold(parcel, index);
     }
+  }
+
+  private boolean isStalled() {
+    return state == State.SEARCHING || refusedNanos != 0 || waits > 0;
   }
 
   private void hold(Parcel parcel, long index) {
@@ -97,14 +117,22 @@ final class OutStream {
     int bytes = 0;
     long committed = sender.lead.commitIndex();
     for (Held each : held) {
-      if (each.index > committed || bytes >= BATCH_BYTES) {
+      if (each.index > committed || bytes >= (refusedNanos == 0 ? BATCH_BYTES : 1)) {
         break;
       }
       parcels.add(each.parcel);
       bytes += each.parcel.value().length;
     }
     if (!parcels.isEmpty()) {
-      send(new MailMessage.Batch(sender.lead.partition(), target, committed, parcels));
+      boolean isOverdue = refusedNanos != 0 && office.env.nanos() - refusedNanos > OVERDUE_NANOS;
+      send(
+          new MailMessage.Batch(
+              sender.lead.partition(),
+              target,
+              committed,
+              parcels,
+              isOverdue ? 0 : backlogBytes,
+              sender.lead.machines()));
     }
   }
 
@@ -155,22 +183,36 @@ final class OutStream {
       count(-PostOffice.weightOf(parcel));
       taken = parcel.stamp();
       waits = 0;
+      refusedNanos = 0;
+      pausedUntilNanos = 0;
+      takenOfOldest = 0;
       sender.onTaken(target, parcel, receipt.targetIndex());
     }
     if (receipt.outcome() == MailMessage.Outcome.TAKEN && taken.isAfter(before)) {
       goOn();
     } else if (state == State.SENT && receipt.outcome() == MailMessage.Outcome.REFUSED) {
-      await(State.PAUSED);
+      onRefused(taken.isAfter(before) ? 0 : receipt.messages());
     } else if (state == State.SENT && receipt.outcome() == MailMessage.Outcome.ELSEWHERE) {
       waits = 0;
       search();
     }
   }
 
+  private void onRefused(int takenOfParcel) {
+    long now = office.env.nanos();
+    refusedNanos = refusedNanos == 0 || takenOfParcel > takenOfOldest ? now : refusedNanos;
+    takenOfOldest = Math.max(takenOfOldest, takenOfParcel);
+    pausedUntilNanos = now + Math.min((now - refusedNanos) / 2, LONGEST_PAUSE_NANOS);
+    await(State.PAUSED);
+    makeRoom();
+  }
+
   /** Its wait or its pause has lasted long enough. */
   void onTimeOut() {
     if (state == State.SENT) {
       search();
+    } else if (office.env.nanos() < pausedUntilNanos) {
+      await(State.PAUSED);
     } else {
       goOn();
     }
@@ -179,8 +221,12 @@ final class OutStream {
   private void search() {
     enter(State.SEARCHING);
     office.searches.add(this);
+    makeRoom();
+  }
+
+  /** A target that takes nothing must not keep the memory that others need. */
+  private void makeRoom() {
     if (office.isHalfFull()) {
-      // A dead target must not keep the memory that others need.
       letGo();
       isBehind = true;
     }

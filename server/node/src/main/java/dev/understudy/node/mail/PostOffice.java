@@ -131,7 +131,7 @@ public final class PostOffice {
       } else {
         back.send(
             new MailMessage.Receipt(
-                batch.source(), batch.target(), MailMessage.Outcome.ELSEWHERE, Stamp.NONE, 0));
+                batch.source(), batch.target(), MailMessage.Outcome.ELSEWHERE, Stamp.NONE, 0, 0));
       }
     } else if (message instanceof MailMessage.Receipt receipt) {
       Desk desk = desks.get(receipt.source());

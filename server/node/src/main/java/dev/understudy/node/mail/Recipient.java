@@ -53,6 +53,7 @@ final class Recipient {
 
   /** While a source's batch is under way, another is only that one again, or can wait. */
   void onBatch(MailMessage.Batch batch, Roads.Way back) {
+    lead.onMessageOffered();
     Arrival earlier = bySource.get(batch.source());
     Arrival arrival = new Arrival(batch, back);
     if (earlier != null) {
@@ -93,8 +94,9 @@ final class Recipient {
       office.env.reached("a message is refused");
       arrival.wasRefused = true;
       unlogged.remove(arrival);
-    } else if (!arrival.wasRefused && ran.ends != null) {
-      arrival.through = ran.ends;
+    } else if (!arrival.wasRefused) {
+      arrival.messagesRun++;
+      arrival.through = Objects.requireNonNullElse(ran.ends, arrival.through);
     }
   }
 
@@ -127,8 +129,10 @@ final class Recipient {
   private final class Arrival {
     final MailMessage.Batch batch;
     final int weight;
+    final boolean freesRoom;
     Roads.Way back;
     int underWay;
+    int messagesRun;
     boolean wasRefused;
 
     /** The last parcel all of whose messages have run. */
@@ -147,6 +151,7 @@ final class Recipient {
         bytes += PostOffice.weightOf(each);
       }
       weight = bytes;
+      freesRoom = batch.machines().containsAll(lead.machines());
     }
 
     boolean isLogged() {
@@ -159,7 +164,13 @@ final class Recipient {
       Stamp stamp = parcel.stamp().plus(messageAt);
       Deliver deliver =
           new Deliver(
-              batch.source(), batch.sourceIndex(), previous, stamp, messages.get(messageAt++));
+              batch.source(),
+              batch.sourceIndex(),
+              previous,
+              stamp,
+              messages.get(messageAt++),
+              batch.backlogBytes(),
+              freesRoom);
       previous = stamp;
       boolean isLast = messageAt == messages.size();
       if (isLast) {
@@ -173,7 +184,7 @@ final class Recipient {
     void answer(MailMessage.Outcome outcome) {
       back.send(
           new MailMessage.Receipt(
-              batch.source(), batch.target(), outcome, through, lead.commitIndex()));
+              batch.source(), batch.target(), outcome, through, lead.commitIndex(), messagesRun));
     }
   }
 }

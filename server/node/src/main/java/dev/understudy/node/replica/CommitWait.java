@@ -1,6 +1,7 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.node.link.NodeParts;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Span;
 
 /**
@@ -23,6 +24,9 @@ final class CommitWait {
   private long askedNanos;
 
   private long openedNanos;
+
+  /** Whether a timer or a message has been found waiting since the last commit. */
+  private boolean isLaterCallWaiting;
 
   /** Whether the timeline has yet to hear of a commit since a new term or a member's failure. */
   private boolean owesFirstCommit;
@@ -61,7 +65,7 @@ final class CommitWait {
    * write.
    */
   private boolean isCommitAwaited() {
-    if (!writes.isEmpty()) {
+    if (!writes.isEmpty() || isLaterCallWaiting) {
       return true;
     } else if (!primary.isServing()) {
       return primary.isLeading() && !primary.isHistorySettled();
@@ -72,6 +76,18 @@ final class CommitWait {
   void noteCaller() {
     if (askedNanos == 0 && isCommitAwaited()) {
       askedNanos = parts.clock().turnNanos();
+    }
+  }
+
+  /** Whether nothing commits until something has waited for long enough (rule 1). */
+  boolean decidesOnGoingAlone() {
+    return replica.config().solo() == Config.Solo.OFFERED;
+  }
+
+  void noteLaterCall() {
+    if (decidesOnGoingAlone()) {
+      isLaterCallWaiting = true;
+      noteCaller();
     }
   }
 
@@ -112,6 +128,7 @@ final class CommitWait {
         parts.noteStep(Span.Step.LATE_COMMIT);
       }
     }
+    isLaterCallWaiting = false;
     replica.writeWaitsSinceNanos = 0;
     askedNanos =
         index < replica.log.lastIndex() || writes.anyAfter(index) ? parts.clock().turnNanos() : 0;

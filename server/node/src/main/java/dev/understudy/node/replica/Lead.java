@@ -1,7 +1,9 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.SystemCommand;
+import java.util.List;
 
 /** One term of a partition on its primary, as {@link SystemWork} may use it. */
 public final class Lead {
@@ -40,6 +42,18 @@ public final class Lead {
         && replica.state.exists()
         && !replica.state.isBusy()
         && primary.writes.canRun();
+  }
+
+  /** Those of the partition's members. */
+  public List<Integer> machines() {
+    return replica.config().members().stream()
+        .map(member -> NodeIds.machine(member.node()))
+        .toList();
+  }
+
+  /** A message counts as a waiting write, whether or not it can be logged. */
+  public void onMessageOffered() {
+    primary.commitWait.noteLaterCall();
   }
 
   /** Whether callers queue for the worker. */

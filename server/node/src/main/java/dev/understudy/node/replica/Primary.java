@@ -47,6 +47,7 @@ final class Primary implements Role {
   final Grace grace;
   final ReadRight readRight;
   private final Reads reads;
+  private final StrandedCalls strandedCalls;
   private final Proposer proposer;
   private final NodeParts parts;
   private final long previousTerm;
@@ -102,6 +103,7 @@ final class Primary implements Role {
     writes = new Writes(this);
     commitWait = new CommitWait(this);
     impasse = new Impasse(this);
+    strandedCalls = new StrandedCalls(this);
     reads = new Reads(this);
     proposer = new Proposer(this);
     readRight = new ReadRight(this);
@@ -449,6 +451,7 @@ final class Primary implements Role {
     advance();
     if (isLeading()) {
       proposer.considerDrops();
+      strandedCalls.onTick(nowNanos);
       if (commitWait.nanos() >= BACKLOG_NANOS) {
         followers.hurryAStandIn();
       }

@@ -65,6 +65,8 @@ public final class Replicas {
   IntConsumer onSuspected = peer -> {};
   boolean saturated;
 
+  boolean hasLaterCalls;
+
   private final IdWindows idWindows = new IdWindows(this);
   private Encoder scratch = new Encoder(256);
   private long lastTicket;
@@ -123,6 +125,11 @@ public final class Replicas {
     return config == null
         ? new CallMessage.Located(partition, null, List.of())
         : new CallMessage.Located(partition, config.route(), addressesOf(config.nodes()));
+  }
+
+  /** From now on, partitions may hold timers or messages. */
+  public void expectLaterCalls() {
+    hasLaterCalls = true;
   }
 
   /** Has each primary look for due work. */

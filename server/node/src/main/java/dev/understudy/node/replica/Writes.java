@@ -219,7 +219,10 @@ final class Writes {
     }
   }
 
-  /** Nobody else waits for one, so by itself it never makes a partition go on with one copy. */
+  boolean hasOpenSystemWrite() {
+    return lastSystemIndex > replica.commitIndex();
+  }
+
   boolean isReadBehindSystemWrite() {
     return Math.min(lastSystemIndex, lastReadIndex) > replica.commitIndex();
   }

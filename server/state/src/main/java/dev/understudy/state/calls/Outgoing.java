@@ -8,6 +8,7 @@ import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.work.Invocation;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of the write that is running. They become rows when it returns. */
 final class Outgoing {
@@ -41,21 +42,40 @@ final class Outgoing {
     messages.add(message);
   }
 
-  /** Refusing a delivery could make two partitions wait for each other, so only clients wait. */
   void putInto(SystemRows store, Request sender, CallHost shared) {
-    if (!messages.isEmpty()) {
-      long fullBytes = sender.handler() == null ? shared.limits.backlogBytes() : Long.MAX_VALUE;
-      int partitions = shared.host.events().partitions();
-      Backlog full =
-          new OutboxTable(store).addUnlessFull(sender.entry(), messages, partitions, fullBytes);
-      if (full != null) {
-        String what = "met a full backlog for partition " + full.target();
-        throw Math.abs(sender.entry().wallMillis() - full.movedMillis()) < STUCK_MILLIS
-            ? new StoreCall.Crowded(what)
-            : new Stuck(what + ", which is not taking messages");
-      }
-      messages = List.of();
-      bytes = 0;
+    if (messages.isEmpty()) {
+      return;
     }
+    OutboxTable outbox = new OutboxTable(store);
+    int partitions = shared.host.events().partitions();
+    Backlog full =
+        outbox.addUnlessFull(
+            sender.entry(),
+            messages,
+            partitions,
+            fullBytesFor(sender.handler(), shared.limits.backlogBytes()));
+    if (full != null) {
+      String what = "met a full backlog for partition " + full.target();
+      if (Math.abs(sender.entry().wallMillis() - full.movedMillis()) < STUCK_MILLIS) {
+        throw new StoreCall.Crowded(what);
+      } else if (sender.handler() == null) {
+        throw new Stuck(what + ", which is not taking messages");
+      }
+      // A partition that is down must not delay the messages behind this one.
+      outbox.addUnlessFull(sender.entry(), messages, partitions, Long.MAX_VALUE);
+    }
+    messages = List.of();
+    bytes = 0;
+  }
+
+  /**
+   * A message waits only for a backlog that is larger than the one from which it comes. That cannot
+   * hold all the way round a cycle, so the largest always moves.
+   */
+  private static long fullBytesFor(@Nullable SystemHandler sender, long limitBytes) {
+    if (sender instanceof DeliverHandler message && message.deliver().backlogBytes() > 0) {
+      return Math.max(limitBytes, limitBytes + message.deliver().backlogBytes());
+    }
+    return sender == null ? limitBytes : Long.MAX_VALUE;
   }
 }

@@ -1,0 +1,179 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.api.Key;
+import dev.understudy.api.Outbox;
+import dev.understudy.api.Read;
+import dev.understudy.api.Rows;
+import dev.understudy.api.Store;
+import dev.understudy.api.Timers;
+import dev.understudy.api.Write;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Dropped;
+import dev.understudy.service.Services;
+import java.time.Clock;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Neither a full disk nor a partition that is down or slow stops other messages. */
+class MessageProgressTest {
+  private static final BoundService RELAY = Services.bind(Counting.class);
+  private static final int LARGE = 200_000;
+
+  interface Relay {
+    @Write
+    void send(@Key String from, List<String> to, int bytes);
+
+    /** Has another key send, so many times. */
+    @Write
+    void publish(@Key String from, String through, int times, List<String> to);
+
+    @Write
+    void take(@Key String to, String text);
+
+    @Write
+    void remind(@Key String key, int seconds);
+
+    @Read
+    long taken(@Key String key);
+  }
+
+  record Counting(Store store, Outbox<Relay> outbox, Timers<Relay> timers, Clock clock)
+      implements Relay {
+    @Override
+    public void send(String from, List<String> to, int bytes) {
+      to.forEach(key -> outbox.send(relay -> relay.take(key, "x".repeat(bytes))));
+    }
+
+    @Override
+    public void publish(String from, String through, int times, List<String> to) {
+      for (int i = 0; i < times; i++) {
+        outbox.send(relay -> relay.send(through, to, LARGE));
+      }
+    }
+
+    @Override
+    public void take(String to, String text) {
+      store.own("taken").put(new byte[0], Rows.key(taken(to) + 1));
+    }
+
+    @Override
+    public void remind(String key, int seconds) {
+      timers.set("once", clock.instant().plusSeconds(seconds), relay -> relay.take(key, ""));
+    }
+
+    @Override
+    public long taken(String key) {
+      byte[] row = store.own("taken").get(new byte[0]);
+      return row == null ? 0 : Rows.number(row);
+    }
+  }
+
+  /** One for each partition, in their order. */
+  private static List<String> keys(int partitions) {
+    return IntStream.range(0, partitions)
+        .mapToObj(
+            partition ->
+                IntStream.iterate(0, i -> i + 1)
+                    .mapToObj(i -> "k" + i)
+                    .filter(key -> Partitioning.partitionOf(key, partitions) == partition)
+                    .findFirst()
+                    .orElseThrow())
+        .toList();
+  }
+
+  @Test
+  void messagesForPartitionsThatAreDownLeaveRoomForOthers() {
+    List<String> keys = keys(24);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, keys.size(), 1)) {
+      List<String> up = keys.stream().filter(key -> rig.primaryOf(keys.indexOf(key)) == 0).toList();
+      List<String> down = keys.stream().filter(key -> !up.contains(key)).toList();
+      rig.nodes.get(1).kill();
+      rig.nodes.get(2).kill();
+      for (int bytes : List.of(10, 140_000, 140_000)) {
+        up.forEach(key -> rig.call("send", key, down, bytes));
+        rig.run(1);
+      }
+      rig.call("send", up.get(0), List.of(up.get(1)), 10);
+      rig.run(1);
+
+      assertEquals(1L, rig.call("taken", up.get(1)));
+    }
+  }
+
+  @Test
+  void aFullBacklogHoldsBackTheMessagesThatWouldAddToIt() {
+    List<String> keys = keys(3);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
+      rig.call("publish", keys.get(0), keys.get(1), 20, Collections.nCopies(15, keys.get(2)));
+      long most = 0;
+      for (int millis = 0; millis < 10_000; millis += 10) {
+        rig.world.runFor(Duration.ofMillis(10));
+        most = Math.max(most, rig.waitingMessages());
+      }
+
+      assertEquals(300L, rig.call("taken", keys.get(2)));
+      assertTrue(most > 20 && most < 70, most + " messages waited");
+    }
+  }
+
+  @Test
+  void fanOutsInACycleAllArrive() {
+    List<String> keys = keys(3);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
+      keys.stream()
+          .flatMap(
+              from -> keys.stream().map(through -> rig.send("publish", from, through, 30, keys)))
+          .toList()
+          .forEach(rig::await);
+      rig.run(9);
+
+      keys.forEach(key -> assertEquals(270L, rig.call("taken", key)));
+    }
+  }
+
+  @Test
+  void messagesThatFreeMoreThanTheyStoreArriveOnNearlyFullDisks() {
+    List<String> keys = keys(3);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 3)) {
+      List<String> readers = IntStream.range(0, 30).mapToObj(i -> "reader" + i).toList();
+      rig.call("send", keys.get(0), readers, LARGE);
+      for (Machine node : rig.nodes) {
+        node.kill();
+        node.drive().holdBallast(2_000_000_000L);
+        node.drive().resize(2_150_000_000L);
+      }
+      rig.restartAll(RELAY);
+
+      String answer = String.valueOf(rig.call("take", "new", ""));
+      assertTrue(answer.contains(Dropped.NO_SPACE), answer);
+      readers.forEach(reader -> assertEquals(1L, rig.call("taken", reader)));
+    }
+  }
+
+  @Test
+  void onTheLastMachineOnlyPartitionsWithWaitingCallsGoOnAlone() {
+    List<String> keys = keys(9);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, keys.size(), 3)) {
+      keys.subList(0, 3).forEach(key -> rig.call("remind", key, 10));
+      rig.call("remind", keys.get(7), 1000);
+      rig.run(2);
+      rig.nodes.get(1).kill();
+      rig.nodes.get(2).kill();
+      rig.call("send", keys.get(6), keys.subList(3, 6), 10);
+      rig.run(14);
+
+      assertTrue(
+          rig.status().warnings().contains("7 partitions save writes on ONE disk"),
+          rig.status().warnings().toString());
+      keys.subList(0, 6).forEach(key -> assertEquals(1L, rig.call("taken", key), key));
+    }
+  }
+}
