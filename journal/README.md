@@ -136,6 +136,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Zones](zones.md)
 - [More partitions](more-partitions.md)
 - [A standby cluster](standby.md)
+- [A cluster's role](cluster-roles.md)
 - [Two fleets on real machines](two-fleets.md)
 - [Where a fleet's tail comes from](fleet-tail.md)
 - [Four changes for a fleet of thousands](large-fleet-patience.md)

@@ -8,4 +8,4 @@
 
 **Cost.** Up to 75 s of messages go again after a forced switch, and new ones queue behind them. Only an earlier release can settle over 16 MiB in one entry. `promote` then warns, in its JSON too.
 
-**Test.** `StandbyClaimsTest.aLargeFanOutCostsNoMessageThatWasKept`, seen to fail without the fix.
+**Test.** `StandbyClaimsTest.aLargeFanOutCostsNoMessageThatWasKept` and `aPartitionThatIsPromotedLaterGetsTheMessagesThatItsCopyLacks`, seen to fail without the fix.

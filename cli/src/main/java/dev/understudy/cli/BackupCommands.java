@@ -2,6 +2,7 @@ package dev.understudy.cli;
 
 import dev.understudy.cli.backup.Exporter;
 import dev.understudy.cli.backup.Partitions;
+import dev.understudy.cli.backup.Regions;
 import dev.understudy.cli.backup.Reopener;
 import dev.understudy.cli.backup.Restorer;
 import dev.understudy.cli.backup.Saver;
@@ -204,6 +205,7 @@ final class BackupCommands {
 
     private int giveUp() throws IOException {
       try (Partitions partitions = connect()) {
+        new Regions(partitions).stopFollowing();
         Reopener.Report opened =
             new Reopener(partitions, atOnce(16)).giveUp(scratch(), copiesAtOnce(partitions));
         String text =

@@ -132,6 +132,8 @@ final class StandbyCommands {
                 : "This cluster serves, except partitions " + unusable + ".");
       } else if (stakes.closed() > 0) {
         words.println("Nothing was changed. To go ahead, add --yes.");
+      } else if (yes) {
+        regions.conclude();
       }
       if (json) {
         System.out.println(

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Events;
@@ -131,6 +132,30 @@ class CallersTest {
         }
         assertEquals(List.of("first", "second"), got);
       }
+    }
+  }
+
+  @Test
+  void aFeedGoesOnAtTheOldAddressAfterASwitchToMorePartitions() throws Exception {
+    int before = events.feedNow().get().partitions().size();
+    OneNode standby = new OneNode(scratch, "standby");
+    try {
+      standby
+          .withPartitions(2 * before)
+          .up(SERVICE)
+          .run("standby", "--of", source.address())
+          .exits(0);
+      standby.run("promote", "--yes").exits(0);
+      Path cursor = scratch.resolve("cursor");
+      source.run("watch", "--all", "--no-wait", "--after=now", "--cursor-file", cursor).exits(0);
+      board.blocking().post("ann", List.of("moved"));
+      assertTrue(
+          source
+              .run("watch", "--all", "--no-wait", "--cursor-file", cursor)
+              .exits(0)
+              .contains("moved"));
+    } finally {
+      standby.down();
     }
   }
 

@@ -2,7 +2,12 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
+import dev.understudy.env.Address;
+import dev.understudy.manager.Operator;
 import dev.understudy.process.support.Waiting;
+import dev.understudy.protocol.Role;
+import dev.understudy.protocol.RoleChange;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.Admissions;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
@@ -17,11 +22,14 @@ import dev.understudy.state.standby.Stakes;
 import dev.understudy.state.standby.Switchover;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** What an operator does with a standby. Each call blocks until it is done. */
 public final class Regions {
+  private static final Duration RIVAL_PATIENCE = Duration.ofSeconds(5);
+
   private final Partitions cluster;
   private final Canvass canvass;
 
@@ -33,8 +41,20 @@ public final class Regions {
   private Canvass canvassOf(String address, int partitions) {
     return cluster
         .env
-        .call(() -> new Canvass(cluster.env, address, partitions, cluster.patience))
+        .call(
+            () ->
+                new Canvass(
+                    cluster.env,
+                    address,
+                    partitions,
+                    cluster.patience,
+                    managersAt(address, cluster.patience)))
         .join();
+  }
+
+  private Canvass.Managers managersAt(String address, Duration patience) {
+    Operator operator = new Operator(cluster.env, Address.parseAll(address));
+    return (request, then) -> operator.ask(request, patience.toNanos(), then);
   }
 
   /** Returns once every partition has caught up. They go on if this is interrupted. */
@@ -64,6 +84,7 @@ public final class Regions {
     CompletableFuture<String> failure = new CompletableFuture<>();
     Enlistment enlistment =
         new Enlistment(
+            ofSource,
             canvass,
             new Transition.Enlist(source.address, source.count, acceptsLoss),
             () -> failure.complete(""),
@@ -115,7 +136,6 @@ public final class Regions {
   }
 
   public void switchOver(Stakes stakes) {
-    stakes.schemas().forEach(cluster::inherit);
     Canvass source = canvassOf(stakes.source(), stakes.sourcePartitions());
     cluster.await(
         (then, failed) ->
@@ -126,11 +146,48 @@ public final class Regions {
 
   /** Returns what stays closed. */
   public Stakes force(Stakes stakes) {
+    requireNoLiveRival();
     stakes.schemas().forEach(cluster::inherit);
     return Stakes.of(
         cluster.await(
             (then, failed) ->
                 Switchover.force(canvass, cluster.address, stakes.unusable(), then, failed)));
+  }
+
+  private void requireNoLiveRival() {
+    if (statusAt(cluster.address, cluster.patience) instanceof OperatorMessage.Status own
+        && !own.standby().rival().isEmpty()
+        && statusAt(own.standby().rival(), RIVAL_PATIENCE) instanceof OperatorMessage.Status) {
+      throw new Failure(
+          "the source has handed over to %s, which is running. Both would serve the same keys, so stop that first."
+              .formatted(own.standby().rival()));
+    }
+  }
+
+  private OperatorMessage.Reply statusAt(String address, Duration patience) {
+    return cluster.await(
+        (then, failed) -> managersAt(address, patience).ask(new OperatorMessage.AskStatus(), then));
+  }
+
+  /** For a cluster whose partitions have all been promoted. */
+  public void conclude() {
+    cluster.await(
+        (then, failed) ->
+            Switchover.conclude(canvass, cluster.address, () -> then.accept(true), failed));
+  }
+
+  /** Comes before closed partitions are emptied, or they would follow their source again. */
+  public void stopFollowing() {
+    List<Station> found =
+        cluster.await(
+            (then, failed) -> canvass.once(unused -> new AskStation(false), then, failed));
+    if (found.stream().anyMatch(Station::isUnpacking)
+        && found.stream().anyMatch(each -> each.mirrored() != null && !each.mode().isClosed)) {
+      throw new Failure(
+          "some partitions are loading a whole copy. Open them with `promote --force` first.");
+    }
+    cluster.<Role>await(
+        (then, failed) -> canvass.changeRole(new RoleChange(RoleChange.Kind.OPEN), then, failed));
   }
 
   /** For the source. */

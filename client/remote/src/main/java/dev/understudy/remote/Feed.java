@@ -29,14 +29,32 @@ public final class Feed<E> implements AutoCloseable {
   Feed(RemoteEvents<E> events, FeedCursor after, boolean waits) {
     this.events = events;
     Connection cluster = events.cluster;
-    FeedReader.requireFits(after, cluster.partitions());
+    requireFits(after, events);
     reader = cluster.onLoop(() -> new FeedReader(cluster.client().watches(), after, waits));
   }
 
   /**
-   * Waits for events, through any outage. It returns the same batch again if the last wait for it,
-   * or for a stage that depends on it, timed out. That stage may still have run. If a future fails
-   * or is cancelled, so is every later one, since events would otherwise be left out.
+   * <<<<<<< HEAD Waits for events, through any outage. It returns the same batch again if the last
+   * wait for it, or for a stage that depends on it, timed out. That stage may still have run. If a
+   * future fails or is cancelled, so is every later one, since events would otherwise be left out.
+   * ======= The cursor may be from a successor with more partitions, to which the client has yet to
+   * move.
+   */
+  private static void requireFits(FeedCursor cursor, RemoteEvents<?> events) {
+    Connection cluster = events.cluster;
+    for (int known = 0; known != cluster.partitions() && !cluster.environment().inLoop(); ) {
+      known = cluster.partitions();
+      if (cursor.partitions().size() > known) {
+        events.feedEndOf(0).handle((end, failure) -> true).join();
+      }
+    }
+    FeedReader.requireFits(cursor, cluster.partitions());
+  }
+
+  /**
+   * Waits for events, through any outage. It returns the same batch again if the last wait for it
+   * timed out. If a future fails or is cancelled, so is every later one, since events would
+   * otherwise be left out. >>>>>>> 6269ce83 (Have the managers remember a cluster's role)
    */
   public synchronized CompletableFuture<Batch<E>> next() {
     if (open == null || open.handout.wasTaken(open.wasRead)) {

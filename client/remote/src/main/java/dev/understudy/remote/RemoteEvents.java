@@ -82,16 +82,27 @@ public final class RemoteEvents<E> {
 
   /** The cursor behind all that any key has emitted so far. It reads in every partition. */
   public CompletableFuture<FeedCursor> feedNow() {
+    int partitions = cluster.partitions();
+    return feedEndsOf(partitions)
+        .exceptionallyCompose(
+            failure ->
+                cluster.partitions() == partitions
+                    ? CompletableFuture.failedFuture(failure)
+                    : feedNow());
+  }
+
+  /** Like any read, it takes the client along if its cluster has handed over. */
+  CompletableFuture<Cursor> feedEndOf(int partition) {
+    return ask(
+        null,
+        null,
+        (watches, then) -> watches.readFeed(partition, null, 1, then),
+        EventPage::latest);
+  }
+
+  private CompletableFuture<FeedCursor> feedEndsOf(int partitions) {
     List<CompletableFuture<Cursor>> ends =
-        IntStream.range(0, cluster.partitions())
-            .mapToObj(
-                at ->
-                    ask(
-                        null,
-                        null,
-                        (watches, then) -> watches.readFeed(at, null, 1, then),
-                        EventPage::latest))
-            .toList();
+        IntStream.range(0, partitions).mapToObj(this::feedEndOf).toList();
     return CompletableFuture.allOf(ends.toArray(CompletableFuture[]::new))
         .thenApply(all -> new FeedCursor(ends.stream().map(CompletableFuture::join).toList()));
   }

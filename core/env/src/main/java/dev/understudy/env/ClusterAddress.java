@@ -48,6 +48,15 @@ public final class ClusterAddress extends AbstractList<Address> {
     return managers.size();
   }
 
+  /** The id in an address. Throws {@link IllegalArgumentException} if it has none. */
+  public static long idIn(String address) {
+    long cluster = idOf(Address.parseAll(address), 0);
+    if (cluster == 0) {
+      throw new IllegalArgumentException("the address lacks its cluster's id");
+    }
+    return cluster;
+  }
+
   @Override
   public String toString() {
     return (cluster == 0 ? "" : "%016x@".formatted(cluster))

@@ -207,7 +207,7 @@ final class Leadership implements NodeLinks.Listener {
     if (!batch.removedNodes.isEmpty() || batch.enabledSchema.length > 0) {
       charter = null;
     }
-    if (batch.enabledSchema.length > 0) {
+    if (batch.enabledSchema.length > 0 || (batch.role != null && batch.layout == null)) {
       fleet.views().forEach(view -> pusher.enqueue(view.node()));
     }
     if (batch.layout != null && state.isLaidOut()) {

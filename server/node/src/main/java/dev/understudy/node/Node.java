@@ -19,12 +19,15 @@ import dev.understudy.node.session.Managers;
 import dev.understudy.node.session.StartNotice;
 import dev.understudy.node.session.StoredLevel;
 import dev.understudy.node.standby.Mirrors;
+import dev.understudy.node.standby.RoleDuties;
 import dev.understudy.node.watch.Watchers;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.KeyLoad;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Role;
+import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
@@ -204,6 +207,7 @@ public final class Node {
     private int partitions;
     private long modeChanges;
     private @Nullable Mirrors mirrors;
+    private @Nullable RoleDuties duties;
     private @Nullable Replicas replicas;
     private @Nullable Calls calls;
 
@@ -364,6 +368,7 @@ public final class Node {
       LogCalls.accept(parts, replicas, service, description, () -> schema);
       RestoreCalls.accept(parts.switchboard(), calls);
       mirrors = new Mirrors(parts, replicas, own, partitions);
+      duties = new RoleDuties(mirrors);
       if (own.hasEvents()) {
         Watchers.accept(parts, replicas);
       }
@@ -423,6 +428,16 @@ public final class Node {
     }
 
     @Override
+    public void onRole(Role role) {
+      state.onRole(role);
+    }
+
+    @Override
+    public @Nullable RoleChange roleNews() {
+      return duties == null ? null : duties.news();
+    }
+
+    @Override
     public Standby standby() {
       return mirrors == null ? Standby.NONE : mirrors.report();
     }
@@ -446,6 +461,7 @@ public final class Node {
         mail.onTick();
       }
       Objects.requireNonNull(mirrors).onTick(parts.clock().turnNanos());
+      Objects.requireNonNull(duties).onTick(parts.clock().turnNanos());
       if (state.modeChanges() != modeChanges) {
         modeChanges = state.modeChanges();
         parts.managers().reportSoon();

@@ -1,6 +1,7 @@
 package dev.understudy.state;
 
 import dev.understudy.protocol.CopyProgress;
+import dev.understudy.protocol.Role;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.work.Ailment;
 import java.util.List;
@@ -73,6 +74,11 @@ public interface NodeState {
 
   /** Rises whenever those change. */
   long modeChanges();
+
+  /** The cluster's role closes partitions whatever they remember themselves. */
+  void onRole(Role role);
+
+  Role role();
 
   /** How many full copies this boot has completed. */
   long copiesReceived();

@@ -5,6 +5,7 @@ import dev.understudy.env.Stroll;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Role;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.Lineage;
 import dev.understudy.service.NamedService;
@@ -51,6 +52,7 @@ public final class NodeStates implements NodeState {
   private final Map<Integer, PartitionHandle> partitions = new HashMap<>();
   private final TreeMap<Integer, Mode> modes = new TreeMap<>();
   private long modeChanges;
+  private volatile Role role = Role.UNKNOWN;
   private final Holdbacks holdbacks = new Holdbacks();
   private final List<Listener> listeners = new ArrayList<>(1);
 
@@ -264,6 +266,16 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public void onRole(Role next) {
+    role = next;
+  }
+
+  @Override
+  public Role role() {
+    return role;
+  }
+
+  @Override
   public long modeChanges() {
     return modeChanges;
   }
@@ -341,6 +353,11 @@ public final class NodeStates implements NodeState {
     @Override
     public long enabledVersion() {
       return enabledVersion;
+    }
+
+    @Override
+    public Role role() {
+      return role;
     }
 
     @Override

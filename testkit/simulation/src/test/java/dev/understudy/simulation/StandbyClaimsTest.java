@@ -5,16 +5,22 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.client.Callback;
 import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.service.TypedMethod;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Visit;
 import dev.understudy.state.reach.Primaries;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.ArrayList;
@@ -22,7 +28,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** A standby holds what it says, and a switch to it ends. */
@@ -90,6 +98,29 @@ class StandbyClaimsTest {
   }
 
   @Test
+  void aSwitchItselfChecksThatTheStandbyCanRunWhatItHasTaken() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      TwoRegions.Region unfit = regions.addRegion(1, Services.bind(PartitionInbox.class));
+      regions.finish(TwoRegions.enlist(unfit, regions.source, false));
+      assertTrue(regions.attempt(TwoRegions.switchOver(regions.source, unfit)).contains("service"));
+      assertEquals(1L, call(regions, regions.clientOf(regions.source), "note", 0, "list", 1L));
+    }
+  }
+
+  @Test
+  void aJobLearnsThatItsClusterHasHandedOver() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      regions.finish(regions.enlist(false));
+      regions.finish(regions.switchOver());
+      byte[] call = TwoRegions.SERVICE.contract().method("note").encode(0, "list", 1L);
+      assertTrue(
+          regions
+              .attempt(inSource(regions, new Visit(1, 0, null, "0", call)))
+              .contains(regions.standby.address));
+    }
+  }
+
+  @Test
   void aHalfRestoredSourceGivesNoUsableCopy() {
     try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
@@ -101,15 +132,18 @@ class StandbyClaimsTest {
   }
 
   private static void restore(TwoRegions regions, RestoreStep step) {
-    regions.finish(
-        (env, done, failed) ->
-            new Primaries(
-                    env,
-                    new Switchboard(env, Mirrored.clusterOf(regions.source.address), Member.NOBODY),
-                    regions.source.cluster.managerAddresses,
-                    ofSeconds(20))
-                .write(0, step, unused -> done.run(), failed));
+    regions.finish(inSource(regions, step));
     regions.run(ofSeconds(10));
+  }
+
+  private static TwoRegions.Command inSource(TwoRegions regions, SystemCommand command) {
+    return (env, done, failed) ->
+        new Primaries(
+                env,
+                new Switchboard(env, ClusterAddress.idIn(regions.source.address), Member.NOBODY),
+                regions.source.cluster.managerAddresses,
+                ofSeconds(20))
+            .write(0, command, unused -> done.run(), failed);
   }
 
   @Test
@@ -127,17 +161,7 @@ class StandbyClaimsTest {
       users.stop();
       Host primary = regions.standby.primaryOf(0);
       heal.run();
-      regions.finish(
-          (env, done, failed) ->
-              regions
-                  .standby
-                  .canvass(env)
-                  .until(
-                      unused -> new AskStation(false),
-                      (partition, station) ->
-                          !Objects.requireNonNull(station.mirrored()).isUsable(),
-                      unused -> done.run(),
-                      failed));
+      awaitUnpacking(regions);
       regions.run(ofMillis(100));
       primary.hold(Machine::kill);
       regions.cutRegions();
@@ -166,6 +190,74 @@ class StandbyClaimsTest {
       assertTrue(regions.stakes().throughMillis() <= cutMillis);
       assertTrue(Math.abs(regions.standby.status().standby().lagMillis() - 10_000) < 3000);
     }
+  }
+
+  @Test
+  void aPartitionThatIsPromotedLaterGetsTheMessagesThatItsCopyLacks() {
+    Scenario scenario = TwoRegions.scenario().with("fleet.disk_sync", "30ms");
+    try (TwoRegions regions = new TwoRegions(1, 2, 1, TwoRegions.SERVICE, scenario)) {
+      regions.finish(regions.enlist(false));
+      int target = keyIn(0);
+      int sender = keyIn(1);
+      Client client = regions.clientOf(regions.source);
+      Runnable heal = regions.cutRegions();
+      for (int row = 0; row < 700; row++) {
+        call(regions, client, "note", target, row + "x".repeat(30_000), 1L);
+      }
+      regions.run(ofSeconds(20));
+      heal.run();
+      awaitUnpacking(regions);
+      call(regions, client, "send", sender, target, 7L);
+      regions.run(ofSeconds(2));
+      regions.cutRegions();
+      regions.run(ofMillis(1500));
+      assertEquals(List.of(0), regions.stakes().unusable());
+      regions.finish(regions.force());
+      regions.run(ofSeconds(20));
+      regions.finish(regions.force());
+      regions.run(ofSeconds(10));
+      assertEquals(
+          List.of(7L), call(regions, regions.clientOf(regions.standby), "list", target, "sent"));
+    }
+  }
+
+  private static int keyIn(int partition) {
+    return IntStream.range(0, 100)
+        .filter(key -> Partitioning.partitionOf("" + key, 2) == partition)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static @Nullable Object call(
+      TwoRegions regions, Client client, String name, Object... arguments) {
+    TypedMethod method = TwoRegions.SERVICE.contract().method(name);
+    List<byte[]> results = new ArrayList<>();
+    Callback then =
+        (outcome, body) -> {
+          assertEquals(Outcome.OK, outcome);
+          results.add(body);
+        };
+    if (name.equals("list")) {
+      client.read("" + arguments[0], method.encode(arguments), then);
+    } else {
+      client.write("" + arguments[0], method.encode(arguments), then);
+    }
+    regions.await("a call is answered", () -> !results.isEmpty());
+    return method.decode(results.get(0));
+  }
+
+  private static void awaitUnpacking(TwoRegions regions) {
+    regions.finish(
+        (env, done, failed) ->
+            regions
+                .standby
+                .canvass(env)
+                .until(
+                    unused -> new AskStation(false),
+                    (partition, station) ->
+                        partition > 0 || !Objects.requireNonNull(station.mirrored()).isUsable(),
+                    unused -> done.run(),
+                    failed));
   }
 
   @Test

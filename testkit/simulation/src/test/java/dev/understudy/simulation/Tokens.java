@@ -28,6 +28,9 @@ public interface Tokens {
   @Write
   void flood(@Key int key, int other, int times, String padding);
 
+  @Write
+  void send(@Key int key, int other, long token);
+
   @Read
   List<Long> list(@Key int key, String list);
 
@@ -79,6 +82,11 @@ public interface Tokens {
       for (int sent = 0; sent < times; sent++) {
         outbox.send(it -> it.flood(other, key, 0, padding));
       }
+    }
+
+    @Override
+    public void send(int key, int other, long token) {
+      outbox.send(it -> it.note(other, "sent", token));
     }
 
     @Override

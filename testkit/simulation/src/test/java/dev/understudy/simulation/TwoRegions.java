@@ -49,7 +49,7 @@ final class TwoRegions implements Monitor, AutoCloseable {
   final Region source;
   final Region standby;
   final Machine operator;
-  private final BoundService service;
+
   private final Scenario base;
   private final List<Region> all = new ArrayList<>();
   private final List<String> mishaps = new ArrayList<>();
@@ -66,7 +66,7 @@ final class TwoRegions implements Monitor, AutoCloseable {
     private final Harms harms;
     String address = "";
 
-    Region(int zone, int partitions) {
+    Region(int zone, int partitions, BoundService service) {
       this.zone = zone;
       this.partitions = partitions;
       Scenario scenario =
@@ -98,6 +98,8 @@ final class TwoRegions implements Monitor, AutoCloseable {
       new Operator(operator.start(), cluster.managerAddresses)
           .ask(request, PATIENCE.toNanos(), replies::add);
       await("the managers answer", () -> !replies.isEmpty());
+      assertTrue(
+          expected.isInstance(replies.get(0)), () -> "seed " + world.seed() + ": " + replies);
       return expected.cast(replies.get(0));
     }
 
@@ -153,7 +155,13 @@ final class TwoRegions implements Monitor, AutoCloseable {
     }
 
     Canvass canvass(Environment env) {
-      return new Canvass(env, address, partitions, PATIENCE);
+      Operator managers = new Operator(env, cluster.managerAddresses, ClusterAddress.idIn(address));
+      return new Canvass(
+          env,
+          address,
+          partitions,
+          PATIENCE,
+          (request, then) -> managers.ask(request, PATIENCE.toNanos(), then));
     }
   }
 
@@ -168,13 +176,19 @@ final class TwoRegions implements Monitor, AutoCloseable {
   }
 
   TwoRegions(long seed, int partitions, int factor, BoundService service, Scenario base) {
-    this.service = service;
+    this(seed, partitions, factor, service, base, Environment.BUILD_LEVEL);
+  }
+
+  TwoRegions(
+      long seed, int partitions, int factor, BoundService service, Scenario base, int level) {
+
     this.base = base;
     random = new Random(SeededRandom.mix(seed, 1));
     world = new World(seed, ScenarioHardware.of(base), 1);
     world.monitor(this);
-    source = new Region(0, partitions);
-    standby = new Region(1, partitions * factor);
+    world.install(level);
+    source = new Region(0, partitions, service);
+    standby = new Region(1, partitions * factor, service);
     operator = standby.add("operator");
     all.forEach(this::awaitService);
   }
@@ -187,7 +201,11 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
   /** One that suffers no drawn faults. */
   Region addRegion(int partitions) {
-    Region region = new Region(all.size(), partitions);
+    return addRegion(partitions, SERVICE);
+  }
+
+  Region addRegion(int partitions, BoundService service) {
+    Region region = new Region(all.size(), partitions, service);
     awaitService(region);
     return region;
   }
@@ -221,6 +239,7 @@ final class TwoRegions implements Monitor, AutoCloseable {
   static Command enlist(Region follower, Region followed, boolean acceptsLoss) {
     return (env, done, failed) ->
         new Enlistment(
+                followed.canvass(env),
                 follower.canvass(env),
                 new Transition.Enlist(followed.address, followed.partitions, acceptsLoss),
                 done,

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.state.standby.Stakes;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -93,6 +94,47 @@ class TwoRegionsTest {
       regions.run(ofSeconds(5));
       assertTrue(regions.attempt(regions.giveUp()).contains("for good"));
       users.assertLostOnly(stakes, toldMillis);
+    }
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void switchesHoldWithWrongClocksAndRecoveries(long seed) {
+    try (TwoRegions regions = drawn(seed)) {
+      TokenUsers users = new TokenUsers(regions);
+      for (TwoRegions.Region region : List.of(regions.source, regions.standby)) {
+        Machine wrong = region.cluster.nodes.get(regions.random.nextInt(3)).loops.get(0);
+        Duration error = ofSeconds(regions.random.nextInt(-90, 90));
+        regions.world.after(ofSeconds(regions.random.nextInt(20)), () -> wrong.clock().jump(error));
+      }
+      regions.finish(regions.enlist(false));
+      regions.run(ofSeconds(5));
+      regions.standby.loseAllAndRecover();
+      regions.run(ofSeconds(15));
+      if (regions.random.nextBoolean()) {
+        finishAfterInterruptions(regions, regions.switchOver());
+        regions.source.loseAllAndRecover();
+        users.assertNothingLost();
+      } else {
+        regions.world.cut(regions.standby.primaryOf(0).loops, regions.source.machines);
+        regions.run(ofMillis(regions.random.nextInt(2000)));
+        regions.cutRegions();
+        regions.run(ofSeconds(3));
+        Stakes stakes = regions.stakes();
+        assertEquals(List.of(), stakes.unusable(), "seed " + seed);
+        finishAfterInterruptions(regions, regions.force());
+        regions.world.heal();
+        regions.standby.awaitStatus(
+            "the source stops", status -> !status.warnings().toString().contains("old cluster"));
+        long toldMillis = users.wallMillis();
+        regions.run(ofSeconds(2));
+        regions.source.loseAllAndRecover();
+        users.assertLostOnly(stakes, toldMillis);
+      }
+      assertTrue(
+          regions.stations(regions.source).stream()
+              .allMatch(each -> each.isSucceededBy(regions.standby.address)),
+          "seed " + seed);
     }
   }
 

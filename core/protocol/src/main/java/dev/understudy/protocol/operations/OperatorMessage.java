@@ -5,6 +5,8 @@ import dev.understudy.protocol.CommitWaits;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.Role;
+import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Family;
@@ -106,6 +108,11 @@ public sealed interface OperatorMessage {
 
   /** Adds the lineage of a backup's schema to the cluster's. Answered with {@link Progress}. */
   record Inherit(byte[] savedSchema) implements Request {}
+
+  /** Answered with {@link RoleChanged}, once that is committed. It needs level 2. */
+  record ChangeRole(RoleChange change) implements Request {}
+
+  record RoleChanged(Role role) implements Reply {}
 
   /** Asks whether a node with that schema would be admitted. */
   record CheckService(byte[] schema) implements Request {}
@@ -306,6 +313,8 @@ public sealed interface OperatorMessage {
           .with(26, Inherit.class)
           .with(27, CheckService.class)
           .with(28, ServiceChecked.class)
+          .with(60, ChangeRole.class)
+          .with(61, RoleChanged.class)
           .with(70, AcceptClocks.class)
           .with(80, AskTimeline.class)
           .with(81, Timeline.class);

@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.Role;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -65,7 +66,8 @@ public sealed interface RebuildMessage extends ReportMessage.ForGroup {
       @Nullable Charter charter,
       List<Integer> held,
       List<Integer> intact,
-      boolean behindProof)
+      boolean behindProof,
+      @Nullable Role role)
       implements RebuildMessage {
     @Override
     public String toString() {

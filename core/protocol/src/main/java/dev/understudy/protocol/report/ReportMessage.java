@@ -17,6 +17,8 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.Role;
+import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
@@ -158,7 +160,8 @@ public sealed interface ReportMessage {
       List<NodeAddress> addresses,
       byte[] schema,
       List<Long> provenBoots,
-      int level)
+      int level,
+      @Nullable Role role)
       implements FromLeader {
     @Override
     public String toString() {
@@ -206,7 +209,8 @@ public sealed interface ReportMessage {
       @Nullable DiskUse disk,
       @Nullable Standby standby,
       CommitWaits commitWaits,
-      List<Holdback> holdbacks)
+      List<Holdback> holdbacks,
+      @Nullable RoleChange roleNews)
       implements ReportMessage {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */

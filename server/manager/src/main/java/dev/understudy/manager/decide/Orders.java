@@ -4,10 +4,13 @@ import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Role;
+import dev.understudy.protocol.RoleChange;
 import dev.understudy.service.Admissions;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Puts what an operator asks for into the {@link Planner}'s next batch. */
@@ -66,6 +69,26 @@ public final class Orders {
           registrar.inherit(savedSchema, round);
           round.afterCommit.add(then);
         });
+  }
+
+  /** Calls back after a commit, which only a true leader can make. */
+  public void changeRole(RoleChange change, Runnable then) {
+    errands.accept(
+        round -> changeRoleIf(role -> change.kind() != RoleChange.Kind.NONE, change, round));
+    afterFreshCommit(then);
+  }
+
+  /** Takes what a node has seen, if that is for a node to say. */
+  public void onRoleNews(RoleChange seen) {
+    errands.accept(round -> changeRoleIf(seen::isNewsTo, seen, round));
+  }
+
+  private void changeRoleIf(Predicate<Role> isDue, RoleChange change, Round round) {
+    Role before = facts.state.role().orIfLater(round.batch.role);
+    if (isDue.test(before)) {
+      round.batch.role =
+          change.applyTo(before, Math.max(before.version(), facts.state.version()) + 1);
+    }
   }
 
   /** Enables the level that is due when the next batch is decided, and then calls back. */

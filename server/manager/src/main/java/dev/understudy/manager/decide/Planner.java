@@ -16,6 +16,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Role;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.DiskUse;
@@ -330,6 +331,7 @@ public final class Planner {
     }
     if (!state.isLayingOut() && round.batch.level == 0) {
       registrar.enableLevel(firstLevel.getAsInt(), round);
+      round.batch.role = round.batch.level >= Levels.SECOND ? Role.NEW : null;
     }
     round.batch.layout = state.nextLayoutStep();
     round.afterCommit.add(this::onLayoutStep);

@@ -16,6 +16,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Rack;
+import dev.understudy.protocol.Role;
 import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.service.Admissions;
@@ -62,6 +63,7 @@ final class Census {
   private @Nullable ClusterPlan plan;
   private long epoch;
   private long highestTerm;
+  private Role role = Role.UNKNOWN;
 
   private record Answer(Member life, RebuildMessage.Inventory inventory) {}
 
@@ -90,6 +92,7 @@ final class Census {
       remembered = memory;
       highestTerm = Math.max(highestTerm, RebuiltState.raftTermOf(memory.version()));
       plan = remembered.plan();
+      role = role.orIfLater(remembered.role());
       schema.offer(remembered.enabledSchema(), remembered.schemaVersion());
       remembered.entries().forEach(entry -> roster.add(entry.record().node()));
       consider(IntStream.range(0, plan.partitions()).mapToObj(remembered::config).toList());
@@ -142,6 +145,7 @@ final class Census {
       removed.add(life.node());
       return;
     }
+    role = role.orIfLater(inventory.role());
     Charter charter = inventory.charter();
     if (charter != null) {
       plan = ClusterPlan.decode(charter.plan()).orElse(plan);
@@ -343,6 +347,9 @@ final class Census {
     remembered.bygones().replacedDisks().stream()
         .filter(disk -> everyone.contains(disk.record().node()))
         .forEach(batch.replacedDisks::add);
+    if (role.isKnown()) {
+      batch.role = role;
+    }
     rebuilt.complete(batch, wallMillis);
     return batch;
   }

@@ -9,6 +9,7 @@ import dev.understudy.manager.state.Health;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
@@ -67,6 +68,9 @@ public final class OperatorDesk {
   public void onReport(NodeView node, ReportMessage.Report report) {
     forgotten.onReport(node, report);
     recoveries.onReport(node);
+    if (report.roleNews() != null && state.level() >= Levels.SECOND) {
+      orders.onRoleNews(report.roleNews());
+    }
   }
 
   public void onHolding(NodeView node, ReportMessage.Holding holding) {
@@ -111,6 +115,8 @@ public final class OperatorDesk {
       reply.accept(turns.ask(take.group(), agenda.now(), recovery()));
     } else if (request instanceof OperatorMessage.Inherit inherit && exists(0, reply)) {
       inherit(inherit.savedSchema(), reply);
+    } else if (request instanceof OperatorMessage.ChangeRole order && exists(0, reply)) {
+      changeRole(order.change(), reply);
     } else if (request instanceof OperatorMessage.CheckService check) {
       String objection = orders.objectionTo(check.schema());
       reply.accept(new OperatorMessage.ServiceChecked(objection));
@@ -127,6 +133,16 @@ public final class OperatorDesk {
         .filter(Objects::nonNull)
         .forEach(link -> link.send(new ReportMessage.AcceptClocks()));
     return new Progress(true, 0, "Told the nodes to take the time that most of their clocks show.");
+  }
+
+  private void changeRole(RoleChange change, Consumer<Reply> reply) {
+    if (state.level() < Levels.SECOND) {
+      reply.accept(new Refused("the managers keep no role below feature level 2"));
+    } else if (!change.isWellFormed()) {
+      reply.accept(new Refused("a role needs addresses with their clusters' ids"));
+    } else {
+      orders.changeRole(change, () -> reply.accept(new OperatorMessage.RoleChanged(state.role())));
+    }
   }
 
   private void inherit(byte[] savedSchema, Consumer<Reply> reply) {

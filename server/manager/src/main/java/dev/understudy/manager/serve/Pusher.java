@@ -323,7 +323,8 @@ public final class Pusher implements Planner.Replies {
             state.addresses(configs),
             withSchema ? state.enabledSchema() : new byte[0],
             fromVersion == 0 ? view.record().provenBoots() : List.of(),
-            state.level()));
+            state.level(),
+            state.role()));
   }
 
   private Outbox outbox(int node) {

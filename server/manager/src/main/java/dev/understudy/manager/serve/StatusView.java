@@ -439,6 +439,7 @@ public final class StatusView {
     int restoring = restoring();
     Standby standby = standby();
     warnings.addAll(standby.warnings());
+    warnings.addAll(state.role().warnings());
     if (standby.following() > 0 && restoring < state.plan().partitions()) {
       warnings.add(
           "the standby's lag leaves out %d partitions that are not following now"

@@ -8,6 +8,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Role;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.wire.Levels;
@@ -54,6 +55,7 @@ public final class ClusterState {
   private long schemaVersion;
   private long reconfigurations;
   private int level = Levels.FIRST;
+  private Role role = Role.UNKNOWN;
 
   /** Hears of changes as they are applied. */
   public interface Listener {
@@ -101,6 +103,10 @@ public final class ClusterState {
     if (batch.enabledSchema.length > 0) {
       enabledSchema = batch.enabledSchema;
       schemaVersion = version;
+      nodesInOrder.values().forEach(entry -> entry.lastChange = version);
+    }
+    if (batch.role != null) {
+      role = batch.role;
       nodesInOrder.values().forEach(entry -> entry.lastChange = version);
     }
     for (Mark mark : batch.marks) {
@@ -447,6 +453,10 @@ public final class ClusterState {
   /** The enabled feature level. */
   public int level() {
     return level;
+  }
+
+  public Role role() {
+    return role;
   }
 
   /** That of the latest batch. */

@@ -5,6 +5,7 @@ import dev.understudy.manager.ClusterPlan;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Role;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ConfigList;
 import dev.understudy.protocol.wire.Codec;
@@ -72,6 +73,9 @@ public final class Outcomes {
   /** The feature level that is enabled from here on, or 0 if it does not change. */
   public int level;
 
+  /** Null if it does not change. */
+  public @Nullable Role role;
+
   @Nullable Totals totals;
 
   /**
@@ -101,7 +105,8 @@ public final class Outcomes {
       List<Address> unseatedManagers,
       List<Address> seatedManagers,
       List<Integer> zonesOfNodes,
-      int level) {
+      int level,
+      @Nullable Role role) {
     static final Codec<Rest> CODEC = Records.growing(Rest.class);
   }
 
@@ -130,6 +135,7 @@ public final class Outcomes {
         && layout == null
         && versionFloor == 0
         && level == 0
+        && role == null
         && heard.isEmpty()
         && seatedManagers.isEmpty()
         && !doubtsConfirmed
@@ -170,7 +176,8 @@ public final class Outcomes {
             unseatedManagers,
             seatedManagers,
             nodes.stream().map(node -> node.rack().zone()).toList(),
-            level),
+            level,
+            role),
         out);
     return out.toBytes();
   }
@@ -191,6 +198,7 @@ public final class Outcomes {
       batch.notes.addAll(rest.notes());
       batch.doubt = rest.doubt();
       batch.level = rest.level();
+      batch.role = rest.role();
       batch.heard.addAll(rest.heard());
       batch.endedUnheard.addAll(rest.endedUnheard());
       batch.doubtsConfirmed = rest.doubtsConfirmed();

@@ -1,5 +1,6 @@
 package dev.understudy.node.readers;
 
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.NodeParts;
@@ -80,6 +81,10 @@ public final class LogCalls {
   }
 
   void yieldTo(LogMessage.Succeeded news, Consumer<LogMessage> then) {
+    if (parts.state().role().isGuarded()) {
+      then.accept(new LogMessage.NotNow(news.tag()));
+      return;
+    }
     Transition evict;
     try {
       evict = new Transition.Seal(Transition.Seal.Kind.EVICT, 0, news.successor());
@@ -93,9 +98,15 @@ public final class LogCalls {
         true,
         (status, body) ->
             then.accept(
-                status == Status.OK && Station.CODEC.fromBytes(body).isSucceededBy(news.successor())
+                status == Status.OK && hasYielded(Station.CODEC.fromBytes(body), news)
                     ? new LogMessage.Yielded(news.tag())
                     : new LogMessage.NotNow(news.tag())));
+  }
+
+  private static boolean hasYielded(Station station, LogMessage.Succeeded news) {
+    return station.isSucceededBy(news.successor())
+        || (!station.successor().isEmpty()
+            && news.heirs().contains(ClusterAddress.idIn(station.successor())));
   }
 
   LogMessage trace(LogMessage.Trace trace, long readIndex) {

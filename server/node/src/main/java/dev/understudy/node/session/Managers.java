@@ -8,6 +8,8 @@ import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.Role;
+import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.protocol.Suspicion;
@@ -179,6 +181,13 @@ public interface Managers {
     /** Those of the partitions that it leads. */
     default LaterCalls laterCalls() {
       return LaterCalls.NONE;
+    }
+
+    default void onRole(Role role) {}
+
+    /** What the managers have yet to hear of the role. */
+    default @Nullable RoleChange roleNews() {
+      return null;
     }
 
     default Standby standby() {

@@ -24,6 +24,7 @@ final class Recollection {
   private final Supplier<ReportMessage.Ping> ping;
   private final Runnable onReleased;
   private final CharterFile charter;
+  private final RoleFile role;
   private long warnedInEpoch;
 
   Recollection(
@@ -42,11 +43,12 @@ final class Recollection {
     this.group = group;
     this.ping = ping;
     this.charter = new CharterFile(env);
+    this.role = new RoleFile(env, node);
   }
 
   /** Must come before any manager is heard. */
   void read(Runnable then) {
-    charter.read(then);
+    charter.read(() -> role.read(then));
   }
 
   /** Until then a new boot runs no code, since rebuilt managers might not learn that it had. */
@@ -92,6 +94,9 @@ final class Recollection {
             }
           });
     } else {
+      if (message instanceof ReportMessage.Synced synced) {
+        role.onTold(synced.role());
+      }
       return false;
     }
     return true;
@@ -175,6 +180,7 @@ final class Recollection {
             charter.charter(),
             held,
             intact,
-            rolledBack));
+            rolledBack,
+            role.role()));
   }
 }

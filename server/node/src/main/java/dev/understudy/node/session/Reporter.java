@@ -174,7 +174,8 @@ final class Reporter {
             state.space().use(),
             standby.equals(Standby.NONE) ? null : standby,
             commits.report(env.nanos()),
-            state.holdbacks().all());
+            state.holdbacks().all(),
+            node.roleNews());
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

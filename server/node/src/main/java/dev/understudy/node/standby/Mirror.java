@@ -1,5 +1,6 @@
 package dev.understudy.node.standby;
 
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.wire.MalformedException;
@@ -17,6 +18,7 @@ import dev.understudy.state.owners.Portion;
 import dev.understudy.state.snapshot.SnapshotReader;
 import dev.understudy.state.standby.Transcript;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +107,7 @@ final class Mirror {
 
   /** Whether that is the address of a cluster other than this one. */
   boolean isRival(String successor) {
-    return !successor.isEmpty() && Mirrored.clusterOf(successor) != all.parts.log().cluster();
+    return !successor.isEmpty() && ClusterAddress.idIn(successor) != all.parts.log().cluster();
   }
 
   /** Callers' writes no longer reach the parent's log, so its time stands still from here on. */
@@ -124,7 +126,7 @@ final class Mirror {
     source()
         .askPrimary(
             parent(),
-            tag -> new LogMessage.Succeeded(tag, parent(), stored().ownAddress()),
+            tag -> new LogMessage.Succeeded(tag, parent(), stored().ownAddress(), List.of()),
             answer -> {
               if (answer instanceof LogMessage.Yielded) {
                 env.reached("an old cluster hears of a forced promotion");

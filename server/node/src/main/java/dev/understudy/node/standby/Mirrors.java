@@ -87,7 +87,7 @@ public final class Mirrors {
     return mode == Mode.STANDBY || mode == Mode.SUCCEEDING ? termLedHere(partition) : 0;
   }
 
-  private long termLedHere(int partition) {
+  long termLedHere(int partition) {
     Config config = replicas.configOf(partition);
     return config != null && config.primary().equals(parts.log().self()) ? config.term() : 0;
   }

@@ -1,13 +1,13 @@
 package dev.understudy.node.standby;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
-import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.reach.Whereabouts;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,7 +25,8 @@ final class Source {
 
   Source(NodeParts parts, String address) {
     Environment env = parts.env();
-    Switchboard switchboard = new Switchboard(env, Mirrored.clusterOf(address), parts.log().self());
+    Switchboard switchboard =
+        new Switchboard(env, ClusterAddress.idIn(address), parts.log().self());
     whereabouts = new Whereabouts(env, switchboard, Address.parseAll(address));
     links = new LogLinks(env, switchboard, parts.clock()::wallMillis);
     tail = new LogTail(env, links, POLL_PAUSE_NANOS);

@@ -97,8 +97,12 @@ public sealed interface LogMessage {
     }
   }
 
-  /** A standby has been promoted by force, so the partition must send its callers there. */
-  record Succeeded(long tag, int partition, String successor)
+  /**
+   * A standby has been promoted by force, so the partition must send its callers there.
+   *
+   * @param heirs the clusters that have passed their place on to it, and will do as well
+   */
+  record Succeeded(long tag, int partition, String successor, List<Long> heirs)
       implements LogMessage, AboutPartition {}
 
   /** The answer to that, once it is committed. */

@@ -9,7 +9,7 @@ interface RowsHandler extends SystemHandler {
 
   @Override
   default Effect screen(Runner by, PartitionMachine machine, Request request) {
-    return by.isClosedByRestore(machine) ? Runner.refusalOf(machine) : run(by, machine, request);
+    return by.isClosedByRestore(machine) ? by.refusalOf(machine) : run(by, machine, request);
   }
 
   @Override

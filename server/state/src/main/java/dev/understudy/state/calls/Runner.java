@@ -4,14 +4,17 @@ import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
+import dev.understudy.protocol.Role;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.UnknownConstant;
 import dev.understudy.service.VersionGap;
+import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.saved.UnreadableState;
 import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -107,7 +110,7 @@ final class Runner {
       Effect outcome = request.handler().screen(this, machine, request);
       return outcome != null
           ? outcome
-          : isClosedByRestore(machine) ? NO_ROOM : screenForRoom(request);
+          : isClosedByRestore(machine) ? refusalOf(machine) : screenForRoom(request);
     }
     if (isClosedByRestore(machine)) {
       return refusalOf(machine);
@@ -148,12 +151,28 @@ final class Runner {
   }
 
   boolean isClosedByRestore(PartitionMachine machine) {
-    return stepIsPending || machine.mode().isClosed;
+    return stepIsPending
+        || machine.mode().isClosed
+        || !shared.host.events().role().successor().isEmpty()
+        || awaitsEnlistment(machine);
+  }
+
+  /** Whether it is a standby's partition that does not know so, as after a recovery. */
+  boolean awaitsEnlistment(PartitionMachine machine) {
+    Role role = shared.host.events().role();
+    return role.source() != null
+        && role.successor().isEmpty()
+        && machine.restoration().stage() == Restoration.Stage.EMPTY;
   }
 
   /** What a closed partition tells a caller. One that has moved says where to. */
-  static Effect refusalOf(PartitionMachine machine) {
-    return new Effect(Effect.Kind.REFUSED, machine.restoration().successor());
+  Effect refusalOf(PartitionMachine machine) {
+    byte[] own = machine.restoration().successor();
+    return new Effect(
+        Effect.Kind.REFUSED,
+        own.length > 0
+            ? own
+            : shared.host.events().role().successor().getBytes(StandardCharsets.UTF_8));
   }
 
   /** A step of a restore has run, and is about to be kept. */

@@ -105,7 +105,8 @@ interface SystemHandler {
     } else if (command instanceof Transition transition) {
       return new TransitionHandler(transition);
     } else if (command instanceof AskStation ask) {
-      return (by, machine, request) -> ask.runOn(machine);
+      return (by, machine, request) ->
+          by.awaitsEnlistment(machine) ? Runner.NO_ROOM : ask.runOn(machine);
     } else if (command instanceof ReadStaged read) {
       return (by, machine, request) -> read.runOn(machine);
     } else if (command instanceof Visit visit) {

@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.SystemRows;
 import dev.understudy.state.ids.Mode;
@@ -105,7 +106,7 @@ record TransitionHandler(Transition transition) implements SystemHandler {
       Transition.Enlist enlist, @Nullable Mirrored before, SystemRows rows) {
     if (before == null
         || before.phase() == Mirrored.Phase.PROMOTED
-        || Mirrored.clusterOf(before.source()) != Mirrored.clusterOf(enlist.source())) {
+        || ClusterAddress.idIn(before.source()) != ClusterAddress.idIn(enlist.source())) {
       return null;
     }
     new Mirrored(

@@ -2,6 +2,7 @@ package dev.understudy.state.engine;
 
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Observer;
+import dev.understudy.protocol.Role;
 import dev.understudy.service.Lineage;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
@@ -51,6 +52,11 @@ public record Host(
 
     /** A state that has ended counts as open. */
     default void onMode(int partition, Mode mode) {}
+
+    /** The cluster's. It is asked on any thread. */
+    default Role role() {
+      return Role.UNKNOWN;
+    }
 
     /** Request ids take so much more, or less. It is called on any thread. */
     default void onIdsChanged(long bytes) {}

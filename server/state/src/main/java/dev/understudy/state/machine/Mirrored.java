@@ -1,7 +1,6 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.env.Address;
-import dev.understudy.env.ClusterAddress;
+import dev.understudy.protocol.Role;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.SystemGroups;
@@ -75,6 +74,10 @@ public record Mirrored(
     return phase == Phase.COPYING && !position.equals(Position.EMPTY);
   }
 
+  public Role.Elder elder() {
+    return new Role.Elder(source, sourcePartitions);
+  }
+
   public Mirrored then(Phase next, Position reached, long reachedMillis) {
     return new Mirrored(
         source,
@@ -115,14 +118,5 @@ public record Mirrored(
         mayLose,
         ownAddress,
         millis);
-  }
-
-  /** The id in an address. Throws {@link IllegalArgumentException} if it has none. */
-  public static long clusterOf(String address) {
-    long cluster = ClusterAddress.idOf(Address.parseAll(address), 0);
-    if (cluster == 0) {
-      throw new IllegalArgumentException("the address lacks its cluster's id");
-    }
-    return cluster;
   }
 }

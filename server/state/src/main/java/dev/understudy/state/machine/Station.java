@@ -1,5 +1,6 @@
 package dev.understudy.state.machine;
 
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.state.ids.Mode;
@@ -22,7 +23,8 @@ public record Station(
 
   /** Whether the cluster with that address has taken over for good. */
   public boolean isSucceededBy(String address) {
-    return !successor().isEmpty() && Mirrored.clusterOf(successor()) == Mirrored.clusterOf(address);
+    return !successor().isEmpty()
+        && ClusterAddress.idIn(successor()) == ClusterAddress.idIn(address);
   }
 
   public boolean isUnpacking() {

@@ -1,5 +1,6 @@
 package dev.understudy.state.machine;
 
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.ids.Restoration;
@@ -89,7 +90,7 @@ public sealed interface Transition extends SystemCommand {
 
   private static void requireAddress(String address) {
     try {
-      Mirrored.clusterOf(address);
+      ClusterAddress.idIn(address);
     } catch (IllegalArgumentException bad) {
       throw new MalformedException(String.valueOf(bad.getMessage()));
     }

@@ -1,10 +1,14 @@
 package dev.understudy.state.standby;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Role;
+import dev.understudy.protocol.RoleChange;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
@@ -22,16 +26,27 @@ public final class Canvass {
   private static final long PAUSE_NANOS_PER_PARTITION = 100_000;
 
   public final int partitions;
+  final long cluster;
   private final Environment env;
   private final Primaries primaries;
+  private final Managers managers;
+
+  /** Asks the cluster's leading manager, and always calls back. */
+  @FunctionalInterface
+  public interface Managers {
+    void ask(OperatorMessage.Request request, Consumer<OperatorMessage.Reply> then);
+  }
 
   /**
    * The address has the cluster's id. It gives up on a partition that is silent for the patience.
    */
-  public Canvass(Environment env, String address, int partitions, Duration patience) {
+  public Canvass(
+      Environment env, String address, int partitions, Duration patience, Managers managers) {
+    this.managers = managers;
+    cluster = ClusterAddress.idIn(address);
     this.env = env;
     this.partitions = partitions;
-    Switchboard switchboard = new Switchboard(env, Mirrored.clusterOf(address), Member.NOBODY);
+    Switchboard switchboard = new Switchboard(env, cluster, Member.NOBODY);
     primaries = new Primaries(env, switchboard, Address.parseAll(address), patience);
   }
 
@@ -91,6 +106,57 @@ public final class Canvass {
         then.accept(List.of(stations));
       }
     }
+  }
+
+  /** Gives the role after the change. Managers below the second feature level keep none. */
+  public void changeRole(RoleChange change, Consumer<Role> then, Consumer<String> failed) {
+    managers.ask(
+        new OperatorMessage.AskStatus(),
+        first -> {
+          if (!(first instanceof OperatorMessage.Status status)) {
+            failed.accept(reasonIn(first));
+          } else if (status.featureLevel() < Levels.SECOND) {
+            then.accept(Role.UNKNOWN);
+          } else {
+            managers.ask(
+                new OperatorMessage.ChangeRole(change),
+                reply -> {
+                  if (reply instanceof OperatorMessage.RoleChanged changed) {
+                    then.accept(changed.role());
+                  } else {
+                    failed.accept(reasonIn(reply));
+                  }
+                });
+          }
+        });
+  }
+
+  /**
+   * Has the managers take over the lineage of that schema. They refuse one that their service
+   * cannot run.
+   */
+  void inherit(byte[] schema, Runnable then, Consumer<String> failed) {
+    managers.ask(
+        new OperatorMessage.Inherit(schema),
+        reply -> {
+          if (reply instanceof OperatorMessage.Progress) {
+            then.run();
+          } else {
+            failed.accept(reasonIn(reply));
+          }
+        });
+  }
+
+  private static String reasonIn(OperatorMessage.Reply reply) {
+    return (reply instanceof OperatorMessage.Refused refused
+            ? refused.reason()
+            : "the managers have no leader")
+        + ". Run the command again.";
+  }
+
+  /** The clusters that one which takes this one's place must stop. */
+  List<Role.Elder> dutiesIn(Role own) {
+    return own.unstopped().stream().map(each -> each.passedOnBy(cluster)).toList();
   }
 
   public Round once(

@@ -1,11 +1,15 @@
 package dev.understudy.state.standby;
 
+import dev.understudy.env.ClusterAddress;
+import dev.understudy.protocol.Role;
+import dev.understudy.protocol.RoleChange;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.Transition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Enlistment {
   private static final AskStation ASK = new AskStation(false);
 
+  private final Canvass source;
   private final Canvass standby;
   private final Transition.Enlist enlist;
   private final Runnable done;
@@ -23,7 +28,12 @@ public final class Enlistment {
 
   /** It is done once every partition has caught up. */
   public Enlistment(
-      Canvass standby, Transition.Enlist enlist, Runnable done, Consumer<String> failed) {
+      Canvass source,
+      Canvass standby,
+      Transition.Enlist enlist,
+      Runnable done,
+      Consumer<String> failed) {
+    this.source = source;
     this.standby = standby;
     this.enlist = enlist;
     this.done = done;
@@ -32,12 +42,26 @@ public final class Enlistment {
 
   public void start() {
     standby.once(
-        unused -> ASK, found -> ifAllFit(found, "Nothing was changed.", this::enlistAll), failed);
+        unused -> ASK,
+        found -> ifAllFit(found, "Nothing was changed.", this::tellManagers),
+        failed);
   }
 
   /** How many partitions have yet to catch up. */
   public int open() {
     return catchingUp == null ? standby.partitions : catchingUp.open();
+  }
+
+  private void tellManagers() {
+    source.changeRole(
+        new RoleChange(RoleChange.Kind.ADMIT),
+        ofSource -> {
+          List<Role.Elder> elders = new ArrayList<>(source.dutiesIn(ofSource));
+          elders.add(0, new Role.Elder(enlist.source(), enlist.sourcePartitions()));
+          standby.changeRole(
+              new RoleChange(RoleChange.Kind.FOLLOW, "", elders), own -> enlistAll(), failed);
+        },
+        reason -> failed.accept("in the source, " + reason));
   }
 
   private void enlistAll() {
@@ -67,7 +91,7 @@ public final class Enlistment {
     return station.mode() == Mode.STANDBY
         && mirrored != null
         && mirrored.phase() != Mirrored.Phase.PROMOTED
-        && Mirrored.clusterOf(mirrored.source()) == Mirrored.clusterOf(enlist.source());
+        && ClusterAddress.idIn(mirrored.source()) == ClusterAddress.idIn(enlist.source());
   }
 
   private void ifAllFit(List<Station> found, String consequence, Runnable then) {

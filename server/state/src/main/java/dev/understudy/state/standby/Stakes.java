@@ -33,8 +33,10 @@ public record Stakes(
   /** Between a node's clock and its cluster's. */
   private static final long SKEW_MILLIS = 1000;
 
-  /** Throws {@link IllegalArgumentException} unless all partitions are or were a standby's. */
+  /** Throws {@link IllegalArgumentException} unless the cluster is or was a standby. */
   public static Stakes of(List<Station> stations) {
+    Mirrored first =
+        stations.stream().map(Station::mirrored).filter(Objects::nonNull).findFirst().orElse(null);
     int closed = 0;
     long throughMillis = Long.MAX_VALUE;
     List<Integer> unusable = new ArrayList<>();
@@ -42,10 +44,10 @@ public record Stakes(
     for (int partition = 0; partition < stations.size(); partition++) {
       Station station = stations.get(partition);
       Mirrored mirrored = station.mirrored();
-      if (mirrored == null || station.mode() == Mode.RESTORING || station.mode() == Mode.SEALED) {
+      if (first == null || station.mode() == Mode.RESTORING || station.mode() == Mode.SEALED) {
         throw new IllegalArgumentException(
             "this cluster is no standby: partition " + partition + " follows no other");
-      } else if (station.mode() == Mode.STANDBY) {
+      } else if (mirrored != null && station.mode() == Mode.STANDBY) {
         closed++;
         schemas.add(station.schema());
         if (mirrored.isUsable()) {
@@ -56,9 +58,9 @@ public record Stakes(
       }
     }
     long deliveredMillis = deliveredMillis(stations);
-    Mirrored first = Objects.requireNonNull(stations.get(0).mirrored());
+
     return new Stakes(
-        first.source(),
+        Objects.requireNonNull(first).source(),
         first.sourcePartitions(),
         closed,
         throughMillis,

@@ -1,6 +1,9 @@
 package dev.understudy.state.standby;
 
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.Role;
+import dev.understudy.protocol.RoleChange;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Mirrored;
@@ -10,6 +13,7 @@ import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
 import dev.understudy.state.machine.Transition.Seal;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -38,6 +42,8 @@ public final class Switchover {
   private final String successor;
   private final Runnable done;
   private final Consumer<String> failed;
+  private final Set<byte[]> inherited = new TreeSet<>(Arrays::compare);
+  private Role roleOfSource = Role.UNKNOWN;
 
   /** The successor is the standby's address, with its id. */
   public Switchover(
@@ -57,7 +63,33 @@ public final class Switchover {
 
   /** It gives up if the standby has not caught up within the patience. */
   public void start(Duration patience) {
-    catchUp(env.nanos() + patience.toNanos());
+    source.changeRole(
+        new RoleChange(RoleChange.Kind.NONE),
+        role -> {
+          roleOfSource = role;
+          catchUp(env.nanos() + patience.toNanos());
+        },
+        this::onSourceFailed);
+  }
+
+  private void onSourceFailed(String reason) {
+    failed.accept("in the source, " + reason + " If it is lost, use --force.");
+  }
+
+  /**
+   * Tells the managers of a promotion that has opened every partition, in case it ended before
+   * that.
+   */
+  public static void conclude(
+      Canvass standby, String successor, Runnable done, Consumer<String> failed) {
+    standby.changeRole(
+        new RoleChange(RoleChange.Kind.NONE),
+        role ->
+            standby.changeRole(
+                new RoleChange(RoleChange.Kind.SUCCEED, successor, role.inherited()),
+                after -> done.run(),
+                failed),
+        failed);
   }
 
   /**
@@ -65,6 +97,38 @@ public final class Switchover {
    * so, since the time that was named says nothing of them.
    */
   public static void force(
+      Canvass standby,
+      String successor,
+      List<Integer> leftClosed,
+      Consumer<List<Station>> then,
+      Consumer<String> failed) {
+    Consumer<List<Station>> opened =
+        after -> {
+          if (after.stream().anyMatch(each -> each.mode() == Mode.STANDBY)) {
+            then.accept(after);
+          } else {
+            conclude(standby, successor, () -> then.accept(after), failed);
+          }
+        };
+    standby.once(
+        unused -> ASK,
+        found ->
+            standby.changeRole(
+                new RoleChange(
+                    RoleChange.Kind.FORCE,
+                    successor,
+                    found.stream()
+                        .map(Station::mirrored)
+                        .filter(Objects::nonNull)
+                        .map(Mirrored::elder)
+                        .limit(1)
+                        .toList()),
+                role -> promoteUsable(standby, successor, leftClosed, opened, failed),
+                failed),
+        failed);
+  }
+
+  private static void promoteUsable(
       Canvass standby,
       String successor,
       List<Integer> leftClosed,
@@ -116,7 +180,7 @@ public final class Switchover {
   }
 
   private boolean isOurs(String address) {
-    return !address.isEmpty() && Mirrored.clusterOf(address) == Mirrored.clusterOf(successor);
+    return !address.isEmpty() && ClusterAddress.idIn(address) == ClusterAddress.idIn(successor);
   }
 
   private void catchUp(long deadlineNanos) {
@@ -126,6 +190,11 @@ public final class Switchover {
           long askedNanos = env.nanos();
           if (!successorsIn(found).allMatch(this::isOurs)) {
             failed.accept("the source has handed over to another standby");
+            return;
+          } else if (!roleOfSource.isKnown()
+              && found.stream().anyMatch(each -> each.mode() == Mode.SUCCEEDING)) {
+            failed.accept(
+                "the source has yet to stop an older cluster, and needs feature level 2 to pass that on");
             return;
           }
           Runnable reached =
@@ -141,7 +210,7 @@ public final class Switchover {
               deadlineNanos,
               "of the standby have not caught up");
         },
-        reason -> failed.accept("in the source, " + reason + " If it is lost, use --force."));
+        this::onSourceFailed);
   }
 
   private void close(List<Station> found) {
@@ -189,10 +258,25 @@ public final class Switchover {
       List<Station> ofSource, Runnable then, Consumer<String> otherwise) {
     int factor = standby.partitions / source.partitions;
     return standby.until(
-        unused -> ASK,
+        unused -> new AskStation(true),
         (partition, station) -> hasReached(station, ofSource.get(partition / factor).position()),
-        unused -> then.run(),
+        found -> inheritAll(found, then, otherwise),
         otherwise);
+  }
+
+  /** The source's service may change until it has closed. */
+  private void inheritAll(List<Station> found, Runnable then, Consumer<String> otherwise) {
+    for (Station each : found) {
+      if (each.schema().length > 0 && inherited.add(each.schema())) {
+        standby.inherit(
+            each.schema(),
+            () -> inheritAll(found, then, otherwise),
+            reason ->
+                otherwise.accept("the standby has not taken on the source's service: " + reason));
+        return;
+      }
+    }
+    then.run();
   }
 
   private static boolean hasReached(Station station, Position goal) {
@@ -222,7 +306,19 @@ public final class Switchover {
     standby.until(
         unused -> Transition.Promote.agreed(),
         (partition, station) -> station.mode() != Mode.STANDBY,
-        unused -> done.run(),
+        unused -> tellManagers(),
+        failed);
+  }
+
+  /** The source's managers also hear of it from their nodes. */
+  private void tellManagers() {
+    standby.changeRole(
+        new RoleChange(RoleChange.Kind.SUCCEED, successor, source.dutiesIn(roleOfSource)),
+        own ->
+            source.changeRole(
+                new RoleChange(RoleChange.Kind.HAND_OVER, successor, List.of()),
+                old -> done.run(),
+                silence -> done.run()),
         failed);
   }
 }

@@ -1,0 +1,69 @@
+package dev.understudy.protocol;
+
+import dev.understudy.env.ClusterAddress;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster's part among others. The managers keep it, since a partition forgets its own when it is
+ * emptied.
+ *
+ * @param version orders a cluster's roles. It is 0 until its managers have recorded one.
+ * @param isGuarded whether it is known never to have had a standby, so that no node may stop it
+ * @param source the cluster that it follows, until all of it has been opened
+ * @param inherited those that the source had yet to stop when it was enlisted
+ * @param ownAddress where earlier clusters are to send callers, once it has been promoted
+ * @param unstopped the earlier clusters that may still serve
+ * @param successor the address of the cluster that has taken over for good, or empty
+ */
+public record Role(
+    long version,
+    boolean isGuarded,
+    @Nullable Elder source,
+    List<Elder> inherited,
+    String ownAddress,
+    List<Elder> unstopped,
+    String successor) {
+  public static final Role UNKNOWN = new Role(0, false, null, List.of(), "", List.of(), "");
+  public static final Role NEW = new Role(1, true, null, List.of(), "", List.of(), "");
+
+  /**
+   * A cluster that had the keys earlier.
+   *
+   * @param heirs the ids of those that had them in between
+   */
+  public record Elder(String address, int partitions, List<Long> heirs) {
+    public Elder(String address, int partitions) {
+      this(address, partitions, List.of());
+    }
+
+    public Elder passedOnBy(long heir) {
+      return new Elder(
+          address, partitions, Stream.concat(heirs.stream(), Stream.of(heir)).toList());
+    }
+
+    boolean isAmong(List<Elder> others) {
+      return others.stream()
+          .anyMatch(other -> ClusterAddress.idIn(other.address) == ClusterAddress.idIn(address));
+    }
+  }
+
+  public boolean isKnown() {
+    return version != 0;
+  }
+
+  public Role orIfLater(@Nullable Role other) {
+    return other != null && other.version > version ? other : this;
+  }
+
+  /** What an operator should know. */
+  public List<String> warnings() {
+    return unstopped.stream()
+        .map(
+            each ->
+                "the old cluster %s has yet to be stopped, and may still serve"
+                    .formatted(each.address))
+        .toList();
+  }
+}

@@ -1,0 +1,95 @@
+package dev.understudy.protocol;
+
+import dev.understudy.env.ClusterAddress;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What an operator has decided about a cluster's {@link Role}, or a node has seen of it. Each may
+ * be repeated.
+ */
+public record RoleChange(Kind kind, String address, List<Role.Elder> elders) {
+  /** It is sent by position. */
+  public enum Kind {
+    NONE,
+    /** It gets a standby, which may stop it. */
+    ADMIT,
+    /** It becomes a standby of the first elder, which has yet to stop the others. */
+    FOLLOW,
+    /**
+     * At that address it begins to serve in place of the elders, and of those that it has
+     * inherited.
+     */
+    FORCE,
+    /** At that address it has taken over from its source, which had yet to stop the elders. */
+    SUCCEED,
+    /** It is no standby any more. */
+    OPEN,
+    /** Every partition of the elders has stopped. */
+    STOPPED,
+    /** The cluster at that address has taken over. */
+    HAND_OVER
+  }
+
+  public RoleChange(Kind kind) {
+    this(kind, "", List.of());
+  }
+
+  /** Whether it has the addresses that its kind needs, each with its cluster's id. */
+  public boolean isWellFormed() {
+    try {
+      elders.forEach(each -> ClusterAddress.idIn(each.address()));
+      if (kind == Kind.FORCE || kind == Kind.SUCCEED || kind == Kind.HAND_OVER) {
+        ClusterAddress.idIn(address);
+      }
+      return kind != Kind.FOLLOW || !elders.isEmpty();
+    } catch (IllegalArgumentException noAddress) {
+      return false;
+    }
+  }
+
+  /**
+   * Whether a node's word will do. Only partitions know a role from before the managers kept it.
+   */
+  public boolean isNewsTo(Role role) {
+    return isWellFormed()
+        && switch (kind) {
+          case FOLLOW, FORCE -> !role.isKnown();
+          case STOPPED -> elders.stream().anyMatch(each -> each.isAmong(role.unstopped()));
+          case HAND_OVER -> !role.isGuarded() && role.successor().isEmpty();
+          case NONE, ADMIT, SUCCEED, OPEN -> false;
+        };
+  }
+
+  public Role applyTo(Role before, long version) {
+    boolean follows = kind == Kind.FOLLOW;
+    boolean opens = kind == Kind.SUCCEED || kind == Kind.OPEN;
+    return new Role(
+        version,
+        before.isGuarded() && kind != Kind.ADMIT,
+        follows ? elders.get(0) : opens ? null : before.source(),
+        follows
+            ? elders.subList(1, elders.size())
+            : opens || kind == Kind.FORCE ? List.of() : before.inherited(),
+        kind == Kind.FORCE || kind == Kind.SUCCEED ? address : before.ownAddress(),
+        unstoppedAfter(before),
+        kind == Kind.HAND_OVER && before.successor().isEmpty() ? address : before.successor());
+  }
+
+  private List<Role.Elder> unstoppedAfter(Role before) {
+    return switch (kind) {
+      case FORCE -> union(union(before.unstopped(), before.inherited()), elders);
+      case SUCCEED -> union(before.unstopped(), elders);
+      case STOPPED -> without(before.unstopped(), elders).toList();
+      case NONE, ADMIT, FOLLOW, OPEN, HAND_OVER -> before.unstopped();
+    };
+  }
+
+  private static List<Role.Elder> union(List<Role.Elder> old, List<Role.Elder> added) {
+    return Stream.concat(without(old, added), added.stream()).toList();
+  }
+
+  private static Stream<Role.Elder> without(List<Role.Elder> all, List<Role.Elder> some) {
+    return all.stream().filter(each -> !each.isAmong(some));
+  }
+}

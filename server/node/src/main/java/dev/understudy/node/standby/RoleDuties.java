@@ -1,0 +1,183 @@
+package dev.understudy.node.standby;
+
+import dev.understudy.node.link.NodeParts;
+import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.Role;
+import dev.understudy.protocol.RoleChange;
+import dev.understudy.protocol.wire.Levels;
+import dev.understudy.state.ids.Mode;
+import dev.understudy.state.ids.Restoration;
+import dev.understudy.state.machine.AskStation;
+import dev.understudy.state.machine.Mirrored;
+import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.Station;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a node does for its cluster's {@link Role}: it tells partitions that have forgotten it,
+ * stops earlier clusters, and finds what the managers have yet to hear.
+ */
+public final class RoleDuties {
+  private static final long REVIEW_NANOS = 500_000_000;
+  private static final AskStation ASK = new AskStation(false);
+
+  private final NodeParts parts;
+  private final Mirrors mirrors;
+
+  /** By partition, the term in which it was found to fit the role. */
+  private final Map<Integer, Long> fitting = new TreeMap<>();
+
+  private final Set<Integer> asked = new TreeSet<>();
+  private final Map<Role.Elder, Notice> notices = new LinkedHashMap<>();
+  private Role role = Role.UNKNOWN;
+  private @Nullable RoleChange news;
+  private long reviewNanos;
+
+  public RoleDuties(Mirrors mirrors) {
+    this.mirrors = mirrors;
+    parts = mirrors.parts;
+    reviewNanos = parts.env().nanos();
+  }
+
+  /** For the next report. */
+  public @Nullable RoleChange news() {
+    return news != null && news.isNewsTo(parts.state().role()) ? news : null;
+  }
+
+  public void onTick(long nowNanos) {
+    if (nowNanos < reviewNanos) {
+      return;
+    }
+    reviewNanos = nowNanos + REVIEW_NANOS;
+    if (role.version() != parts.state().role().version()) {
+      role = parts.state().role();
+      fitting.clear();
+    }
+    if (role.successor().isEmpty() && parts.switchboard().level() >= Levels.SECOND) {
+      lookForNews();
+    }
+    if (role.source() != null || !role.successor().isEmpty()) {
+      List.copyOf(parts.log().partitions()).forEach(this::review);
+    }
+    reviewNotices(mirrors.termLedHere(0) == 0 ? List.of() : role.unstopped());
+  }
+
+  private void review(int partition) {
+    long term = mirrors.termLedHere(partition);
+    if (term == 0 || fitting.getOrDefault(partition, 0L) == term) {
+      return;
+    }
+    Role judged = role;
+    Role.Elder source = role.successor().isEmpty() ? role.source() : null;
+    run(
+        partition,
+        source == null ? ASK : RestoreStep.bare(0, 0, false),
+        found -> {
+          if (!judged.equals(parts.state().role())) {
+            return;
+          }
+          Transition due =
+              source == null
+                  ? evictionOf(Station.CODEC.fromBytes(found))
+                  : enlistmentOf(RestoreStep.Standing.CODEC.fromBytes(found), source);
+          if (due == null) {
+            fitting.put(partition, term);
+          } else {
+            parts.env().reached("a partition is told its cluster's role");
+            run(partition, due, station -> {});
+          }
+        });
+  }
+
+  private @Nullable Transition evictionOf(Station found) {
+    Transition.Seal evict = new Transition.Seal(Transition.Seal.Kind.EVICT, 0, role.successor());
+    return evict.after(found.restoration()) == null ? null : evict;
+  }
+
+  private static @Nullable Transition enlistmentOf(RestoreStep.Standing found, Role.Elder source) {
+    return found.stage() == Restoration.Stage.EMPTY
+        ? new Transition.Enlist(source.address(), source.partitions(), false)
+        : null;
+  }
+
+  private void lookForNews() {
+    List<Integer> telling =
+        parts.state().modes().entrySet().stream()
+            .filter(
+                each ->
+                    each.getValue() == Mode.SEALED
+                        || (!role.isKnown() && each.getValue() != Mode.RESTORING))
+            .map(Map.Entry::getKey)
+            .filter(partition -> mirrors.termLedHere(partition) != 0)
+            .toList();
+    if (!telling.isEmpty()) {
+      run(
+          telling.get(parts.env().random().nextInt(telling.size())),
+          ASK,
+          found -> onStation(Station.CODEC.fromBytes(found)));
+    }
+  }
+
+  private void onStation(Station station) {
+    Mirrored mirrored = station.mirrored();
+    if (!station.successor().isEmpty()) {
+      tell(new RoleChange(RoleChange.Kind.HAND_OVER, station.successor(), List.of()));
+    } else if (mirrored != null && station.mode() == Mode.STANDBY) {
+      tell(new RoleChange(RoleChange.Kind.FOLLOW, "", List.of(mirrored.elder())));
+    } else if (mirrored != null && station.mode() == Mode.SUCCEEDING) {
+      tell(new RoleChange(RoleChange.Kind.FORCE, mirrored.ownAddress(), List.of(mirrored.elder())));
+    }
+  }
+
+  private void reviewNotices(List<Role.Elder> due) {
+    for (Role.Elder elder : List.copyOf(notices.keySet())) {
+      if (!due.contains(elder)) {
+        Objects.requireNonNull(notices.remove(elder)).close();
+      }
+    }
+    for (Role.Elder elder : due) {
+      if (notices
+          .computeIfAbsent(elder, absent -> new Notice(parts, elder, role.ownAddress()))
+          .isDone()) {
+        tell(new RoleChange(RoleChange.Kind.STOPPED, "", List.of(elder)));
+      }
+    }
+  }
+
+  private void tell(RoleChange seen) {
+    if (news() == null && seen.isNewsTo(role)) {
+      news = seen;
+      parts.managers().reportSoon();
+    }
+  }
+
+  /** The next review tries again whatever fails. */
+  private void run(int partition, SystemCommand command, Consumer<byte[]> then) {
+    if (asked.add(partition)) {
+      mirrors.replicas.run(
+          partition,
+          command,
+          command instanceof Transition,
+          (status, body) ->
+              parts
+                  .env()
+                  .atEndOfTurn(
+                      () -> {
+                        asked.remove(partition);
+                        if (status == Status.OK) {
+                          then.accept(body);
+                        }
+                      }));
+    }
+  }
+}
