@@ -1,5 +1,5 @@
 // Sends three appends with ioredis, over a connection that carries only the first and its reply.
-// Prints what each got. Usage: node cut.js PORT calls|pipeline
+// Prints what each got. Usage: node cut.js PORT calls|pipeline|after
 import { once } from "node:events";
 import { connect, createServer } from "node:net";
 import Redis from "ioredis";
@@ -7,6 +7,11 @@ import { v7 } from "uuid";
 
 const [port, style] = process.argv.slice(2);
 const ids = [v7(), v7(), v7()];
+const [a, b, c] = ids.map((id, at) =>
+  style === "after"
+    ? ["ID", id, "AFTER", ids[at - 1] ?? "NONE", "INBOX.APPEND", style, `of ${id}`]
+    : ["INBOX.APPEND", style, "m", "ID", id],
+);
 let wasCut = false;
 
 const proxy = createServer((client) => {
@@ -14,7 +19,7 @@ const proxy = createServer((client) => {
   if (wasCut) return client.pipe(gateway).pipe(client);
   client.on("data", (bytes) => {
     if (wasCut) return;
-    const end = `${ids[0]}\r\n`;
+    const end = `${a.at(-1)}\r\n`;
     wasCut = bytes.includes(end);
     gateway.write(wasCut ? bytes.subarray(0, bytes.indexOf(end) + end.length) : bytes);
   });
@@ -24,11 +29,10 @@ await once(proxy, "listening");
 
 const redis = new Redis(proxy.address().port, "127.0.0.1");
 await redis.ping();
-const [a, b, c] = ids.map((id) => ["INBOX.APPEND", style, "m", "ID", id]);
 const call = (command) => redis.call(...command).catch((error) => error.name);
 const named = (results) => results.map(([error, reply]) => error?.name ?? reply);
 const head =
-  style === "pipeline"
+  style !== "calls"
     ? redis.pipeline().call(...a).call(...b).exec().then(named)
     : Promise.all([call(a), call(b)]);
 console.log((await Promise.all([head, call(c)])).flat().join(" "));

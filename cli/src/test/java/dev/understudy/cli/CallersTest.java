@@ -55,6 +55,13 @@ class CallersTest {
     }
   }
 
+  public interface Account {
+    @Write
+    default void pay(@Key long account) {}
+  }
+
+  public record Accounts(Store store, Events<String> events) implements Account {}
+
   @BeforeEach
   void start() throws Exception {
     source = new OneNode(scratch, "source");
@@ -90,6 +97,19 @@ class CallersTest {
     assertEquals(
         Outcome.UNKNOWN,
         assertThrows(CallFailedException.class, () -> once.post("ann", List.of("a"))).outcome());
+  }
+
+  @Test
+  void aPaddedNumberIsNotSaidToHaveNoEvents() throws Exception {
+    OneNode bank = new OneNode(scratch, "bank");
+    try (Cluster other = bank.up("--service=" + Accounts.class.getName()).connect()) {
+      RemoteEvents<String> paid = other.events(String.class);
+
+      assertEquals(List.of(), paid.read("42", Cursor.OLDEST, 1).join());
+      assertThrows(ExecutionException.class, () -> paid.read("042", Cursor.OLDEST, 1).get());
+    } finally {
+      bank.down();
+    }
   }
 
   @Test

@@ -156,6 +156,11 @@ class GatewayRestartTest {
     assertNotEquals("1 AbortError 2", repliesAcrossACut("pipeline"));
   }
 
+  @Test
+  void noWriteThatNamesItsPredecessorDoes() throws IOException {
+    assertEquals("1 AbortError ReplyError", repliesAcrossACut("after"));
+  }
+
   private String repliesAcrossACut(String style) throws IOException {
     assumeIoredis();
     return script("node", "src/test/node/cut.js", "" + port, style).inputReader(UTF_8).readLine();

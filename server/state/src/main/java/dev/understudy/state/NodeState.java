@@ -41,6 +41,9 @@ public interface NodeState {
   /** How much they may take, with their results. */
   long mostIdBytes();
 
+  /** How much they do take. */
+  long idBytes();
+
   /** Whether applying has fallen so far behind that new writes should be refused. */
   boolean isSaturated();
 

@@ -213,6 +213,11 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
+  public long idBytes() {
+    return idBytes.get();
+  }
+
+  @Override
   public boolean hasTooManyIds() {
     return idBytes.get() > mostIdBytes;
   }

@@ -31,6 +31,13 @@ final class IdPressure {
     return limitMillis;
   }
 
+  /** While there is plenty of room, the limit grows faster than any id ages. */
+  private long calmNanos() {
+    return state.idBytes() < state.mostIdBytes() / 4
+        ? Math.min(CALM_NANOS, limitMillis * 1_000_000L / 2)
+        : CALM_NANOS;
+  }
+
   /** Halves the limit while the ids take too much, and doubles it after each calm period. */
   void onTick(long awake) {
     int usualMillis = state.idWindowMillis();
@@ -42,7 +49,7 @@ final class IdPressure {
       }
       limitMillis = Math.max(SHORTEST_MILLIS, Math.min(limitMillis, usualMillis) / 2);
       changedAt = awake;
-    } else if (limitMillis != NO_LIMIT && awake - changedAt >= CALM_NANOS) {
+    } else if (limitMillis != NO_LIMIT && awake - changedAt >= calmNanos()) {
       limitMillis = limitMillis >= usualMillis / 2 ? NO_LIMIT : 2 * limitMillis;
       changedAt = awake;
     }

@@ -75,10 +75,11 @@ public final class OnceAndInOrder {
     long dateMillis = hasId ? RequestId.parse(write.words.get(1)).issuedMillis() : 0;
     latestDateMillis = Math.max(latestDateMillis, dateMillis);
     hasHadExpiry |= write.hasExpired;
+    boolean mayBeLate =
+        dateMillis < latestDateMillis || hasHadExpiry || (namesPredecessor(write) && wasLastLost);
     if (write.error.equals("LATE")) {
       require(id == null, write, "took effect");
-      boolean followsLoss = namesPredecessor(write) && wasLastLost;
-      require(dateMillis < latestDateMillis || hasHadExpiry || followsLoss, write, "was in order");
+      require(mayBeLate, write, "was in order");
     }
     require(
         id == null || !wasLastLost || !namesPredecessor(write),
@@ -87,7 +88,7 @@ public final class OnceAndInOrder {
     wasLastLost = id == null;
     if (id == null) {
       // The reply that said so may have been lost, and the id may have expired before the resend.
-      if (write.wasLate || (dateMillis < latestDateMillis && hasResult.test(write.body))) {
+      if (write.wasLate || (mayBeLate && hasResult.test(write.body))) {
         return;
       } else if (!write.expired || !hasId) {
         failed = write;
