@@ -11,6 +11,7 @@ import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Health;
 import dev.understudy.node.mail.PostOffice;
 import dev.understudy.node.readers.LogCalls;
+import dev.understudy.node.readers.ReaderHolds;
 import dev.understudy.node.replica.Budget;
 import dev.understudy.node.replica.DueQueue;
 import dev.understudy.node.replica.Replicas;
@@ -201,6 +202,7 @@ public final class Node {
     private final NodeLog log;
     private final NodeState state;
     private final NodeParts parts;
+    private final ReaderHolds holds;
     private final Budget budget = Budget.of(options.state().calls());
     private final Runnable tick = this::onTick;
     private byte[] schema = service.schema();
@@ -220,6 +222,7 @@ public final class Node {
     Running(Switchboard switchboard, NodeLog log, NodeState state) {
       this.log = log;
       this.state = state;
+      holds = new ReaderHolds(env, log);
       log.listen(this);
       state.listen(this);
       Managers managers =
@@ -365,7 +368,7 @@ public final class Node {
               service.schema(),
               service.gate(schema, partitions),
               command -> own.methodOf(command).key(command));
-      LogCalls.accept(parts, replicas, service, description, () -> schema);
+      LogCalls.accept(parts, replicas, holds, service, description, () -> schema);
       RestoreCalls.accept(parts.switchboard(), calls);
       mirrors = new Mirrors(parts, replicas, own, partitions);
       duties = new RoleDuties(mirrors);

@@ -309,6 +309,33 @@ class ArchiveTest implements LogTail.Listener {
   }
 
   @Test
+  void itKeepsThatLogThroughARestart() {
+    try (Story story = Story.withSmallLog(1, "memory", "16KB", "settings.log_bytes", "1MB")) {
+      int holder = story.primary();
+      members = List.of(story.node(holder).address());
+      Machine archiver = startArchiver(story);
+      story.await(() -> caughtUp);
+      archiver.pause();
+      for (int write = 0; write < WRITES_WITHIN_LIMIT; write++) {
+        story.client.append("x".repeat(200));
+      }
+      story.run(ofSeconds(2));
+      story.stop(holder, Machine::kill);
+      story.run(ofSeconds(1));
+      story.start(holder);
+      story.run(ofSeconds(30));
+      members =
+          Stream.concat(Stream.of(story.primary()), story.backups().stream())
+              .map(node -> story.node(node).address())
+              .toList();
+      archiver.resume();
+      story.run(ofSeconds(20));
+      assertEquals(List.of(), breaks);
+      assertTrue(archivedIndex > WRITES_WITHIN_LIMIT);
+    }
+  }
+
+  @Test
   void idlePartitionsCostOnePollForEachNode() {
     try (Story story =
         new Story(

@@ -40,6 +40,7 @@ public final class LogCalls {
   private LogCalls(
       NodeParts parts,
       Replicas replicas,
+      ReaderHolds holds,
       Service service,
       String description,
       Supplier<byte[]> enabledSchema) {
@@ -48,17 +49,18 @@ public final class LogCalls {
     this.replicas = replicas;
     this.description = description;
     logs = parts.log();
-    holds = new ReaderHolds(parts.env(), logs);
+    this.holds = holds;
     ownSchema = service.schema();
   }
 
   public static void accept(
       NodeParts parts,
       Replicas replicas,
+      ReaderHolds holds,
       Service service,
       String description,
       Supplier<byte[]> enabledSchema) {
-    LogCalls calls = new LogCalls(parts, replicas, service, description, enabledSchema);
+    LogCalls calls = new LogCalls(parts, replicas, holds, service, description, enabledSchema);
     parts
         .switchboard()
         .accept(Hello.Purpose.LOGS, LogMessage.CODEC, () -> new ReaderConnection(calls));

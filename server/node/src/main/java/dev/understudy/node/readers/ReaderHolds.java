@@ -3,6 +3,7 @@ package dev.understudy.node.readers;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
+import dev.understudy.node.session.StoredHolds;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,13 +11,17 @@ import java.util.TreeMap;
 /**
  * What a node's logs keep for readers, within the limits of {@link PartitionLog#holdForReaders}.
  */
-final class ReaderHolds {
+public final class ReaderHolds {
   /** Nothing says whether a reader has paused or is gone. */
   private static final long KEPT_NANOS = 600_000_000_000L;
 
   /** A reader that keeps up is served from memory. */
   private static final long CACHED_NANOS = 1_000_000_000L;
 
+  /** Stands for those from before a restart, whose places are not known. */
+  private static final long EARLIER_READERS = 0;
+
+  private final StoredHolds stored;
   private final Environment env;
   private final NodeLog logs;
   private final Map<Integer, OfPartition> partitions = new LinkedHashMap<>();
@@ -42,9 +47,11 @@ final class ReaderHolds {
     }
   }
 
-  ReaderHolds(Environment env, NodeLog logs) {
+  public ReaderHolds(Environment env, NodeLog logs) {
     this.env = env;
     this.logs = logs;
+    stored = new StoredHolds(env);
+    stored.read(partition -> place(partition, EARLIER_READERS, 0));
   }
 
   Hold place(int partition, long reader, long index) {
@@ -67,7 +74,7 @@ final class ReaderHolds {
   private void reviewAll() {
     long now = env.nanos();
     partitions.values().removeIf(each -> each.review(now));
-    if (!partitions.isEmpty()) {
+    if (!stored.store(partitions.keySet()) || !partitions.isEmpty()) {
       env.schedule(CACHED_NANOS, this::reviewAll);
     }
   }
