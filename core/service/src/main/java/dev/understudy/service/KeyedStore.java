@@ -23,8 +23,13 @@ public interface KeyedStore extends Store, SystemRows {
     return false;
   }
 
+  /** Sends the running write back if that time may yet turn out to be far ahead. */
+  default void requireUndisputed(long wallMillis) {}
+
   /** Adds an event of the running call's key, given the time and the seed of that write. */
   default void emit(byte[] event, long keepMillis, long wallMillis, long seed) {
+    // A partition's cursors never go back, so all later events would bear that time.
+    requireUndisputed(wallMillis);
     EventWriter writer = new EventWriter(this);
     // The time holds for all of the partition's events, which a later version may need for longer.
     long millis = isSuperseded() ? Math.max(keepMillis, writer.keepMillisOfHeld()) : keepMillis;

@@ -354,7 +354,8 @@ public final class Node {
     public void onRegistered(
         long version, int partitionCount, List<Long> provenBoots, List<Config> configs) {
       partitions = partitionCount;
-      state.onRegistered(partitions, parts.clock()::wallMillis);
+      state.onRegistered(
+          partitions, parts.clock()::wallMillis, parts.clock().cluster::undisputedMillis);
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, budget, bootNanos, version, provenBoots, this::onRouteChanged);
       Schema own = service.description();

@@ -30,7 +30,7 @@ public interface NodeState {
   void onSchema(byte[] enabledSchema);
 
   /** Hears how many partitions the cluster has, and how to tell its time, before any call runs. */
-  void onRegistered(int partitions, LongSupplier wallMillis);
+  void onRegistered(int partitions, LongSupplier wallMillis, LongSupplier undisputedMillis);
 
   /** For how long request ids are to be remembered in the terms that this node leads. */
   int idWindowMillis();

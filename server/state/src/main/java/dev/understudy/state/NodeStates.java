@@ -67,6 +67,7 @@ public final class NodeStates implements NodeState {
   private long enabledVersion = Versions.UNNAMED;
   private volatile int partitionCount;
   private LongSupplier clusterTime = () -> 0;
+  private volatile LongSupplier undisputedTime = () -> Long.MAX_VALUE;
 
   /**
    * Finds the durable states and makes them agree with the log, without loading any.
@@ -197,7 +198,8 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
-  public void onRegistered(int partitions, LongSupplier wallMillis) {
+  public void onRegistered(int partitions, LongSupplier wallMillis, LongSupplier undisputedMillis) {
+    undisputedTime = undisputedMillis;
     partitionCount = partitions;
     clusterTime = wallMillis;
   }
@@ -343,6 +345,11 @@ public final class NodeStates implements NodeState {
     @Override
     public boolean mayHoldLaterRows() {
       return mayHoldLaterRows;
+    }
+
+    @Override
+    public long undisputedMillis() {
+      return undisputedTime.getAsLong();
     }
 
     @Override

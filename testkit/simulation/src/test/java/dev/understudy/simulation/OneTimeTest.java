@@ -3,12 +3,16 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.Cursor;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -114,6 +118,84 @@ class OneTimeTest {
         assertEquals(0, rings(rig));
         assertEquals(0, errorMillis(rig), 100);
       }
+    }
+  }
+
+  @Test
+  void aHeartbeatJustAfterAJumpDoesNotVouchForIt() {
+    try (HeapRig rig = new HeapRig(BELL, BELL, 6, 3)) {
+      rig.call("set", "ann", "tomorrow", DAY_MILLIS);
+      List<CompletableFuture<Object>> times = new ArrayList<>();
+      for (int millis = 0; millis < 12_000; millis++) {
+        times.add(rig.send("cancel", "user" + millis % 20, "none"));
+        if (millis % 307 == 0) {
+          Duration step = Duration.ofDays(millis % 2 == 0 ? 2 : -2);
+          rig.nodes.forEach(node -> node.clock().jump(step));
+        }
+        rig.world.runFor(Duration.ofMillis(1));
+      }
+
+      LongSummaryStatistics seen =
+          times.stream().mapToLong(time -> (Long) rig.await(time)).summaryStatistics();
+      assertEquals(12_000, (double) (seen.getMax() - seen.getMin()), 100);
+      assertEquals(0, rings(rig));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aNodeThatReturnsDoesNotSideWithADriftingClock(int drifting) {
+    try (HeapRig rig = new HeapRig(BELL, BELL, 6, 3)) {
+      rig.run(2);
+      rig.nodes.get(2).kill();
+      rig.run(2);
+      for (int steps = 0; steps < 20; steps++) {
+        rig.nodes.get(drifting).clock().jump(Duration.ofMillis(500));
+        rig.run(1);
+      }
+      rig.restart(2, BELL);
+
+      assertEquals(0, errorMillis(rig), 100);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  void settingTheWrongOneOfTwoClocksRightEndsTheirDispute(int days) {
+    try (HeapRig rig = new HeapRig(BELL, BELL)) {
+      startTwoThatDisagree(rig, BELL, days);
+      rig.nodes.get(0).clock().jump(Duration.ofDays(-days));
+      rig.run(1);
+      rig.call("set", "ann", "soon", 1000L);
+      rig.run(2);
+
+      assertEquals(1, rings(rig));
+    }
+  }
+
+  private static void startTwoThatDisagree(HeapRig rig, BoundService service, int days) {
+    rig.nodes.forEach(Machine::kill);
+    rig.nodes.get(0).clock().jump(Duration.ofDays(days));
+    rig.start(0, service);
+    rig.start(1, service);
+    rig.run(8);
+  }
+
+  @Test
+  void noEventIsDatedByATimeThatIsInDispute() {
+    BoundService room = Services.bind(StoredCallsAndEventsTest.Lasting.class);
+    try (HeapRig rig = new HeapRig(room, room)) {
+      startTwoThatDisagree(rig, room, 2);
+      var posted = rig.send("post", "hall");
+      rig.run(3);
+      rig.restart(2, room);
+      rig.await(posted);
+      Follower reader =
+          new Follower(rig.connect(rig.world.add("reader").start()), "hall", Cursor.OLDEST);
+      rig.run(1);
+
+      assertTrue(
+          reader.cursors.get(0).millis() < dev.understudy.emulator.Clock.EPOCH_MILLIS + DAY_MILLIS);
     }
   }
 }

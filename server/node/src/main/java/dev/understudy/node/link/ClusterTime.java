@@ -14,6 +14,9 @@ public final class ClusterTime {
   /** A longer step of a clock is a jump, and clocks that are further apart disagree. */
   private static final long STEP_MICROS = 1_000_000;
 
+  /** Clocks that are split by more raise an alarm, and date no event. */
+  static final long HARMFUL_SPLIT_MILLIS = 10_000;
+
   /** The monotonic clock may be off by one part in so many. */
   private static final long DRIFT_DIVISOR = 20;
 
@@ -35,6 +38,7 @@ public final class ClusterTime {
   private boolean hasHeardAPeer;
   private boolean areMostCorrected;
   private boolean isAlone = true;
+  private volatile long undisputedMillis;
 
   ClusterTime(ClockReading wall, long nowNanos) {
     this.wall = wall;
@@ -42,6 +46,7 @@ public final class ClusterTime {
     readNanos = nowNanos;
     offsetMicros = wallMicros;
     reachedMicros = wallMicros;
+    noteUndisputed();
   }
 
   void onWallClock(ClockReading next, long nowNanos) {
@@ -52,6 +57,7 @@ public final class ClusterTime {
     wall = next;
     wallMicros += stepMicros;
     readNanos = nowNanos;
+    noteUndisputed();
   }
 
   /**
@@ -62,14 +68,16 @@ public final class ClusterTime {
   void onPeers(List<ClockReading> heard, boolean awaitsMore) {
     hasHeardAPeer |= !heard.isEmpty();
     List<ClockReading> agreed = heard.stream().filter(ClockReading::isAgreed).toList();
+    List<ClockReading> voters = agreed.isEmpty() ? heard : agreed;
     areMostCorrected =
-        2 * agreed.stream().filter(ClockReading::isCorrected).count() >= agreed.size();
+        2 * voters.stream().filter(ClockReading::isCorrected).count() >= voters.size();
     isAlone = (isAgreed ? agreed : heard).isEmpty();
     if (isAgreed) {
       keepUpWith(agreed);
     } else if (!agreed.isEmpty()) {
-      startFrom(agreed, true);
+      startFrom(agreed.stream().map(ClockReading::keptTime).toList(), true);
     } else if (!heard.isEmpty() || !hasHeardAPeer) {
+      forgiveJumpTowards(heard);
       startFrom(withOwn(heard), !heard.isEmpty() && !awaitsMore);
     }
   }
@@ -80,11 +88,7 @@ public final class ClusterTime {
       lateMicros = 0;
       return;
     }
-    if (errorMillis != 0
-        && 2 * peers.stream().filter(this::isNearWallClock).count() > peers.size()) {
-      // Its jump has put it right, as after the machine was suspended.
-      errorMillis = 0;
-    }
+    forgiveJumpTowards(peers);
     Middle middle = Middle.of(withOwn(peers));
     moveTo(
         Math.max(middle.earlier.leastMicros(), Math.min(middle.later.mostMicros(), offsetMicros)),
@@ -96,10 +100,20 @@ public final class ClusterTime {
     }
   }
 
+  /** Such a jump has put the clock right, as after the machine was suspended. */
+  private void forgiveJumpTowards(List<ClockReading> peers) {
+    if (2 * peers.stream().filter(this::isNearWallClock).count() > peers.size()) {
+      errorMillis = 0;
+    }
+  }
+
   /** Where clocks are split, a timer is set by the later half and fires by the earlier. */
   private void startFrom(List<ClockReading> clocks, boolean mayAgree) {
     Middle middle = Middle.of(clocks);
-    moveTo(middle.later.nearest(wallMicros - 1000 * errorMillis), middle);
+    long ownMicros = wallMicros - 1000 * errorMillis;
+    // A clock that is far ahead would push the time to a reading's edge at every restart.
+    boolean isFarAhead = ownMicros > middle.later.mostMicros() + STEP_MICROS;
+    moveTo(isFarAhead ? middle.later.leastMicros() : middle.later.nearest(ownMicros), middle);
     if (mayAgree && middle.later.mostMicros() - middle.earlier.leastMicros() <= STEP_MICROS) {
       isAgreed = true;
       setError(wallMicros - offsetMicros);
@@ -110,11 +124,21 @@ public final class ClusterTime {
     offsetMicros = micros;
     reachedMicros = Math.min(micros, middle.earlier.leastMicros());
     lateMicros = Math.max(0, micros - middle.earlier.mostMicros());
+    noteUndisputed();
+  }
+
+  private void noteUndisputed() {
+    undisputedMillis = millisAt(readNanos) - (isAgreed ? 0 : lateMillis()) + HARMFUL_SPLIT_MILLIS;
+  }
+
+  /** A later time may yet turn out to have been far ahead. Any thread may ask. */
+  public long undisputedMillis() {
+    return undisputedMillis;
   }
 
   private List<ClockReading> withOwn(List<ClockReading> peers) {
     List<ClockReading> all = new ArrayList<>(peers);
-    all.add(wall.corrected(errorMillis, isAgreed));
+    all.add(wall.corrected(errorMillis, isAgreed, 0));
     return all;
   }
 
@@ -149,7 +173,8 @@ public final class ClusterTime {
 
   /** For a heartbeat that answers one which came so long ago. */
   PeerMessage.ClockNews news(long heldNanos) {
-    return new PeerMessage.ClockNews(isAgreed, errorMillis, heldNanos);
+    return new PeerMessage.ClockNews(
+        isAgreed, errorMillis, heldNanos, (wallMicros - offsetMicros) / 1000 - errorMillis);
   }
 
   /** Whether it rests on more than this node's own clock. */
@@ -175,8 +200,8 @@ public final class ClusterTime {
       int low = (clocks.size() - 1) / 2;
       int high = clocks.size() / 2;
       return new Middle(
-          new ClockReading(least[low], most[low], false, false),
-          new ClockReading(least[high], most[high], false, false));
+          new ClockReading(least[low], most[low], false, false, 0),
+          new ClockReading(least[high], most[high], false, false, 0));
     }
   }
 }

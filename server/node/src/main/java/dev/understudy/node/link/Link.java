@@ -324,7 +324,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   Heartbeat heartbeat(long nowNanos, boolean urgent) {
     return leases.next(
         nowNanos,
-        env.wallMillis(),
+        links.clock.readWallMillis(),
         links.timing.leaseNanos(),
         watch.ownHealth(),
         links.disk.news(links.gauge.usualDelayNanos()),

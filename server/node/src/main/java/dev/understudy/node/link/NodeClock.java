@@ -20,7 +20,9 @@ public final class NodeClock {
   public NodeClock(Environment env) {
     this.env = env;
     lastTickNanos = env.nanos();
-    cluster = new ClusterTime(readWallClock(), lastTickNanos);
+    cluster =
+        new ClusterTime(
+            ClockReading.between(env.wallMillis(), lastTickNanos, env.nanos()), lastTickNanos);
   }
 
   /** A reading shared by this turn's writes. It is too stale to check a lease against. */
@@ -62,7 +64,7 @@ public final class NodeClock {
     lastLateNanos = lateNanos;
     lastTickNanos = now;
     wakefulUntilNanos = lateNanos > LONG_PAUSE_NANOS ? 0 : now + LONG_PAUSE_NANOS;
-    cluster.onWallClock(readWallClock(), now);
+    readWallMillis();
   }
 
   /** By how much both of the last two ticks were late. Load does that, and a freeze delays one. */
@@ -75,7 +77,11 @@ public final class NodeClock {
     return env.nanos() > wakefulUntilNanos;
   }
 
-  private ClockReading readWallClock() {
-    return ClockReading.between(env.wallMillis(), lastTickNanos, env.nanos());
+  /** The machine's own clock. Afterwards {@link ClusterTime#news} corrects this very reading. */
+  long readWallMillis() {
+    long beforeNanos = env.nanos();
+    long millis = env.wallMillis();
+    cluster.onWallClock(ClockReading.between(millis, beforeNanos, env.nanos()), beforeNanos);
+    return millis;
   }
 }

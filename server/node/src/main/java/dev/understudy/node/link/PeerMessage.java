@@ -50,10 +50,11 @@ public sealed interface PeerMessage {
    *
    * @param errorMillis by how much the sender's wall clock is ahead of its corrected one
    * @param heldNanos how long ago the echoed heartbeat reached the sender
+   * @param leadMillis by how much its corrected clock is ahead of the cluster's time
    */
-  record ClockNews(boolean isAgreed, long errorMillis, long heldNanos) {
+  record ClockNews(boolean isAgreed, long errorMillis, long heldNanos, long leadMillis) {
     /** Of a build that sends none. */
-    static final ClockNews NONE = new ClockNews(false, 0, 0);
+    static final ClockNews NONE = new ClockNews(false, 0, 0, 0);
   }
 
   /**
@@ -257,7 +258,30 @@ public sealed interface PeerMessage {
     out.putByte(beat.room.ordinal());
     out.putBoolean(beat.clock.isAgreed)
         .putSigned(beat.clock.errorMillis)
-        .putVar(beat.clock.heldNanos);
+        .putVar(beat.clock.heldNanos)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis)
+        .putSigned(beat.clock.leadMillis);
   }
 
   private static Heartbeat decodeHeartbeat(Decoder in) {
@@ -275,6 +299,6 @@ public sealed interface PeerMessage {
         Room.decode(in),
         in.remaining() == 0
             ? ClockNews.NONE
-            : new ClockNews(in.getBoolean(), in.getSigned(), in.getVar()));
+            : new ClockNews(in.getBoolean(), in.getSigned(), in.getVar(), in.getSigned()));
   }
 }

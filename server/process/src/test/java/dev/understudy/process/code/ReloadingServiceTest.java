@@ -9,6 +9,7 @@ import dev.understudy.api.Store;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
+import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.service.Versions;
@@ -45,7 +46,7 @@ public class ReloadingServiceTest {
       }
       class Base implements Counts { public int count(String key) { return key.isEmpty() ? 0 : Words.count; } }
       class Stored extends Base { Stored(Store store) {} }
-      class OnHeap extends Base implements HeapState<Long> {
+      @Migrates class OnHeap extends Base implements HeapState<Long> {
         public Long save() { return 0L; }
         public void load(Long state) {}
       }
@@ -152,5 +153,14 @@ public class ReloadingServiceTest {
     assertThrows(OutOfMemoryError.class, () -> count(service.open(UNUSED), "k"));
 
     assertEquals(3, count(other, "k"));
+  }
+
+  @Test
+  void aHostedInstanceJudgesItsSavedStatesAsAPlainOneDoes() throws IOException {
+    StateCheck check = host("OnHeap").open(UNUSED).check();
+    byte[] zero = {0};
+
+    assertEquals("the state", check.lostField(new byte[] {2}, zero, zero, zero));
+    assertTrue(check.migrates);
   }
 }

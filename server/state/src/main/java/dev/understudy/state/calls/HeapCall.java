@@ -148,4 +148,9 @@ final class HeapCall extends RowCall {
     // A change of version that is stopped fails no call.
     return part < 0 && !requests.isEmpty() ? (long) MEMORY_PER_STATE_BYTE * stateBytes() : 0;
   }
+
+  @Override
+  protected long explainedBytesAtLast() {
+    return Math.min(explainedBytes(), runner.shared.limits.heapBytes() / 2);
+  }
 }

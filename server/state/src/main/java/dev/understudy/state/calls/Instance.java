@@ -192,6 +192,13 @@ final class Instance {
       return shared.host.events().ownRank() == Lineage.Rank.SUPERSEDED;
     }
 
+    @Override
+    public void requireUndisputed(long wallMillis) {
+      if (wallMillis > shared.host.events().undisputedMillis()) {
+        throw call().failWith(new StoreCall.Crowded("has an event that the clocks cannot date"));
+      }
+    }
+
     /** A read that is in a chain has been logged. */
     @Override
     public long readMillis() {

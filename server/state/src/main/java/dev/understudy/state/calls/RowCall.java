@@ -136,9 +136,14 @@ abstract class RowCall extends Invocation {
     try {
       instance.outgoing.add(new Parcel.Message(key(), to, call));
     } catch (Error error) {
-      failure = failure == null ? error : failure;
-      throw error;
+      throw failWith(error);
     }
+  }
+
+  /** Fails the call even if the service catches that. */
+  Error failWith(Error error) {
+    failure = failure == null ? error : failure;
+    return error;
   }
 
   void onFreed(int bytes) {

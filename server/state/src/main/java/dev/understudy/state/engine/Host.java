@@ -80,6 +80,11 @@ public record Host(
       return new Holdbacks();
     }
 
+    /** The latest time that split clocks do not put in doubt. It is asked on any thread. */
+    default long undisputedMillis() {
+      return Long.MAX_VALUE;
+    }
+
     /** The cluster's time, for a read. It is for the loop. */
     default long wallMillis() {
       return 0;

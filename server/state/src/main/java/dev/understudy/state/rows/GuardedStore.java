@@ -28,6 +28,8 @@ public final class GuardedStore implements KeyedStore {
 
     boolean isSuperseded();
 
+    void requireUndisputed(long wallMillis);
+
     void send(byte[] to, byte[] call);
   }
 
@@ -80,6 +82,11 @@ public final class GuardedStore implements KeyedStore {
   @Override
   public boolean isSuperseded() {
     return running().isSuperseded();
+  }
+
+  @Override
+  public void requireUndisputed(long wallMillis) {
+    running().requireUndisputed(wallMillis);
   }
 
   @Override

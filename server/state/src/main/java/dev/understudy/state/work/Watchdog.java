@@ -120,9 +120,9 @@ final class Watchdog {
 
     boolean hasFilled(double heapShare, long innocentBytes) {
       long blamedBytes = allocatedBytes() - innocentBytes;
-      return blamedBytes > 0
-          && hasSeenGo(
-              blamedBytes > running.call().explainedBytes() ? GREEDY_SHARE : LAST_SHARE, heapShare);
+      return (blamedBytes > running.call().explainedBytes() && hasSeenGo(GREEDY_SHARE, heapShare))
+          || (blamedBytes > running.call().explainedBytesAtLast()
+              && hasSeenGo(LAST_SHARE, heapShare));
     }
 
     /** Whether that share of the heap's free room has gone since it was set aside. */
