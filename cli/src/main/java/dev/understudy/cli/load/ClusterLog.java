@@ -126,7 +126,7 @@ final class ClusterLog implements Reruns, LogTail.Listener {
       messages.judgeOnly(keys::contains);
       messages.closeAccounts();
     }
-    await(() -> messages.missing(any -> true) == null);
+    await(() -> messages.missing((from, to) -> true) == null);
     synchronized (this) {
       // A sender's log may be read later than its target's.
       takesArrivals = false;
@@ -137,7 +137,9 @@ final class ClusterLog implements Reruns, LogTail.Listener {
     Verdicts verdicts = new Verdicts(() -> 0);
     messages.compare(verdicts);
     String wrong =
-        verdicts.isClean() ? messages.missing(any -> true) : verdicts.violations().get(0).text();
+        verdicts.isClean()
+            ? messages.missing((from, to) -> true)
+            : verdicts.violations().get(0).text();
     if (!lost.isEmpty()) {
       System.err.println(
           "Note: the logs of " + lost.size() + " partitions could not be followed to the end.");

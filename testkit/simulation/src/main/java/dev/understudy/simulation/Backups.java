@@ -3,7 +3,6 @@ package dev.understudy.simulation;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Address;
-import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
@@ -12,14 +11,12 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.simulation.check.ArchiveCheck;
+import dev.understudy.simulation.check.SavedState;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.CopySettings;
-import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.snapshot.SnapshotId;
-import dev.understudy.state.snapshot.SnapshotReader;
 import dev.understudy.workload.scenario.Fleet;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -35,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * An operator, on a machine that never fails, who archives every log from its start and backs up a
  * partition every few seconds, with the code that the commands use.
  */
-final class Backups implements LogTail.Listener, Snapshots {
+final class Backups implements LogTail.Listener {
   private static final long PERIOD_NANOS = 2_000_000_000L;
 
   private final Cluster cluster;
@@ -63,7 +60,12 @@ final class Backups implements LogTail.Listener, Snapshots {
     switchboard = new Switchboard(env, 0, Member.NOBODY);
     copies =
         new Copies(
-            env, switchboard, this, CopySettings.DEFAULTS, fleet.ballastBytes(), Observer.NONE);
+            env,
+            switchboard,
+            new StateReader(this::onCopied),
+            CopySettings.DEFAULTS,
+            fleet.ballastBytes(),
+            Observer.NONE);
   }
 
   void start() {
@@ -94,7 +96,9 @@ final class Backups implements LogTail.Listener, Snapshots {
   }
 
   /** A copy that was under way already may be from before the last archived entry. */
-  private void onCopied(int partition, Position position) {
+  private void onCopied(SavedState state, int partition) {
+    machine.tell(() -> check.onSaved(partition, state));
+    Position position = state.position;
     if (trimmed.get(partition) && position.index() >= lastIndexes[partition]) {
       env.reached("an archive goes on from a new copy");
       trimmed.clear(partition);
@@ -145,39 +149,5 @@ final class Backups implements LogTail.Listener, Snapshots {
     machine.tell(() -> check.onBroken(partition, cause));
     trimmed.set(partition, cause == LogTail.Break.TRIMMED);
     copyIfTrimmed(partition);
-  }
-
-  @Override
-  public void export(int partition, long minIndex, Consumer<@Nullable Export> then) {
-    then.accept(null);
-  }
-
-  @Override
-  public Import startImport(int partition, long index, long term) {
-    Position position = new Position(index, term);
-    SnapshotReader reader = new SnapshotReader(new SnapshotId(partition, position, true));
-    ArchiveCheck.Table rows = new ArchiveCheck.Table();
-    return new Import() {
-      @Override
-      public void add(byte[] block, Completion done) {
-        reader.add(
-            block,
-            0,
-            block.length,
-            (group, count, bytes) -> (key, value) -> rows.accept(group, key, value));
-        done.onComplete(null);
-      }
-
-      @Override
-      public void finish(Completion done) {
-        machine.tell(
-            () -> check.onSaved(partition, new ArchiveCheck.Saved(position, rows, reader.ids())));
-        done.onComplete(null);
-        onCopied(partition, position);
-      }
-
-      @Override
-      public void abandon() {}
-    };
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Follows who works and who reaches whom, and has P4 judged by that. */
@@ -47,7 +48,11 @@ final class Circumstances implements Conditions {
   private boolean hasHadFailure;
 
   /** A moment at which a client's own fault, or a cut, kept it from a partition. */
-  private record Hindrance(int client, int partition, long nanos) {}
+  private record Hindrance(int client, int partition, long nanos) {
+    boolean concerns(int asked) {
+      return partition == asked || partition == EVERY_PARTITION;
+    }
+  }
 
   Circumstances(World world, Cluster cluster, Checkers checkers, Harms harms) {
     this.world = world;
@@ -89,7 +94,7 @@ final class Circumstances implements Conditions {
     Stream<Long> hindered =
         hindrances.stream()
             .filter(each -> each.client == request.client())
-            .filter(each -> each.partition == partition || each.partition == EVERY_PARTITION)
+            .filter(each -> each.concerns(partition))
             .map(Hindrance::nanos);
     checkers
         .backInTime()
@@ -98,9 +103,14 @@ final class Circumstances implements Conditions {
 
   /** Whether every client has been owed every answer for the last 15 s. */
   boolean hasOwedAll() {
+    return IntStream.range(0, checkers.configurations().partitions())
+        .allMatch(partition -> checkers.backInTime().hasOwed(partition) && wasInReach(partition));
+  }
+
+  /** Whether nothing has kept a client from the partition in the last 15 s. */
+  boolean wasInReach(int partition) {
     long from = world.nanos() - BackInTime.LIMIT.toNanos();
-    return checkers.backInTime().hasOwedAll()
-        && hindrances.stream().allMatch(each -> each.nanos < from);
+    return hindrances.stream().noneMatch(each -> each.nanos >= from && each.concerns(partition));
   }
 
   /** Whether the partition's members can commit as they are, with no fault on any of them. */

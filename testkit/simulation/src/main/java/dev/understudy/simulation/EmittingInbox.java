@@ -109,6 +109,19 @@ abstract class EmittingInbox<T extends Inbox> extends ForwardingInbox<T> {
     }
   }
 
+  /** Its deliveries set timers, its timers send messages, and both emit. */
+  static final class WithBoth extends SendingInbox<WithTimers> {
+    WithBoth(
+        Store store,
+        @KeepFor(value = KEEP_SECONDS, unit = SECONDS) Events<Arrival> events,
+        Timers<Inbox> timers,
+        Clock clock,
+        Outbox<Inbox> outbox,
+        @Setting(name = "keep", orElse = "1000") int keep) {
+      super(new WithTimers(store, events, timers, clock, keep), outbox);
+    }
+  }
+
   static final class ByKey extends EmittingInbox<KeyInbox> implements KeyState<KeyInbox.State> {
     ByKey(
         @KeepFor(value = KEEP_SECONDS, unit = SECONDS) Events<Arrival> events,

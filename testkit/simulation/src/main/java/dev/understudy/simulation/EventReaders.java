@@ -74,7 +74,7 @@ final class EventReaders {
     verdicts = watch.verdicts;
     partitions = options.scenario.fleet().partitions();
     seed = options.seed;
-    expiresInTime = isInbox && !watch.hasClockJumps;
+    expiresInTime = isInbox;
   }
 
   /** On the machine of a client that is ready. */
@@ -98,7 +98,7 @@ final class EventReaders {
   }
 
   /** Says what has yet to happen in one of those partitions, now that the workload is over. */
-  @Nullable String objection(IntPredicate among) {
+  @Nullable String objection(IntPredicate among, long pastMillis) {
     for (Place place : places) {
       Cursor latest = checker.latest(place.partition, place.key);
       if (!place.hasCaughtUp(latest) && among.test(place.partition)) {
@@ -108,7 +108,7 @@ final class EventReaders {
       }
     }
     return IntStream.range(0, expiresInTime ? partitions : 0)
-        .filter(checker::keepsAny)
+        .filter(partition -> checker.keepsAnyUpTo(partition, pastMillis))
         .filter(among)
         .mapToObj(partition -> "the events of partition " + partition + " have not expired")
         .findFirst()

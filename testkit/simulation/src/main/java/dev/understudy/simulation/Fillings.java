@@ -3,15 +3,20 @@ package dev.understudy.simulation;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.World;
 import dev.understudy.node.Node;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.DiskUse;
+import dev.understudy.simulation.check.Configurations;
 import dev.understudy.simulation.check.Verdicts;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Fleet;
 import java.time.Duration;
+import java.util.Arrays;
 
 /**
  * Gives the nodes' disks their sizes and their ballast, and checks that a write is refused for lack
- * of space only while a disk lacks it. Each loop gets an equal part of its machine's disk.
+ * of space only while one of its partition's disks lacks it. Each loop gets an equal part of its
+ * machine's disk.
  */
 final class Fillings {
   static final String RULE = "space";
@@ -28,15 +33,21 @@ final class Fillings {
   private final Cluster cluster;
   private final Verdicts verdicts;
   private final Fleet fleet;
-  private long shortNanos;
+  private final Configurations configurations;
+
+  /** When each partition last had a node that was short of space. */
+  private final long[] shortNanos;
+
   private double fullest;
   private long refusals;
   private long lastRefusalNanos;
 
-  Fillings(World world, Cluster cluster, Verdicts verdicts, Fleet fleet) {
+  Fillings(World world, Cluster cluster, Watch watch, Fleet fleet) {
     this.world = world;
     this.cluster = cluster;
-    this.verdicts = verdicts;
+    verdicts = watch.verdicts;
+    configurations = watch.checkers.configurations();
+    shortNanos = new long[fleet.partitions()];
     this.fleet = fleet;
     for (int node = 0; node < fleet.nodes(); node++) {
       long bytes = fleet.diskSizeOf(node) / fleet.loops();
@@ -69,18 +80,30 @@ final class Fillings {
       // A disk that has filled up explains what the fault of a full one does.
       host.mayHalt |= fill == 1;
       if (fill > 1 - MOST_RESERVE) {
-        shortNanos = world.nanos();
+        onShort(NodeIds.of(cluster.nodes.indexOf(host), loop));
+      }
+    }
+  }
+
+  private void onShort(int node) {
+    for (int partition = 0; partition < shortNanos.length; partition++) {
+      Config config = configurations.of(partition);
+      if (config != null && Arrays.stream(config.holderIds()).anyMatch(each -> each == node)) {
+        shortNanos[partition] = world.nanos();
       }
     }
   }
 
   /** A write that found no space has been applied for the first time. */
-  void onRefused() {
+  void onRefused(int partition) {
     cluster.nodes.forEach(this::weigh);
     refusals++;
     lastRefusalNanos = world.nanos();
-    if (shortNanos == 0 || world.nanos() - shortNanos > MEMORY_NANOS) {
-      verdicts.broken(RULE, -1, "a write was refused for lack of space, and no disk was short");
+    if (shortNanos[partition] == 0 || world.nanos() - shortNanos[partition] > MEMORY_NANOS) {
+      verdicts.broken(
+          RULE,
+          partition,
+          "a write was refused for lack of space, and none of its disks was short");
     }
   }
 

@@ -19,9 +19,13 @@ import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Target;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -31,6 +35,7 @@ import java.util.stream.IntStream;
 final class Rescuer {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final long PATIENCE_NANOS = 5_000_000_000L;
+  private static final long IN_TOUCH_NANOS = 1_000_000_000L;
   private static final int LOOKS_PER_RECOVERY = 4;
   private static final Duration WRITE_OFF_PERIOD = Duration.ofSeconds(7);
   private static final long MILLIS = 1_000_000;
@@ -87,30 +92,68 @@ final class Rescuer {
       lookLater(partition);
       return;
     }
+    long askedNanos = world.nanos();
+    Set<Host> inTouch = inTouchBefore(askedNanos);
+    long before = salvageable(partition, inTouch);
     ask(
         new Recover(partition, 0),
         reply -> {
           if (reply instanceof Recovery offer) {
-            world.after(Duration.ofNanos(drawNanos(10, 500, 3000)), () -> accept(offer));
+            long owed =
+                inTouchBefore(askedNanos).containsAll(inTouch)
+                    ? Math.min(before, salvageable(partition, inTouch))
+                    : 0;
+            if (offer.lastIndex() < owed) {
+              watch.verdicts.broken(
+                  "P1",
+                  partition,
+                  "a dry run keeps all through entry %s, although live disks hold all through %s"
+                      .formatted(offer.lastIndex(), owed));
+            }
+            world.after(Duration.ofNanos(drawNanos(10, 500, 3000)), () -> accept(offer, owed));
           } else {
             lookLater(partition);
           }
         });
   }
 
-  private void accept(Recovery offer) {
+  /** The nodes that the leading manager cannot have missed, from a little before that time on. */
+  private Set<Host> inTouchBefore(long nanos) {
+    int leader = cluster.managerLeader();
+    Predicate<Host> isSteady = host -> host.healthySince() <= nanos - IN_TOUCH_NANOS;
+    return leader < 0 || !isSteady.test(cluster.managers.get(leader))
+        ? Set.of()
+        : cluster.nodes.stream()
+            .filter(isSteady)
+            .filter(
+                host ->
+                    Arrays.stream(host.nodes).allMatch(node -> node != null && node.isRegistered()))
+            .collect(Collectors.toSet());
+  }
+
+  private long salvageable(int partition, Set<Host> among) {
+    world.deliverKeyed();
+    return watch.checkers.salvageable(partition, node -> among.contains(cluster.node(node)));
+  }
+
+  /** The checkers cannot follow a history that comes back after it was given up. */
+  private void accept(Recovery offer, long salvageableIndex) {
     int partition = offer.partition();
-    if (!isBeyondHelp(partition)) {
+    if (!isBeyondHelp(partition) || watch.checkers.mayRevive(partition, offer.source())) {
       lookLater(partition);
       return;
     }
     watch.note(machine.name(), "accepts for partition " + partition + ": " + offer.loss());
-    watch.checkers.onLossAccepted(partition, offer.lastIndex());
+    watch.checkers.onLossAccepted(partition, offer.lastIndex(), salvageableIndex);
+    boolean isSecond = config(partition).forcedAt() > 0 && !config(partition).isRecovering();
     ask(
         new Recover(partition, offer.version()),
         reply -> {
           if (config(partition).forcedAt() > offer.version()) {
             env.reached("an operator recovers a partition");
+            if (isSecond) {
+              env.reached("an operator recovers a recovered history");
+            }
             onDisturbance.accept(config(partition).nodes().stream().map(cluster::node).toList());
             config(partition).members().stream()
                 .findFirst()
@@ -171,8 +214,7 @@ final class Rescuer {
     boolean waitsForNobody =
         Prospects.voters(config).stream()
             .allMatch(each -> each.isLost() || !cluster.node(each.node()).isOut());
-    return !watch.checkers.hasForked(partition)
-        && (harms.allowsDisasters() || config.members().isEmpty() || waitsForNobody)
+    return (harms.allowsDisasters() || config.members().isEmpty() || waitsForNobody)
         && config.members().stream().noneMatch(each -> mayServe(each, config))
         && waits(config);
   }

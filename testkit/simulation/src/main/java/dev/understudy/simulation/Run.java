@@ -81,8 +81,10 @@ final class Run implements Injector.Listener {
     load.hint(watch.checkers.trueOrder());
     BoundService latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
     load.callWith(latest.contract());
-    if (recovers()) {
+    if (recovers() || comparesRows()) {
       watch.checkers.expectRecoveries();
+    }
+    if (recovers()) {
       load.revise(
           request ->
               watch.checkers.revise(
@@ -96,7 +98,7 @@ final class Run implements Injector.Listener {
         new Settling(
             options, world, watch, circumstances, service, this::mustStop, () -> disturbedAt != 0);
     meter = new Meter(world, cluster, watch);
-    fillings = new Fillings(world, cluster, watch.verdicts, scenario.fleet());
+    fillings = new Fillings(world, cluster, watch, scenario.fleet());
     fillings.watch();
     watch.checkers.onNoSpace(fillings::onRefused);
     Mishaps mishaps = new Mishaps(world, cluster, watch, harms, options.trace != null);
@@ -263,6 +265,9 @@ final class Run implements Injector.Listener {
       return false;
     }
     settling.run(load, clients);
+    if (comparesRows() && !mustStop()) {
+      new RowAudit(world, cluster, watch.checkers, scenario.fleet()).run(this::mustStop);
+    }
     return !mustStop();
   }
 
@@ -292,6 +297,10 @@ final class Run implements Injector.Listener {
         .filter(nanos -> nanos < scenario.workload().durationNanos())
         .max()
         .orElse(0);
+  }
+
+  private boolean comparesRows() {
+    return scenario.settings().flag("compare_rows", false);
   }
 
   private boolean recovers() {

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.emulator.Clock;
 import dev.understudy.emulator.World;
 import dev.understudy.service.BoundService;
 import dev.understudy.settings.Tuning;
@@ -11,11 +12,11 @@ import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.load.Load;
 import dev.understudy.workload.load.LoadDriver;
+import dev.understudy.workload.scenario.Fault;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
-import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +30,10 @@ final class Settling {
   private final @Nullable MessagesOnce messages;
 
   private final int partitions;
+
+  /** How far faults may have set the time of the cluster back. */
+  private final long setBackMillis;
+
   private final World world;
   private final Watch watch;
   private final Circumstances circumstances;
@@ -46,6 +51,11 @@ final class Settling {
       BooleanSupplier wasDisturbed) {
 
     partitions = options.scenario.fleet().partitions();
+    setBackMillis =
+        options.scenario.faults().stream()
+            .filter(fault -> fault.kind() == Fault.Kind.CLOCK_JUMP)
+            .mapToLong(fault -> Math.max(0, -fault.byNanos()) / 1_000_000)
+            .sum();
     this.world = world;
     this.watch = watch;
     this.circumstances = circumstances;
@@ -72,7 +82,7 @@ final class Settling {
     }
     clients.begin(LoadDriver::readBack);
     world.runUntil(() -> mustStop() || clients.areDone(), Run.OVERTIME);
-    if (timers != null && !watch.hasClockJumps) {
+    if (timers != null) {
       awaitTimers(timers);
     }
     if (readers != null) {
@@ -89,11 +99,11 @@ final class Settling {
 
   /** Those that were due during the workload must fire wherever a write could be committed. */
   private void awaitTimers(TimersOnce set) {
-    long endMillis = set.wallMillis();
+    long endMillis = Math.min(set.wallMillis(), pastMillis());
     world.runUntil(() -> mustStop() || set.partitionsDueBy(endMillis).findAny().isEmpty(), LIMIT);
-    if (!mustStop() && wasAllOwed()) {
+    if (!mustStop()) {
       set.partitionsDueBy(endMillis)
-          .filter(circumstances::canCommit)
+          .filter(this::hasServed)
           .findFirst()
           .ifPresent(
               partition ->
@@ -105,15 +115,10 @@ final class Settling {
   private void awaitReaders(EventReaders all) {
     world.deliverKeyed();
     all.closeAccounts();
-    IntPredicate owed = circumstances::canCommit;
-    BooleanSupplier isOver = () -> mustStop() || all.objection(owed) == null;
-    long endNanos = world.nanos() + LIMIT.toNanos();
-    // The readers' last notes arrive as a run ends, and may undo what ended it.
-    while (!isOver.getAsBoolean() && world.nanos() < endNanos) {
-      world.runUntil(isOver, Duration.ofNanos(endNanos - world.nanos()));
-    }
-    String objection = mustStop() ? null : all.objection(owed);
-    if (objection != null && wasAllOwed()) {
+    long pastMillis = pastMillis();
+    await(() -> all.objection(circumstances::canCommit, pastMillis) == null);
+    String objection = mustStop() ? null : all.objection(this::hasServedClients, pastMillis);
+    if (objection != null) {
       watch.verdicts.broken(EventsInOrder.RULE, -1, objection);
     }
   }
@@ -122,16 +127,13 @@ final class Settling {
   private void awaitMessages(MessageLedger sent) {
     world.deliverKeyed();
     sent.closeAccounts();
-    long endNanos = world.nanos() + LIMIT.toNanos();
-    while (!mustStop() && world.nanos() < endNanos && sent.missing(any -> true) != null) {
-      world.runUntil(this::mustStop, PERIOD);
-      world.deliverKeyed();
-    }
-    String missing = mustStop() ? null : sent.missing(circumstances::canCommit);
+    await(() -> sent.missing((from, to) -> true) == null);
+    String missing =
+        mustStop() ? null : sent.missing((from, to) -> hasServed(from) && hasServed(to));
     if (!mustStop()) {
       sent.compare(watch.verdicts);
     }
-    if (missing != null && wasAllOwed()) {
+    if (missing != null) {
       watch.verdicts.broken(MessagesOnce.RULE, -1, missing);
     }
   }
@@ -147,11 +149,30 @@ final class Settling {
 
   /** A fault that lasts may keep an application's work from ever ending. */
   private boolean couldSettle() {
-    return IntStream.range(0, partitions).allMatch(circumstances::canCommit) && wasAllOwed();
+    return IntStream.range(0, partitions).allMatch(this::hasServedClients);
   }
 
-  private boolean wasAllOwed() {
-    return !wasDisturbed.getAsBoolean() || circumstances.hasOwedAll();
+  /** Whether the partition can commit, and has owed service for the last 15 s. */
+  private boolean hasServed(int partition) {
+    return circumstances.canCommit(partition)
+        && (!wasDisturbed.getAsBoolean() || watch.checkers.backInTime().hasOwed(partition));
+  }
+
+  private boolean hasServedClients(int partition) {
+    return hasServed(partition) && circumstances.wasInReach(partition);
+  }
+
+  /** A time that has come by any clock. */
+  private long pastMillis() {
+    return Clock.EPOCH_MILLIS + world.nanos() / 1_000_000 - setBackMillis;
+  }
+
+  private void await(BooleanSupplier isSettled) {
+    long endNanos = world.nanos() + LIMIT.toNanos();
+    while (!mustStop() && world.nanos() < endNanos && !isSettled.getAsBoolean()) {
+      world.runUntil(this::mustStop, PERIOD);
+      world.deliverKeyed();
+    }
   }
 
   private boolean mustStop() {

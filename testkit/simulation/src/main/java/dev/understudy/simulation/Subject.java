@@ -10,6 +10,7 @@ import dev.understudy.workload.scenario.Scenario;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The service under test, and the workload that calls it. Runs may share one. */
@@ -78,7 +79,10 @@ public final class Subject {
   }
 
   private static Class<?> inboxOf(Scenario scenario) {
-    if (scenario.settings().flag("inbox_messages", false)) {
+    if (Stream.of("inbox_messages", "inbox_timers", "inbox_events")
+        .allMatch(feature -> scenario.settings().flag(feature, false))) {
+      return EmittingInbox.WithBoth.class;
+    } else if (scenario.settings().flag("inbox_messages", false)) {
       return switch (scenario.settings().text("inbox_state", "store")) {
         case "key" -> SendingInbox.ByKey.class;
         case "heap" -> SendingInbox.OnHeap.class;

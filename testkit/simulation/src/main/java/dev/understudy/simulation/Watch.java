@@ -8,6 +8,7 @@ import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.service.BoundService;
@@ -210,7 +211,8 @@ final class Watch {
       checks.onCommitted(config, index, entryTerm);
       if (archive != null) {
         long nanos = machine.trueNanos();
-        machine.tell(() -> archive.onCommitted(config.partition(), index, nanos));
+        machine.tell(
+            () -> archive.onCommitted(config.partition(), new EntryId(entryTerm, index), nanos));
       }
     }
 

@@ -2,7 +2,6 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.understudy.simulation.explore.Explorer;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -92,7 +91,7 @@ class OpenSeedsTest {
   }
 
   private static void assertHolds(long drawn, long seed) {
-    Scenario scenario = new Explorer(Subject.inbox(), null).scenario(drawn);
+    Scenario scenario = Drawn.by(drawn);
     assertEquals(
         List.of(), new Simulation(scenario, Subject.inbox(), seed).run().report().violations());
   }

@@ -3,7 +3,6 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.simulation.explore.Explorer;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
@@ -56,28 +55,27 @@ class OverloadScenariosTest {
   @ParameterizedTest
   @ValueSource(longs = {198, 3999, 5898, 511_096, 3_100_038_299L})
   void aDrawnOverloadEndsWithItsLoad(long seed) {
-    Report report = run(new Explorer(Subject.inbox(), null).scenario(seed), seed);
+    Report report = run(Drawn.by(seed), seed);
     assertTrue(number(report, "refused") > 1000);
   }
 
   @TestFactory
   Stream<DynamicTest> anOverloadOfSlowCallsOnManyPartitionsEndsWithinASecond() {
     // Batches that outgrow their time show in only some seeds.
-    return Seeds.sideBySide(
-        1, 60, seed -> run(new Explorer(Subject.inbox(), null).scenario(35_005_199), seed));
+    return Seeds.sideBySide(1, 60, seed -> run(Drawn.by(35_005_199), seed));
   }
 
   @Test
   void soDoesOneBySixteenClientsWithALongTimeOut() {
     for (long seed = 1; seed <= 4; seed++) {
-      run(new Explorer(Subject.inbox(), null).scenario(3_000_000_796L), seed);
+      run(Drawn.by(3_000_000_796L), seed);
     }
   }
 
   @Test
   void aPowerLossInSuchAnOverloadKeepsP4() {
     for (long seed : new long[] {1_200_012_895, 1_200_012_499, 1_200_012_596}) {
-      run(new Explorer(Subject.inbox(), null).scenario(seed), seed);
+      run(Drawn.by(seed), seed);
     }
   }
 

@@ -7,7 +7,6 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
-import dev.understudy.simulation.explore.Explorer;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +18,7 @@ class RebuildBesideAnEmptyLearnerTest {
   @Test
   void anIntactLearnerIsNotCountedAsLost() {
     long seed = 1_200_032_932;
-    Scenario scenario = new Explorer(Subject.inbox(), null).scenario(seed);
+    Scenario scenario = Drawn.by(seed);
     assertEquals(
         List.of(), new Simulation(scenario, Subject.inbox(), seed).run().report().violations());
   }

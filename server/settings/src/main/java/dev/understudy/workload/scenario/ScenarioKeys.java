@@ -181,6 +181,7 @@ final class ScenarioKeys {
               Map.entry("logged_by", Form.TEXT),
               Map.entry("recover", FLAG),
               Map.entry("backup", FLAG),
+              Map.entry("compare_rows", FLAG),
               Map.entry("max_events", whole(1, 1L << 50)),
               Map.entry(
                   "disk_faults", choice("rule", new String[] {"any", "spare_one", "noticeable"})),

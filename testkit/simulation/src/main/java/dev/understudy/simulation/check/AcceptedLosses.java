@@ -10,12 +10,15 @@ import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator's {@code recover} may cost one partition: the entries after the one that the dry
- * run named, once. The history forks there, and every promise holds for the new branch.
+ * run named, and that no live disk held. The history forks there, and every promise holds for the
+ * new branch, which may be recovered in its turn.
  */
 final class AcceptedLosses {
   private final int partition;
@@ -24,19 +27,46 @@ final class AcceptedLosses {
   private final Set<String> lostIds = new HashSet<>();
   private final Set<String> redoneIds = new HashSet<>();
 
-  private long offeredIndex = -1;
-  private long keptIndex;
-  private long firstForcedAt = Long.MAX_VALUE;
+  private final List<Fork> forks = new ArrayList<>();
+  private @Nullable Offer offered;
+  private Offer accepted = new Offer(0, 0);
   private long forcedAt;
-  private long forcedNanos;
   private boolean hasOpened = true;
-  private long forkIndex;
-  private long forkTerm;
-  private long firstLostTerm;
-  private long firstLostNanos = Long.MAX_VALUE;
+
+  /** The entry that a dry run named, and the last committed one that the live disks led to. */
+  record Offer(long keptIndex, long salvageableIndex) {}
+
+  /** Where the history leaves another. Recoveries share one until an entry has shown its place. */
+  private static final class Fork {
+    final long firstForcedAt;
+    long forcedNanos;
+    long index;
+    long term;
+    long firstLostTerm;
+    long firstLostNanos = Long.MAX_VALUE;
+
+    Fork(long firstForcedAt) {
+      this.firstForcedAt = firstForcedAt;
+    }
+
+    boolean isPlaced() {
+      return index > 0;
+    }
+
+    boolean isAfter(long entryTerm) {
+      return isPlaced() && entryTerm < firstForcedAt;
+    }
+
+    boolean leavesOut(EntryId entry) {
+      return isAfter(entry.term())
+          && entry.index() >= index
+          && entry.term() >= firstLostTerm
+          && entry.term() != term;
+    }
+  }
 
   /** An entry as it was first applied, with the writes that took effect there. */
-  record Applied(long index, long term, long nanos, List<Executed> writes) {}
+  record Applied(Entry entry, long nanos, List<Executed> writes) {}
 
   record Executed(String id, long idDigest, int result) {}
 
@@ -54,44 +84,48 @@ final class AcceptedLosses {
     return id.substring(0, id.lastIndexOf('-'));
   }
 
-  /** The operator accepts a dry run that named this entry, or 0 for an empty start. */
-  void onAccepted(long index) {
-    offeredIndex = index;
+  void onAccepted(Offer offer) {
+    offered = offer;
   }
 
   void onConfigured(Config config, long nanos) {
     if (config.forcedAt() > forcedAt) {
-      if (offeredIndex < 0) {
+      if (offered == null) {
         verdicts.broken("P1", partition, "was recovered although no operator accepted a loss");
       }
       forcedAt = config.forcedAt();
-      firstForcedAt = Math.min(firstForcedAt, forcedAt);
-      forcedNanos = nanos;
-      keptIndex = offeredIndex;
-      offeredIndex = -1;
+      if (!isAboutToFork()) {
+        forks.add(new Fork(forcedAt));
+      }
+      lastFork().forcedNanos = nanos;
+      accepted = Objects.requireNonNullElse(offered, new Offer(0, 0));
+      offered = null;
       hasOpened = false;
     }
   }
 
-  boolean hasForked() {
-    return forkIndex > 0;
+  /** Whether it has been recovered, and no entry has shown yet what that has given up. */
+  boolean isAboutToFork() {
+    return !forks.isEmpty() && !lastFork().isPlaced();
+  }
+
+  private Fork lastFork() {
+    return forks.get(forks.size() - 1);
   }
 
   /** Whether the history has forked since that term. */
   boolean hasGivenUp(long term) {
-    return hasForked() && term < firstForcedAt;
+    return forks.stream().anyMatch(fork -> fork.isAfter(term));
   }
 
   /** Whether only a replica that has not heard of the recovery can be applying this entry. */
   boolean isGivenUp(Entry entry) {
-    return hasGivenUp(entry.term())
-        && entry.index() >= forkIndex
-        && entry.term() >= firstLostTerm
-        && entry.term() != forkTerm;
+    return forks.stream()
+        .anyMatch(fork -> fork.leavesOut(new EntryId(entry.term(), entry.index())));
   }
 
   /** A deposed primary may still answer a write that it had saved before the recovery. */
-  void onGivenUpApplied(String id) {
+  void onGivenUpApplied(Entry entry, String id) {
     if (hasLost(id)) {
       return;
     }
@@ -103,7 +137,8 @@ final class AcceptedLosses {
             .findFirst();
     if (again.isEmpty()) {
       lostIds.add(undated(id));
-    } else if (again.get().index() >= forkIndex) {
+    } else if (forks.stream()
+        .anyMatch(fork -> fork.isAfter(entry.term()) && again.get().entry.index() >= fork.index)) {
       lostIds.add(undated(id));
       redoneIds.add(undated(id));
     }
@@ -114,8 +149,8 @@ final class AcceptedLosses {
    * writes it lacks, and only those after the named entry may be among them.
    */
   void onRead(long term, long index) {
-    if (term >= firstForcedAt && !hasOpened && !hasForked()) {
-      giveUp(from(Math.max(index, keptIndex) + 1));
+    if (isAboutToFork() && term >= lastFork().firstForcedAt) {
+      giveUp(from(Math.max(index, accepted.keptIndex) + 1));
     }
   }
 
@@ -129,33 +164,56 @@ final class AcceptedLosses {
     }
     if (entry.term() >= forcedAt) {
       hasOpened = true;
-      if (entry.index() <= keptIndex) {
+      if (entry.index() <= accepted.keptIndex) {
         verdicts.broken(
             "P1",
             partition,
             "went on after entry %s, although the dry run kept all through %s"
-                .formatted(entry.index() - 1, keptIndex));
+                .formatted(entry.index() - 1, accepted.keptIndex));
       }
     }
     long replacedTerm = replacedTerm(entry.index());
-    return !hasForked()
-        && (entry.term() >= firstForcedAt || (replacedTerm != 0 && replacedTerm != entry.term()));
+    return isAboutToFork()
+        && (entry.term() >= lastFork().firstForcedAt
+            || (replacedTerm != 0 && replacedTerm != entry.term()));
   }
 
   boolean holds(EntryId entry) {
     return replacedTerm(entry.index()) == entry.term();
   }
 
+  /** The entries of the history as it now stands. */
+  List<Entry> entries() {
+    return history.stream().map(Applied::entry).toList();
+  }
+
+  /** How much of the history a log that ends with that entry is sure to share. */
+  long sharedWith(EntryId end) {
+    long index = Math.min(end.index(), history.size());
+    while (index > 0 && replacedTerm(index) != end.term()) {
+      index--;
+    }
+    return index;
+  }
+
   private long replacedTerm(long index) {
-    return index <= history.size() ? history.get((int) index - 1).term() : 0;
+    return index > 0 && index <= history.size() ? history.get((int) index - 1).entry.term() : 0;
   }
 
   /** Gives up the entries from that one's index on, and says which writes are left. */
   List<Executed> fork(Entry first) {
     long index = first.index();
-    forkTerm = first.term();
-    forkIndex = index;
-    firstLostTerm = replacedTerm(index);
+    if (index <= accepted.salvageableIndex) {
+      verdicts.broken(
+          "P1",
+          partition,
+          "a recovery gave up entry %s, although live disks held all through %s"
+              .formatted(index, accepted.salvageableIndex));
+    }
+    Fork fork = lastFork();
+    fork.term = first.term();
+    fork.index = index;
+    fork.firstLostTerm = replacedTerm(index);
     giveUp(from(index));
     from(index).clear();
     List<Executed> kept = history.stream().flatMap(each -> each.writes.stream()).toList();
@@ -167,7 +225,8 @@ final class AcceptedLosses {
     for (Applied lost : entries) {
       for (Executed write : lost.writes) {
         lostIds.add(undated(write.id));
-        firstLostNanos = Math.min(firstLostNanos, lost.nanos());
+        redoneIds.remove(undated(write.id));
+        lastFork().firstLostNanos = Math.min(lastFork().firstLostNanos, lost.nanos());
       }
     }
   }
@@ -180,10 +239,10 @@ final class AcceptedLosses {
     return lostIds.contains(undated(id));
   }
 
-  void onFirstApplied(Applied entry) {
-    from(entry.index()).clear();
-    history.add(entry);
-    for (Executed write : entry.writes) {
+  void onFirstApplied(Applied applied) {
+    from(applied.entry.index()).clear();
+    history.add(applied);
+    for (Executed write : applied.writes) {
       if (hasLost(write.id)) {
         redoneIds.add(undated(write.id));
       }
@@ -202,7 +261,11 @@ final class AcceptedLosses {
     boolean lost =
         isWrite
             ? hasLost(request.id())
-            : request.startNanos() < forcedNanos && request.endNanos() >= firstLostNanos;
+            : forks.stream()
+                .anyMatch(
+                    fork ->
+                        request.startNanos() < fork.forcedNanos
+                            && request.endNanos() >= fork.firstLostNanos);
     return !lost
         ? request
         : new Request(

@@ -3,18 +3,18 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
-import dev.understudy.state.archive.Sequel;
-import dev.understudy.state.machine.Position;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -34,24 +34,20 @@ public final class ArchiveCheck {
   private final Checkers checkers;
   private final Verdicts verdicts;
 
-  /** A partition's rows, in a form that compares. */
-  public static final class Table implements Sequel.RowTaker {
-    private final Map<List<ByteBuffer>, ByteBuffer> rows = new HashMap<>();
-
-    @Override
-    public void accept(byte[] group, byte[] key, byte[] value) {
-      rows.put(List.of(ByteBuffer.wrap(group), ByteBuffer.wrap(key)), ByteBuffer.wrap(value));
-    }
-  }
-
-  public record Saved(Position position, Table table, byte[] ids) {}
-
   private static final class Followed {
     final TreeMap<Long, Entry> archived = new TreeMap<>();
-    final Map<Long, Long> appliedTerms = new HashMap<>();
-    final TreeMap<Long, Long> committedByNanos = new TreeMap<>();
-    final TreeSet<Long> writeIndexes = new TreeSet<>();
-    final List<Saved> backups = new ArrayList<>();
+
+    /** By index, in every history that the partition has had. */
+    final Map<Long, Set<Long>> appliedTerms = new HashMap<>();
+
+    final TreeMap<Long, EntryId> committedByNanos = new TreeMap<>();
+    final TreeSet<EntryId> writes =
+        new TreeSet<>(Comparator.comparingLong(EntryId::index).thenComparingLong(EntryId::term));
+
+    /** Writes that it lacked at a time which it claimed. Only a recovery can excuse that. */
+    final Set<EntryId> passedOver = new LinkedHashSet<>();
+
+    final List<SavedState> backups = new ArrayList<>();
     long lastIndex;
     long throughNanos;
 
@@ -64,14 +60,18 @@ public final class ArchiveCheck {
     Stream.generate(Followed::new).limit(count).forEach(partitions::add);
   }
 
-  public void onCommitted(int partition, long index, long nanos) {
-    partitions.get(partition).committedByNanos.merge(nanos, index, Math::max);
+  public void onCommitted(int partition, EntryId entry, long nanos) {
+    partitions.get(partition).committedByNanos.put(nanos, entry);
   }
 
   public void onApplied(int partition, Entry entry) {
-    partitions.get(partition).appliedTerms.put(entry.index(), entry.term());
+    partitions
+        .get(partition)
+        .appliedTerms
+        .computeIfAbsent(entry.index(), index -> new HashSet<>())
+        .add(entry.term());
     if (!entry.writes().isEmpty()) {
-      partitions.get(partition).writeIndexes.add(entry.index());
+      partitions.get(partition).writes.add(idOf(entry));
     }
   }
 
@@ -97,24 +97,25 @@ public final class ArchiveCheck {
     followed.throughNanos = nanos;
     followed.isBroken = false;
 
-    Map.Entry<Long, Long> committed = followed.committedByNanos.lowerEntry(nanos);
-    Long firstMissing = followed.writeIndexes.higher(followed.lastIndex);
-    if (committed != null && firstMissing != null && firstMissing <= committed.getValue()) {
-      report(
-          partition,
-          "the archive claims a time by which write %d was committed, and lacks it"
-              .formatted(firstMissing));
+    Map.Entry<Long, EntryId> committed = followed.committedByNanos.lowerEntry(nanos);
+    if (committed != null) {
+      followed.writes.tailSet(new EntryId(0, followed.lastIndex + 1)).stream()
+          .takeWhile(write -> write.index() <= committed.getValue().index())
+          .filter(write -> write.term() <= committed.getValue().term())
+          .forEach(followed.passedOver::add);
     }
   }
 
   public void onBroken(int partition, LogTail.Break cause) {
     partitions.get(partition).isBroken = true;
-    if (cause == LogTail.Break.FORKED) {
+    Config config = checkers.configurations().of(partition);
+    // A recovery ends an archive.
+    if (cause == LogTail.Break.FORKED && (config == null || config.forcedAt() == 0)) {
       report(partition, "the archive was told of another history");
     }
   }
 
-  public void onSaved(int partition, Saved saved) {
+  public void onSaved(int partition, SavedState saved) {
     partitions.get(partition).backups.add(saved);
   }
 
@@ -122,13 +123,29 @@ public final class ArchiveCheck {
   public int onEnd() {
     int compared = 0;
     for (int partition = 0; partition < partitions.size(); partition++) {
+      int at = partition;
       Followed followed = partitions.get(partition);
       for (Entry entry : followed.archived.values()) {
-        if (followed.appliedTerms.getOrDefault(entry.index(), entry.term()) != entry.term()) {
+        Entry before = followed.archived.get(entry.index() - 1);
+        if (before != null && !survives(partition, before) && survives(partition, entry)) {
+          report(partition, "the archive joins two histories at entry " + entry.index());
+        } else if (!followed
+            .appliedTerms
+            .getOrDefault(entry.index(), Set.of(entry.term()))
+            .contains(entry.term())) {
           report(
               partition, "the archive has another entry " + entry.index() + " than the replicas");
         }
       }
+      followed.passedOver.stream()
+          .filter(write -> checkers.survives(at, write))
+          .findFirst()
+          .ifPresent(
+              write ->
+                  report(
+                      at,
+                      "the archive claims a time by which write %d was committed, and lacks it"
+                          .formatted(write.index())));
       long busySeconds =
           followed.committedByNanos.tailMap(followed.throughNanos).keySet().stream()
               .map(nanos -> nanos / SECOND)
@@ -142,32 +159,27 @@ public final class ArchiveCheck {
     return compared;
   }
 
-  @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.
   private int rollForward(int partition, Followed followed) {
     int compared = 0;
     followed.backups.sort(Comparator.comparingLong(saved -> saved.position.index()));
-    Saved before = new Saved(Position.EMPTY, new Table(), new byte[0]);
-    for (Saved saved : followed.backups) {
-      if (saved.position.index() > followed.lastIndex || hasLostWrites(partition)) {
+    SavedState before = SavedState.EMPTY;
+    for (SavedState saved : followed.backups) {
+      if (saved.position.index() > followed.lastIndex || checkers.hasExcusedLoss(partition)) {
         break;
+      } else if (saved.position.index() > 0 && !checkers.survives(partition, saved.id())) {
+        continue;
       }
       Collection<Entry> between =
           followed
               .archived
               .subMap(before.position.index(), false, saved.position.index(), true)
               .values();
-      if (between.size() < saved.position.index() - before.position.index()) {
+      if (between.size() < saved.position.index() - before.position.index()
+          || !between.stream().allMatch(entry -> survives(partition, entry))) {
         before = saved;
         continue;
       }
-      Sequel sequel = new Sequel(before.position, before.ids);
-      between.forEach(sequel::apply);
-      Table rolled = new Table();
-      Sequel.RowTaker kept = sequel.kept(rolled);
-      before.table.rows.forEach(
-          (at, value) -> kept.accept(at.get(0).array(), at.get(1).array(), value.array()));
-      sequel.giveNewRows(rolled);
-      if (!rolled.rows.equals(saved.table.rows) || !Arrays.equals(sequel.ids(), saved.ids)) {
+      if (!saved.follows(before, between)) {
         report(
             partition,
             "the backup at entry %d is not that at entry %d with the archive between"
@@ -180,14 +192,16 @@ public final class ArchiveCheck {
   }
 
   private void report(int partition, String text) {
-    if (!hasLostWrites(partition)) {
+    if (!checkers.hasExcusedLoss(partition)) {
       verdicts.broken(RULE, partition, text);
     }
   }
 
-  /** The archive may then hold a history that the cluster has given up. */
-  private boolean hasLostWrites(int partition) {
-    Config config = checkers.configurations().of(partition);
-    return checkers.hasExcusedLoss(partition) || (config != null && config.forcedAt() != 0);
+  private boolean survives(int partition, Entry entry) {
+    return checkers.survives(partition, idOf(entry));
+  }
+
+  private static EntryId idOf(Entry entry) {
+    return new EntryId(entry.term(), entry.index());
   }
 }

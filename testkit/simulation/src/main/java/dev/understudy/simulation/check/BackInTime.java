@@ -156,11 +156,11 @@ public final class BackInTime {
     }
   }
 
-  /** Whether every partition has been owed service for the last 15 s. */
-  public boolean hasOwedAll() {
-    return Arrays.stream(tracks)
-        .allMatch(track -> track != null && track.owedSince < lookedNanos - LIMIT_NANOS);
-  }
+  /** Whether the partition has been owed service for the last 15 s. */
+public boolean hasOwed(int partition) {
+  Track track = tracks[partition];
+  return track != null && track.owedSince < lookedNanos - LIMIT_NANOS;
+}
 
   /** Sorts the failures, and excuses none. */
   private String label(long fromNanos) {

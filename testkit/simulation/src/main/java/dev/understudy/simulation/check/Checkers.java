@@ -18,7 +18,10 @@ import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +50,13 @@ public final class Checkers {
   /** Empty unless an operator may recover partitions, because it keeps every entry. */
   private final List<AcceptedLosses> accepted = new ArrayList<>();
 
+  private final List<Salvage> salvages = new ArrayList<>();
+
   private final Function<Entry, String> describe;
   private @Nullable TimersOnce timers;
   private @Nullable EventsInOrder events;
   private @Nullable MessagesOnce messages;
-  private Runnable onNoSpace = () -> {};
+  private IntConsumer onNoSpace = partition -> {};
   private final LongSupplier clock;
   private final Verdicts verdicts;
 
@@ -105,10 +110,14 @@ public final class Checkers {
     return primaries.allHaveStarted();
   }
 
-  /** To be called before anything is applied, if an operator may run {@code recover}. */
+  /**
+   * To be called before anything is applied, if an operator may run {@code recover} or states are
+   * to be compared.
+   */
   public void expectRecoveries() {
     for (int partition = 0; partition < configurations.partitions(); partition++) {
       accepted.add(new AcceptedLosses(partition, verdicts));
+      salvages.add(new Salvage(disks));
     }
   }
 
@@ -142,7 +151,24 @@ public final class Checkers {
 
   /** The operator is about to accept a dry run that keeps all through that entry. */
   public void onLossAccepted(int partition, long keptIndex) {
-    accepted.get(partition).onAccepted(keptIndex);
+    onLossAccepted(partition, keptIndex, 0);
+  }
+
+  /** The same, where the recovery must also keep what was {@link #salvageable}. */
+  public void onLossAccepted(int partition, long keptIndex, long salvageableIndex) {
+    accepted.get(partition).onAccepted(new AcceptedLosses.Offer(keptIndex, salvageableIndex));
+  }
+
+  /** The last committed entry that can be had from those nodes' disks. */
+  public long salvageable(int partition, IntPredicate nodes) {
+    return salvages.get(partition).reach(nodes, accepted.get(partition));
+  }
+
+  /** A member has given out its state. It may be one that has yet to hear of a recovery. */
+  public void onStateRead(int partition, SavedState state) {
+    if (!losses.hasLost(partition) && survives(partition, state.id())) {
+      replicas.onStateRead(partition, state, accepted.get(partition).entries());
+    }
   }
 
   public void onNoManagerLeft() {
@@ -154,9 +180,9 @@ public final class Checkers {
     retention.onManagersRestored();
   }
 
-  /** Whether a recovered partition has left its old history. A second such loss is not excused. */
-  public boolean hasForked(int partition) {
-    return accepted.get(partition).hasForked();
+  /** Whether a recovery from that node, or from none, may lead back into a given-up history. */
+  public boolean mayRevive(int partition, int source) {
+    return accepted.get(partition).hasGivenUp(copies.of(partition, source).lastTerm());
   }
 
   /** The request as the history that survived a recovery knows it. */
@@ -227,7 +253,7 @@ public final class Checkers {
   }
 
   /** Sets who hears of each write that was refused for lack of space. */
-  public void onNoSpace(Runnable listener) {
+  public void onNoSpace(IntConsumer listener) {
     onNoSpace = listener;
   }
 
@@ -236,7 +262,14 @@ public final class Checkers {
 
     AcceptedLosses recovery = accepted.isEmpty() ? null : accepted.get(partition);
     if (recovery != null && recovery.isGivenUp(entry)) {
-      applied.executed.forEach(each -> recovery.onGivenUpApplied(AcceptedLosses.idOf(each.write)));
+      applied.executed.forEach(
+          each -> recovery.onGivenUpApplied(entry, AcceptedLosses.idOf(each.write)));
+      if (events != null) {
+        events.onGivenUpApplied(partition, entry);
+      }
+      if (messages != null) {
+        messages.ledger.giveUp(partition, entry);
+      }
       return;
     } else if (recovery != null && recovery.forksAt(entry)) {
       fork(partition, entry, recovery);
@@ -256,10 +289,7 @@ public final class Checkers {
 
       recovery.onFirstApplied(
           new AcceptedLosses.Applied(
-              entry.index(),
-              entry.term(),
-              applied.nanos,
-              applied.executed.stream().map(Execution::named).toList()));
+              entry, applied.nanos, applied.executed.stream().map(Execution::named).toList()));
     }
     if (timers != null) {
       timers.onFirstApplied(partition, entry);
@@ -275,7 +305,7 @@ public final class Checkers {
       if (!each.dropped) {
         order.onExecuted(partition, each.write, applied.nanos);
       } else if (each.foundNoSpace) {
-        onNoSpace.run();
+        onNoSpace.accept(partition);
       }
     }
   }
@@ -283,11 +313,16 @@ public final class Checkers {
   private void fork(int partition, Entry first, AcceptedLosses recovery) {
     replicas.forgetFrom(partition, first.index());
     once.forget(partition);
+    List<Entry> all = recovery.entries();
+    List<Entry> left = all.stream().limit(first.index() - 1).toList();
     if (timers != null) {
-      timers.forget(partition);
+      timers.onForked(partition, left);
+    }
+    if (events != null) {
+      events.onForked(partition, first.index());
     }
     if (messages != null) {
-      messages.forget(partition);
+      messages.onForked(partition, left, all.subList(left.size(), all.size()));
     }
     recovery.fork(first).forEach(kept -> once.remember(partition, kept.idDigest(), kept.result()));
     order.forget(recovery::hasLostUndated);
@@ -337,6 +372,7 @@ public final class Checkers {
 
     @Override
     public void onLogged(int partition, long index, long term) {
+      stock(partition, salvage -> salvage.onLogged(node, new EntryId(term, index)));
       machine.tell(
           partition, () -> copies.of(partition, node).onLogged(index, term, disks.harms(node)));
     }
@@ -348,6 +384,7 @@ public final class Checkers {
 
     @Override
     public void onReset(int partition, long baseIndex, long baseTerm) {
+      stock(partition, salvage -> salvage.onReset(node, baseIndex));
       if (!hasHadRole) {
         // A starting node moves a log up to the state that it has found.
         machine.tell(partition, () -> copies.of(partition, node).onApplied(baseIndex));
@@ -373,6 +410,7 @@ public final class Checkers {
 
     @Override
     public void onRemoved(int partition) {
+      stock(partition, salvage -> salvage.onReset(node, 0));
       judge(
           partition,
           () -> {
@@ -418,6 +456,7 @@ public final class Checkers {
                   write, Dropped.is(itsResult), Dropped.isForSpace(itsResult), resultDigest));
         }
       }
+      stock(partition, salvage -> salvage.onApplied(node, entry.index()));
       Application applied =
           new Application(entry, executed, (int) stamp, results, machine.trueNanos());
       judge(
@@ -426,6 +465,12 @@ public final class Checkers {
             copies.of(partition, node).onApplied(entry.index());
             Checkers.this.onApplied(node, partition, applied);
           });
+    }
+
+    private void stock(int partition, Consumer<Salvage> note) {
+      if (!salvages.isEmpty()) {
+        machine.tell(partition, () -> note.accept(salvages.get(partition)));
+      }
     }
 
     private void judge(int partition, Runnable check) {

@@ -104,6 +104,10 @@ final class Copies {
       return term > entryTerm || (term == entryTerm && index >= entryIndex);
     }
 
+    long lastTerm() {
+      return term;
+    }
+
     boolean hasState() {
       return gapEnd == null;
     }

@@ -3,9 +3,10 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.NodeIds;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Function;
 
-/** P2: every replica applies the same entry at the same index, with the same result. */
+/** P2: every replica applies the same entry at the same index, with the same result and rows. */
 final class EqualReplicas {
   private static final long[] NONE = {};
 
@@ -58,5 +59,16 @@ final class EqualReplicas {
                       : "applied it where another applied something else"));
     }
     return known == 0;
+  }
+
+  /** Each is compared with the log, which also shows a row that all of them have got wrong. */
+  void onStateRead(int partition, SavedState state, List<Entry> history) {
+    int index = Math.toIntExact(state.position.index());
+    if (!state.follows(SavedState.EMPTY, history.subList(0, index))) {
+      verdicts.broken(
+          "divergence",
+          partition,
+          "a replica's rows at entry " + index + " are not what the log has made");
+    }
   }
 }

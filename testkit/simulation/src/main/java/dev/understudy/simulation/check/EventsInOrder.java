@@ -10,10 +10,13 @@ import dev.understudy.state.rows.Changes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +37,9 @@ public final class EventsInOrder {
     final long index;
     final Cursor previousOfKey;
     final Cursor previous;
-    boolean isExpired;
+
+    /** The entry of the present history that has removed it, if one has. */
+    long removedIndex = Long.MAX_VALUE;
 
     Committed(StoredEvent event, long index, Cursor previousOfKey, Cursor previous) {
       this.event = event;
@@ -52,10 +57,21 @@ public final class EventsInOrder {
     final Map<@Nullable String, List<Committed>> streams = new HashMap<>(0);
 
     long keepMillis;
-    int kept;
 
-    /** If so, its old primary may still show what no checker has been given. */
-    boolean wasRecovered;
+    /** The events that recoveries have given up, which a deposed primary may yet show. */
+    final Set<Cursor> givenUp = new HashSet<>(0);
+
+    /** Those that were removed in any history. */
+    final Set<Cursor> expired = new HashSet<>(0);
+
+    /**
+     * A recovered history can be read before it has applied an entry, and only that shows its end.
+     */
+    boolean isAboutToFork;
+
+    boolean mayBeGivenUp(@Nullable Cursor cursor) {
+      return isAboutToFork || givenUp.contains(cursor);
+    }
 
     List<Committed> of(@Nullable String key) {
       return streams.computeIfAbsent(key, absent -> new ArrayList<>());
@@ -77,19 +93,49 @@ public final class EventsInOrder {
   }
 
   void onRecovered(int partition) {
-    partitions.get(partition).wasRecovered = true;
+    partitions.get(partition).isAboutToFork = true;
+  }
+
+  void onForked(int partition, long index) {
+    Followed followed = partitions.get(partition);
+    followed.isAboutToFork = false;
+    for (Committed each : followed.of(null)) {
+      if (each.index >= index) {
+        followed.givenUp.add(each.event.cursor());
+      } else if (each.removedIndex >= index) {
+        each.removedIndex = Long.MAX_VALUE;
+      }
+    }
+    followed.streams.values().forEach(stream -> stream.removeIf(each -> each.index >= index));
+  }
+
+  /** By a replica that has not heard of the recovery. */
+  void onGivenUpApplied(int partition, Entry entry) {
+    Followed followed = partitions.get(partition);
+    if (entry.effect() != null) {
+      read(entry, followed, event -> followed.givenUp.add(event.cursor()), followed.expired::add);
+    }
   }
 
   void onFirstApplied(int partition, Entry entry) {
     Followed followed = partitions.get(partition);
-    if (followed.wasRecovered) {
-      giveUpFrom(entry.index(), followed);
-    }
+
     if (entry.effect() == null) {
       return;
     }
     List<StoredEvent> emitted = new ArrayList<>();
     List<Cursor> removed = new ArrayList<>();
+    read(entry, followed, emitted::add, removed::add);
+    emitted.forEach(event -> add(partition, entry, event));
+    removed.forEach(cursor -> expire(partition, entry, cursor));
+    String objection = objectionToEmitted.apply(entry, emitted);
+    if (objection != null) {
+      verdicts.broken(RULE, partition, "entry " + entry.index() + " " + objection);
+    }
+  }
+
+  private static void read(
+      Entry entry, Followed followed, Consumer<StoredEvent> emitted, Consumer<Cursor> removed) {
     Changes.forEachRow(
         entry,
         (group, name, row) -> {
@@ -99,26 +145,12 @@ public final class EventsInOrder {
           } else if (space == SystemGroups.Space.EVENTS && EventRows.isEvent(name)) {
             String key = Objects.requireNonNull(SystemGroups.parse(group)).key();
             if (row == null) {
-              removed.add(EventRows.cursorIn(name));
+              removed.accept(EventRows.cursorIn(name));
             } else {
-              emitted.add(EventRows.eventIn(key, name, row.toBytes()).event());
+              emitted.accept(EventRows.eventIn(key, name, row.toBytes()).event());
             }
           }
         });
-    emitted.forEach(event -> add(partition, entry, event));
-    removed.forEach(cursor -> expire(partition, entry, cursor));
-    String objection = objectionToEmitted.apply(entry, emitted);
-    if (objection != null) {
-      verdicts.broken(RULE, partition, "entry " + entry.index() + " " + objection);
-    }
-  }
-
-  private static void giveUpFrom(long index, Followed followed) {
-    for (List<Committed> stream : followed.streams.values()) {
-      while (!stream.isEmpty() && stream.get(stream.size() - 1).index >= index) {
-        stream.remove(stream.size() - 1);
-      }
-    }
   }
 
   private void add(int partition, Entry entry, StoredEvent event) {
@@ -131,15 +163,15 @@ public final class EventsInOrder {
     }
     followed.of(event.key()).add(added);
     followed.of(null).add(added);
-    followed.kept++;
+    followed.givenUp.remove(event.cursor());
   }
 
   private void expire(int partition, Entry entry, Cursor cursor) {
     Followed followed = partitions.get(partition);
     Committed old = followed.byCursor.get(cursor);
+    followed.expired.add(cursor);
     if (old != null) {
-      old.isExpired = true;
-      followed.kept--;
+      old.removedIndex = entry.index();
     }
     if (entry.wallMillis() < cursor.millis() + followed.keepMillis) {
       verdicts.broken(RULE, partition, "the event " + cursor + " was removed before its time");
@@ -180,7 +212,9 @@ public final class EventsInOrder {
     for (StoredEvent event : page.events()) {
       Committed known = followed.byCursor.get(event.cursor());
       if (known == null) {
-        return followed.wasRecovered ? null : "got " + event.cursor() + ", which is not committed";
+        return followed.givenUp.contains(event.cursor())
+            ? null
+            : "got " + event.cursor() + ", which is not committed";
       } else if (!known.event.key().equals(event.key())
           || (key != null && !key.equals(event.key()))
           || !Arrays.equals(known.event.value(), event.value())) {
@@ -194,7 +228,7 @@ public final class EventsInOrder {
     }
     boolean missesOne =
         page.events().isEmpty()
-            && !followed.wasRecovered
+            && !followed.mayBeGivenUp(owed)
             && !Cursor.OLDEST.equals(after)
             && owed.isAfter(after == null ? page.latest() : after);
     return missesOne ? "was not shown the committed " + owed : null;
@@ -203,11 +237,9 @@ public final class EventsInOrder {
   private static boolean mayFollow(
       Followed followed, @Nullable Cursor at, Cursor previous, Cursor owed) {
     if (at == null) {
-      return followed.wasRecovered || !owed.isAfter(previous);
+      return followed.mayBeGivenUp(owed) || !owed.isAfter(previous);
     } else if (at.equals(Cursor.OLDEST)) {
-      return previous.equals(EventRows.START)
-          || followed.wasRecovered
-          || Objects.requireNonNull(followed.byCursor.get(previous)).isExpired;
+      return previous.equals(EventRows.START) || followed.expired.contains(previous);
     }
     return at.equals(previous);
   }
@@ -217,17 +249,17 @@ public final class EventsInOrder {
     boolean isTrue =
         verdict == EventPage.Verdict.TOO_OLD
             && !Cursor.OLDEST.equals(after)
-            && followed.of(key).stream()
-                .anyMatch(
-                    each ->
-                        each.isExpired && (after == null || each.event.cursor().isAfter(after)));
-    // A recovered history can be read before it has applied an entry, and only that shows its end.
-    return isTrue || followed.wasRecovered ? null : "was wrongly told " + verdict;
+            && followed.expired.stream()
+                .filter(cursor -> after == null || cursor.isAfter(after))
+                .flatMap(cursor -> Stream.ofNullable(followed.byCursor.get(cursor)))
+                .anyMatch(each -> key == null || each.event.key().equals(key));
+    return isTrue || followed.mayBeGivenUp(after) ? null : "was wrongly told " + verdict;
   }
 
-  /** Whether a partition is known to have an event that has not been removed. */
-  public boolean keepsAny(int partition) {
-    Followed followed = partitions.get(partition);
-    return !followed.wasRecovered && followed.kept > 0;
+  /** Whether a partition still has an event from no later than that time. */
+  public boolean keepsAnyUpTo(int partition, long millis) {
+    return partitions.get(partition).of(null).stream()
+        .anyMatch(
+            each -> each.removedIndex == Long.MAX_VALUE && each.event.cursor().millis() <= millis);
   }
 }

@@ -10,6 +10,7 @@ import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,8 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,14 +37,26 @@ public final class MessageLedger {
 
   private Predicate<String> isJudged = any -> true;
 
-  private record Pair(String from, String to) {}
+  private record Pair(String from, String to) {
+    static Pair of(Parcel.Message message) {
+      return new Pair(
+          new String(message.from(), StandardCharsets.UTF_8),
+          new String(message.to(), StandardCharsets.UTF_8));
+    }
+  }
+
+  private record Letter(Pair pair, ByteBuffer call) {}
 
   /** Each may be fed by a thread of its own, while none is compared. */
   private static final class Followed {
     final Map<Pair, List<byte[]>> sent = new LinkedHashMap<>();
     final Map<Pair, List<byte[]>> ran = new LinkedHashMap<>();
     final Map<Pair, Integer> owed = new LinkedHashMap<>();
-    boolean hasForked;
+
+    /** What entries that were given up have sent or taken. Each may be lost or doubled. */
+    final Set<Letter> givenUp = new HashSet<>();
+
+    boolean isIncomplete;
   }
 
   public MessageLedger(int partitions, Function<byte[], String> describe) {
@@ -52,11 +66,27 @@ public final class MessageLedger {
 
   /** Not all that a partition has sent and received is known. */
   public void forget(int partition) {
-    partitions.get(partition).hasForked = true;
+    partitions.get(partition).isIncomplete = true;
   }
 
-  boolean hasForgotten(int partition) {
-    return partitions.get(partition).hasForked;
+  /** A recovery has given the entry up, which excuses its own messages and no others. */
+  void giveUp(int partition, Entry entry) {
+    if (entry.effect() == null) {
+      return;
+    }
+    Consumer<Parcel.Message> excuse =
+        message ->
+            partitions
+                .get(partition)
+                .givenUp
+                .add(new Letter(Pair.of(message), ByteBuffer.wrap(message.call())));
+    forEachSent(entry, excuse);
+    entry.writes().stream()
+        .flatMap(
+            each ->
+                Stream.ofNullable(
+                    messageOf(SystemCommand.in(Objects.requireNonNull(each.write())))))
+        .forEach(excuse);
   }
 
   /** Other keys may have sent messages before the first entry that was given. */
@@ -80,12 +110,16 @@ public final class MessageLedger {
 
   /** Notes what an entry with an effect sends. */
   public void addSent(int partition, Entry entry) {
+    forEachSent(entry, message -> add(partitions.get(partition).sent, message));
+  }
+
+  private static void forEachSent(Entry entry, Consumer<Parcel.Message> taker) {
     OutboxTable.watch(
         entry,
         new OutboxTable.Watcher() {
           @Override
           public void onAdded(int target, Parcel parcel) {
-            parcel.messages().forEach(each -> add(partitions.get(partition).sent, each));
+            parcel.messages().forEach(taker);
           }
 
           @Override
@@ -119,11 +153,7 @@ public final class MessageLedger {
   }
 
   private static void add(Map<Pair, List<byte[]>> calls, Parcel.Message message) {
-    Pair pair =
-        new Pair(
-            new String(message.from(), StandardCharsets.UTF_8),
-            new String(message.to(), StandardCharsets.UTF_8));
-    calls.computeIfAbsent(pair, unused -> new ArrayList<>()).add(message.call());
+    calls.computeIfAbsent(Pair.of(message), unused -> new ArrayList<>()).add(message.call());
   }
 
   /** What has been sent so far is owed. A service may go on sending for ever. */
@@ -133,16 +163,15 @@ public final class MessageLedger {
   }
 
   /** Describes an owed message that has not run, between two partitions that pass the test. */
-  public @Nullable String missing(IntPredicate works) {
+  public @Nullable String missing(BiPredicate<Integer, Integer> areInTouch) {
     for (Followed source : partitions) {
       for (Map.Entry<Pair, Integer> owed : source.owed.entrySet()) {
         Pair pair = owed.getKey();
-        int ran = followerOf(pair.to).ran.getOrDefault(pair, List.of()).size();
-        if (ran < owed.getValue()
-            && isWhole(pair)
-            && works.test(partitionOf(pair.from))
-            && works.test(partitionOf(pair.to))) {
-          return nameOf(pair, ran, source.sent.getOrDefault(pair, List.of())) + ", has not arrived";
+        int ran = judged(pair, followerOf(pair.to).ran.getOrDefault(pair, List.of())).size();
+        List<byte[]> due =
+            judged(pair, source.sent.getOrDefault(pair, List.of()).subList(0, owed.getValue()));
+        if (ran < due.size() && areInTouch.test(partitionOf(pair.from), partitionOf(pair.to))) {
+          return nameOf(pair, ran, due) + ", has not arrived";
         }
       }
     }
@@ -154,9 +183,9 @@ public final class MessageLedger {
     for (Followed target : partitions) {
       for (Map.Entry<Pair, List<byte[]>> calls : target.ran.entrySet()) {
         Pair pair = calls.getKey();
-        List<byte[]> ran = calls.getValue();
-        List<byte[]> sent = followerOf(pair.from).sent.getOrDefault(pair, List.of());
-        for (int at = 0; at < ran.size() && isWhole(pair); at++) {
+        List<byte[]> ran = judged(pair, calls.getValue());
+        List<byte[]> sent = judged(pair, followerOf(pair.from).sent.getOrDefault(pair, List.of()));
+        for (int at = 0; at < ran.size(); at++) {
           if (at == sent.size() || !Arrays.equals(ran.get(at), sent.get(at))) {
             String due = at == sent.size() ? "none" : describe.apply(sent.get(at));
             verdicts.broken(
@@ -175,10 +204,19 @@ public final class MessageLedger {
         .formatted(at + 1, pair.from, pair.to, describe.apply(calls.get(at)));
   }
 
-  private boolean isWhole(Pair pair) {
-    return isJudged.test(pair.from)
-        && !followerOf(pair.from).hasForked
-        && !followerOf(pair.to).hasForked;
+  private List<byte[]> judged(Pair pair, List<byte[]> calls) {
+    Followed source = followerOf(pair.from);
+    Followed target = followerOf(pair.to);
+    if (!isJudged.test(pair.from) || source.isIncomplete || target.isIncomplete) {
+      return List.of();
+    }
+    return calls.stream()
+        .filter(
+            call -> {
+              Letter letter = new Letter(pair, ByteBuffer.wrap(call));
+              return !source.givenUp.contains(letter) && !target.givenUp.contains(letter);
+            })
+        .toList();
   }
 
   private Followed followerOf(String key) {

@@ -8,6 +8,7 @@ import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -41,9 +42,35 @@ public final class MessagesOnce {
     ledger = new MessageLedger(partitions, describe);
   }
 
-  /** An operator has accepted a loss of writes, and so of what they sent and received. */
-  void forget(int partition) {
-    ledger.forget(partition);
+  void onForked(int partition, List<Entry> left, List<Entry> givenUp) {
+    givenUp.forEach(entry -> ledger.giveUp(partition, entry));
+    Backlogs backlogs = partitions.get(partition);
+    backlogs.full.clear();
+    left.stream().filter(entry -> entry.effect() != null).forEach(entry -> follow(entry, backlogs));
+  }
+
+  /** Says whether the entry has added to a backlog that was full before it. */
+  private boolean follow(Entry entry, Backlogs backlogs) {
+    Set<Integer> fullBefore = new HashSet<>(backlogs.full);
+    Set<Integer> addedTo = new HashSet<>();
+    OutboxTable.watch(
+        entry,
+        new OutboxTable.Watcher() {
+          @Override
+          public void onAdded(int target, Parcel parcel) {
+            addedTo.add(target);
+          }
+
+          @Override
+          public void onBacklog(int target, @Nullable Backlog backlog) {
+            if (backlog != null && backlog.bytes() >= fullBytes) {
+              backlogs.full.add(target);
+            } else {
+              backlogs.full.remove(target);
+            }
+          }
+        });
+    return !Collections.disjoint(fullBefore, addedTo);
   }
 
   void onFirstApplied(int partition, Entry entry, long nanos) {
@@ -58,26 +85,9 @@ public final class MessagesOnce {
             .filter(each -> !SystemCommand.isIn(Objects.requireNonNull(each.write())))
             .map(each -> Objects.requireNonNull(each.effect()))
             .toList();
-    Set<Integer> fullBefore = new HashSet<>(backlogs.full);
-    OutboxTable.watch(
-        entry,
-        new OutboxTable.Watcher() {
-          @Override
-          public void onAdded(int target, Parcel parcel) {
-            if (ofClients.size() == entry.writes().size() && fullBefore.contains(target)) {
-              object(partition, entry, "has added to a full backlog");
-            }
-          }
-
-          @Override
-          public void onBacklog(int target, @Nullable Backlog backlog) {
-            if (backlog != null && backlog.bytes() >= fullBytes) {
-              backlogs.full.add(target);
-            } else {
-              backlogs.full.remove(target);
-            }
-          }
-        });
+    if (follow(entry, backlogs) && ofClients.size() == entry.writes().size()) {
+      object(partition, entry, "has added to a full backlog");
+    }
     boolean isFull = !backlogs.full.isEmpty();
     if (!isFull
         && ofClients.stream()
@@ -90,9 +100,7 @@ public final class MessagesOnce {
   }
 
   private void object(int partition, Entry entry, String text) {
-    if (!ledger.hasForgotten(partition)) {
-      verdicts.broken(RULE, partition, "entry " + entry.index() + " " + text);
-    }
+    verdicts.broken(RULE, partition, "entry " + entry.index() + " " + text);
   }
 
   /** The times at which a partition may have refused a write for a full backlog. */

@@ -41,7 +41,6 @@ public final class TimersOnce {
   private static final class Followed {
     final Map<Slot, Setting> set = new HashMap<>(0);
     long wallMillis;
-    boolean hasForked;
   }
 
   TimersOnce(int partitions, Function<Entry, String> describe, Verdicts verdicts) {
@@ -50,15 +49,16 @@ public final class TimersOnce {
     this.verdicts = verdicts;
   }
 
-  /** An operator has accepted a loss of writes, so it is no longer known what is set. */
-  void forget(int partition) {
-    partitions.get(partition).hasForked = true;
-    partitions.get(partition).set.clear();
+  /** Just the timers of those entries are set, which a recovery has left. */
+  void onForked(int partition, List<Entry> left) {
+    Map<Slot, Setting> set = partitions.get(partition).set;
+    set.clear();
+    left.stream().filter(entry -> entry.effect() != null).forEach(entry -> follow(entry, set));
   }
 
   void onFirstApplied(int partition, Entry entry) {
     Followed followed = partitions.get(partition);
-    if (entry.effect() == null || followed.hasForked) {
+    if (entry.effect() == null) {
       return;
     }
     followed.wallMillis = entry.wallMillis();

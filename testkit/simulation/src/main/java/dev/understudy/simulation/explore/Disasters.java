@@ -17,11 +17,11 @@ final class Disasters {
 
   private Disasters() {}
 
-  static List<Fault> draw(Dice dice) {
+  static List<Fault> draw(Dice dice, long fromMillis) {
     List<Fault> faults = new ArrayList<>();
-    long lossAt = 2000L + dice.below(8000);
+    long lossAt = fromMillis + 2000L + dice.below(8000);
     for (int absences = dice.pick(0, 1, 1, 1, 2); absences > 0; absences--) {
-      long at = dice.below((int) lossAt - 1000);
+      long at = fromMillis + dice.below((int) (lossAt - fromMillis) - 1000);
       long back = lossAt + dice.pick(-1, -1, 1) * dice.below(dice.pick(50, 300, 1000));
       Kind kind = dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE);
       faults.add(fault(at, kind, dice.pick("backup:u0", "backup:u0", "primary:u0"), back - at));

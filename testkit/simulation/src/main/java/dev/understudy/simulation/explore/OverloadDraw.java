@@ -56,9 +56,14 @@ final class OverloadDraw {
                 peak * dice.pick(2, 2, 4, 10),
                 millis,
                 dice.pick(1, 20, 2000, 2000));
+    Scenario drawn = Scenario.parse(faulty ? toml + fault(dice, millis) : toml);
+    if (drawn.bursts().get(0).users() == drawn.workload().users() && dice.oneIn(4)) {
+      // Timers and messages keep it busy for longer than the clients do.
+      return ScenarioDraw.withAllFeatures(drawn);
+    }
     return faulty
-        ? Scenario.parse(toml + fault(dice, millis)).withLimit("settled_s", 10)
-        : Scenario.parse(toml).withLimit("settled_s", 1).withLimit("reconfigurations", 0);
+        ? drawn.withLimit("settled_s", 10)
+        : drawn.withLimit("settled_s", 1).withLimit("reconfigurations", 0);
   }
 
   /** One that ends soon. */

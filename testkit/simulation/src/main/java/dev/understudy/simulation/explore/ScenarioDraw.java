@@ -77,8 +77,10 @@ final class ScenarioDraw {
     // Dice of its own, so that every other seed stands for the same scenario with or without this.
     Dice fate = new Dice(SeededRandom.mix(seed, 2));
     boolean disaster = base == null && inbox && fate.oneIn(6);
+    Dice again = new Dice(SeededRandom.mix(seed, 181));
+    boolean recurs = disaster && again.oneIn(4);
     if (disaster) {
-      stormMillis = Disasters.LONGEST_MILLIS;
+      stormMillis = (recurs ? 2 : 1) * Disasters.LONGEST_MILLIS;
     } else if (fate.oneIn(60)) {
       stormMillis = FaultDraw.LONG_ABSENCE_MILLIS + 9000;
     }
@@ -120,6 +122,9 @@ final class ScenarioDraw {
       } else {
         draw.messages(new Dice(SeededRandom.mix(seed, 100)));
       }
+      if (draw.hasSmallInboxes() && new Dice(SeededRandom.mix(seed, 180)).oneIn(disaster ? 2 : 6)) {
+        draw.scenario = withAllFeatures(draw.scenario);
+      }
     }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
@@ -139,7 +144,11 @@ final class ScenarioDraw {
     } else if (disaster) {
       // A disk that could mislead would keep the others from being lost.
       faults.removeIf(fault -> fault.kind() == Fault.Kind.ROLLBACK);
-      faults.addAll(Disasters.draw(fate));
+      faults.addAll(Disasters.draw(fate, 0));
+      faults.sort(Comparator.comparingLong(Fault::atNanos));
+    }
+    if (recurs) {
+      faults.addAll(Disasters.draw(again, Disasters.LONGEST_MILLIS));
       faults.sort(Comparator.comparingLong(Fault::atNanos));
     }
     Dice supervisor = new Dice(SeededRandom.mix(seed, 135));
@@ -168,6 +177,15 @@ final class ScenarioDraw {
         drawn.origin());
   }
 
+  /** The same with an inbox that uses messages, timers and events together. */
+  static Scenario withAllFeatures(Scenario drawn) {
+    return drawn
+        .with("settings.inbox_state", "own")
+        .with("settings.inbox_messages", true)
+        .with("settings.inbox_timers", true)
+        .with("settings.inbox_events", true);
+  }
+
   private void fleet() {
     int nodes = dice.pick(3, 3, 4, 4, 5, 5, 6, 7, 9);
     set("fleet.racks", 1);
@@ -184,6 +202,7 @@ final class ScenarioDraw {
 
   private void settings() {
     set("settings.max_events", MOST_EVENTS);
+    set("settings.compare_rows", true);
     set("settings.store", dice.pick("memory", "disk"));
     set("settings.rare_branches", dice.pick(0.0, 1.0, 1.0));
     set("settings.copy_delay", dice.pick("500ms", "3s", "60s"));

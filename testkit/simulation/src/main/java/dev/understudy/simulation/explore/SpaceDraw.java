@@ -83,6 +83,10 @@ final class SpaceDraw {
       toml += OverloadDraw.fault(dice, 1000 * (JOIN_SECONDS + 6));
     }
     Scenario drawn = Scenario.parse(toml);
+    // The model of a hot key would be slow.
+    if (drawn.workload().zipf() == 0 && dice.oneIn(2)) {
+      drawn = ScenarioDraw.withAllFeatures(drawn);
+    }
     // A node that was away can replay more than such a reserve before the managers hear of it.
     return drawn
         .withLimit("fullest_disk_percent", faults == 0 ? 99 : 100)

@@ -1,0 +1,77 @@
+package dev.understudy.simulation.check;
+
+import dev.understudy.protocol.EntryId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+
+/**
+ * How much of a partition's committed history the disks could give back. This goes only by what
+ * each node was seen to sync and apply, and never by what it or a manager says that it holds.
+ */
+final class Salvage {
+  private final Disks disks;
+  private final Map<Integer, Stock> byNode = new HashMap<>();
+
+  /** What one disk has stored since it was last harmed. */
+  private static final class Stock {
+    final int harms;
+
+    /** Its log begins after this index, which is unknown after a harm. */
+    long baseIndex;
+
+    EntryId end = EntryId.START;
+    boolean hasStateAtBase;
+
+    Stock(int harms) {
+      this.harms = harms;
+      baseIndex = harms == 0 ? 0 : Long.MAX_VALUE;
+    }
+  }
+
+  Salvage(Disks disks) {
+    this.disks = disks;
+  }
+
+  void onLogged(int node, EntryId end) {
+    stockOf(node).end = end;
+  }
+
+  void onReset(int node, long baseIndex) {
+    byNode.remove(node);
+    stockOf(node).baseIndex = baseIndex;
+  }
+
+  /** A state that was shelved may still finish entries that its log no longer has. */
+  void onApplied(int node, long index) {
+    Stock stock = stockOf(node);
+    stock.hasStateAtBase |= index > stock.baseIndex && index <= stock.end.index();
+  }
+
+  /** The last index to which the states and logs of those nodes lead, one after another. */
+  long reach(IntPredicate among, AcceptedLosses history) {
+    List<Stock> sound =
+        byNode.keySet().stream()
+            .filter(node -> among.test(node) && !disks.mayMislead(node))
+            .toList()
+            .stream()
+            .map(this::stockOf)
+            .toList();
+    long reach = 0;
+    for (int round = 0; round < sound.size(); round++) {
+      for (Stock stock : sound) {
+        if (stock.hasStateAtBase || stock.baseIndex <= reach) {
+          reach = Math.max(reach, history.sharedWith(stock.end));
+        }
+      }
+    }
+    return reach;
+  }
+
+  private Stock stockOf(int node) {
+    int harms = disks.harms(node);
+    return byNode.compute(
+        node, (unused, old) -> old != null && old.harms == harms ? old : new Stock(harms));
+  }
+}
