@@ -20,7 +20,7 @@ A node that the last configuration still names as a learner must store that conf
 that it no longer holds. Its registration normally makes up for that, but a power loss before it takes the proof away. With every member restored from an image too, and a last manager that had been down since,
 the partition went on without a saved write, where it used to wait. The inventory now carries the proof's verdict. No release had this.
 
-**A false alarm remained.** In seed 3100030907 every manager is lost, and only they knew that the learner had become a voucher. No node can tell the rebuild, so it counts as lost, and such a partition needs `recover` anyway.
-The check now accepts that, but only for a node that has never logged an entry of the partition, and only where the rebuild has left the partition no members. `OpenSeedsTest` has the seed.
+**One case remained.** In seed 3100030907 every manager is lost, and only they knew that the learner had become a voucher. No node can tell the rebuild, so it counted as lost, and such a partition needs `recover` anyway.
+For a while the check excused that. Now the rebuild calls a blank learner doubted too, and the excuse is gone. Such a learner still cannot deny a later configuration, so the partition gets no members. `OpenSeedsTest` has the seed.
 
 **Tests.** `RebuildBesideAnEmptyLearnerTest` has a seed and stories for both.

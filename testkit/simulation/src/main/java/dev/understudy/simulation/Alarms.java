@@ -14,12 +14,17 @@ import dev.understudy.state.SpaceGauge;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Says whether what has been done to a cluster explains an alarm. */
 final class Alarms {
   static final String DAMAGE_REPORT = " found its copies ";
 
+  private static final Pattern PARTITION = Pattern.compile("partition ([0-9]+)");
   private static final String NO_MEMBER = " are unavailable";
   private static final String OUT_OF_REACH = "no copy in reach";
   private static final String LONE_REBOOT = "goes on from one rebooted disk";
@@ -74,50 +79,54 @@ final class Alarms {
     } else if (alarm.contains(DueQueue.DROP_ALARM)) {
       return deployment.mayFailCalls();
     } else if (alarm.contains(DueQueue.NO_SPACE_ALARM)) {
-      return anyHost(each -> each.loops.stream().anyMatch(loop -> loop.drive().space() != null));
+      return concerned(alarm)
+          .flatMap(this::nodesOf)
+          .anyMatch(each -> each.loops.stream().anyMatch(loop -> loop.drive().space() != null));
     } else if (alarm.contains(DueQueue.PUT_OFF_ALARM)) {
       return deployment.mayPutOffCalls();
     } else if (OF_OWN_DAMAGE.stream().anyMatch(alarm::contains)) {
-      return host != null && host.mayHalt && host.harms.contains(Harm.DAMAGED);
+      return host != null && host.wasEverHurt() && host.presentHarms.contains(Harm.DAMAGED);
     } else if (alarm.equals(SharedLog.OLD_IMAGE_ALARM)) {
-      return host != null && host.mayHalt && !host.harms.isEmpty();
+      return host != null && host.wasEverHurt() && !host.presentHarms.isEmpty();
     } else if (alarm.startsWith("cannot write ")) {
-      return host != null && host.mayHalt;
+      return host != null && host.mayFailToWrite();
     } else if (OF_FORGETFUL_MANAGERS.stream().anyMatch(alarm::contains)) {
-      return cluster.managers.stream().anyMatch(manager -> manager.mayHalt);
+      return cluster.managers.stream().anyMatch(Host::wasEverHurt);
     } else if (alarm.equals(Callers.OLDER_CLUSTER_ALARM)) {
       return cluster.managers.stream().noneMatch(manager -> manager.harms.isEmpty());
     } else if (alarm.startsWith(Node.LAST_COPY_ALARM)) {
       return cluster.nodes.stream().anyMatch(other -> !other.equals(host) && other.life() > 1)
-          || anyHost(each -> each.everFaulted || each.mayHalt);
+          || anyHost(each -> each.everFaulted || each.wasEverHurt());
     } else if (alarm.contains(NO_MEMBER)) {
       // The check of retention objects if an intact one was given up.
-      return anyPartition(config -> config.members().isEmpty());
+      return concerned(alarm).anyMatch(config -> config.members().isEmpty());
     } else if (alarm.contains(OUT_OF_REACH)) {
-      return anyPartition(
-          config ->
-              alarm.contains("partition " + config.partition() + " ") && mayLackACopy(config));
+      return concerned(alarm).anyMatch(this::mayLackACopy);
     } else if (alarm.contains(ANOTHER_HISTORY)) {
-      return anyPartition(config -> config.forcedAt() > 0)
-          || anyHost(each -> each.mayHalt && each.harms.contains(Harm.RESTORED));
+      return concerned(alarm).anyMatch(config -> config.forcedAt() > 0)
+          || involved(host, alarm).anyMatch(each -> each.harms.contains(Harm.RESTORED));
+    } else if (alarm.contains(DAMAGE_REPORT)) {
+      return cluster.nodes.stream()
+          .filter(node -> alarm.startsWith(node.name + " "))
+          .anyMatch(this::mayFindDamage);
     }
-    return isExplainedByCluster(alarm);
+    return involved(host, alarm).anyMatch(Host::wasEverHurt)
+        || (alarm.contains(LONE_REBOOT)
+            && concerned(alarm).anyMatch(config -> Prospects.voters(config).size() == 1));
   }
 
-  /**
-   * The other alarms tell of partitions or of the managers' group, which any disk may have hurt.
-   */
-  private boolean isExplainedByCluster(String alarm) {
-    return anyHost(each -> each.mayHalt)
-        || (alarm.contains(DAMAGE_REPORT)
-            && anyPartition(config -> config.forcedAt() > config.evidence().floor().term()))
-        || (alarm.contains(LONE_REBOOT)
-            && anyPartition(config -> Prospects.voters(config).size() == 1));
+  /** The source of a recovery also reports a copy that it cannot use. */
+  private boolean mayFindDamage(Host node) {
+    return node.wasEverHurt()
+        || configs()
+            .filter(config -> config.forcedAt() > config.evidence().floor().term())
+            .flatMap(this::nodesOf)
+            .anyMatch(node::equals);
   }
 
   private boolean mayLackACopy(Config config) {
     return config.completeMembers() < config.members().size()
-        || config.nodes().stream().anyMatch(node -> cluster.node(node).mayHalt);
+        || nodesOf(config).anyMatch(Host::wasEverHurt);
   }
 
   private boolean anyHost(Predicate<Host> condition) {
@@ -125,9 +134,30 @@ final class Alarms {
         || cluster.managers.stream().anyMatch(condition);
   }
 
-  private boolean anyPartition(Predicate<Config> condition) {
+  /** Whose disks can have led to an alarm: its process's, the managers' and its partitions'. */
+  private Stream<Host> involved(@Nullable Host host, String alarm) {
+    return Stream.of(
+            Stream.ofNullable(host),
+            cluster.managers.stream(),
+            concerned(alarm).flatMap(this::nodesOf))
+        .flatMap(hosts -> hosts);
+  }
+
+  /** The partition that an alarm names, or else all. */
+  private Stream<Config> concerned(String alarm) {
+    Matcher named = PARTITION.matcher(alarm);
+    return named.find()
+        ? Stream.ofNullable(configurations.of(Integer.parseInt(named.group(1))))
+        : configs();
+  }
+
+  private Stream<Config> configs() {
     return IntStream.range(0, configurations.partitions())
-        .mapToObj(configurations::of)
-        .anyMatch(config -> config != null && condition.test(config));
+        .boxed()
+        .flatMap(partition -> Stream.ofNullable(configurations.of(partition)));
+  }
+
+  private Stream<Host> nodesOf(Config config) {
+    return config.nodes().stream().map(cluster::node);
   }
 }

@@ -78,7 +78,10 @@ final class Fillings {
       double fill = drive.takeFullest();
       fullest = Math.max(fullest, fill);
       // A disk that has filled up explains what the fault of a full one does.
-      host.mayHalt |= fill == 1;
+      if (fill == 1) {
+        host.everHurt = true;
+        host.fullNanos = world.nanos();
+      }
       if (fill > 1 - MOST_RESERVE) {
         onShort(NodeIds.of(cluster.nodes.indexOf(host), loop));
       }

@@ -43,7 +43,7 @@ final class Harms {
   void onHarm(Machine machine, Monitor.Harm harm) {
     Host host = cluster.hostOf(machine);
     if (host != null) {
-      host.harms.add(harm);
+      host.onHarm(harm);
     }
     tell(machine, node -> checkers.disks().onHarm(node, harm), id -> onManagerHarm(id, harm));
   }
@@ -52,8 +52,6 @@ final class Harms {
     managers.onHarm(id, harm);
     if (managers.areAllImages()) {
       checkers.onManagersRestored();
-    } else if (managers.areAllHarmed()) {
-      checkers.onNoManagerLeft();
     }
   }
 
@@ -71,7 +69,7 @@ final class Harms {
   /** Gives what to run once the command has been answered or given up. */
   Runnable onWriteOffSent(Host node) {
     world.deliverKeyed();
-    node.mayHalt = true;
+    node.everHurt = true;
     List<Runnable> ends =
         node.loops.stream().map(nodeIds::get).map(checkers.disks()::onWriteOffSent).toList();
     return () -> ends.forEach(Runnable::run);
@@ -93,7 +91,7 @@ final class Harms {
     return allowsDisasters()
         && managers.mayAllBeRestored()
         && !checkers.acknowledgements().mayMislead()
-        && cluster.nodes.stream().noneMatch(node -> node.mayHalt);
+        && cluster.nodes.stream().noneMatch(Host::wasEverHurt);
   }
 
   /**

@@ -30,6 +30,9 @@ final class Host {
   /** A process waits 10 s for its handovers. */
   private static final Duration HEALTHY_LEAVE_LIMIT = Duration.ofSeconds(12);
 
+  /** For how long a write that met a full disk may still be on its way back. */
+  private static final long FULL_MEMORY_NANOS = 5_000_000_000L;
+
   final String name;
   final List<Machine> loops;
   final List<Fault> faults = new ArrayList<>();
@@ -42,11 +45,20 @@ final class Host {
   /** Whether an operator is replacing this manager, so that it may have no vote. */
   boolean unseated;
 
-  /** Whether its disk has ever given it a reason to stop. */
+  /** Set by a story that does things to its disks of which the emulator is not told. */
   boolean mayHalt;
+
+  /** Whether its disks have ever been harmed, full or written off. */
+  boolean everHurt;
+
+  /** When one of its disks was last seen to be full. */
+  long fullNanos = Long.MIN_VALUE;
 
   /** What has ever been done to its disks. */
   final Set<Monitor.Harm> harms = EnumSet.noneOf(Monitor.Harm.class);
+
+  /** Those of them that its disks may still show. */
+  final Set<Monitor.Harm> presentHarms = EnumSet.noneOf(Monitor.Harm.class);
 
   /** Whether it has stopped, saying that its disks hold a last copy. */
   boolean leftWithLastCopy;
@@ -154,6 +166,29 @@ final class Host {
     return manager != null
         ? manager.isReady()
         : Arrays.stream(nodes).allMatch(node -> node != null && node.isReady());
+  }
+
+  boolean wasEverHurt() {
+    return everHurt || mayHalt;
+  }
+
+  void onHarm(Monitor.Harm harm) {
+    harms.add(harm);
+    switch (harm) {
+      case EMPTIED -> presentHarms.clear();
+      // An image may be from any time.
+      case RESTORED -> presentHarms.addAll(harms);
+      default -> presentHarms.add(harm);
+    }
+  }
+
+  boolean mayFailToWrite() {
+    return mayHalt || has(Kind.FULL_DISK) || fullNanos > world.nanos() - FULL_MEMORY_NANOS;
+  }
+
+  /** Whether its disks give it a reason to stop, as they are now. */
+  boolean hasReasonToHalt() {
+    return mayFailToWrite() || !presentHarms.isEmpty();
   }
 
   void onHalted() {

@@ -257,10 +257,14 @@ final class Injector {
   private Host damage(Host host) {
     host.damagedNanos = world.nanos();
     host.damaged = true;
-    host.mayHalt = true;
+    host.everHurt = true;
     for (Machine machine : host.loops) {
       // Damage that lies unread is no failure yet.
-      Runnable disturb = () -> listener.onDisturbance(List.of(host));
+      Runnable disturb =
+          () -> {
+            host.presentHarms.add(Monitor.Harm.DAMAGED);
+            listener.onDisturbance(List.of(host));
+          };
       machine.drive().whenWorkerReadsDamage(() -> machine.tell(disturb));
     }
     return host;
@@ -278,11 +282,14 @@ final class Injector {
     host.loops.forEach(machine -> machine.clock().jump(Duration.ofNanos(nanos)));
   }
 
-  private static Runnable mark(Fault fault, Host host) {
-    host.mayHalt |= fault.kind() == Kind.FULL_DISK;
+  private Runnable mark(Fault fault, Host host) {
+    host.everHurt |= fault.kind() == Kind.FULL_DISK;
     host.faults.add(fault);
     host.applyFaults();
     return () -> {
+      if (fault.kind() == Kind.FULL_DISK) {
+        host.fullNanos = world.nanos();
+      }
       host.faults.remove(fault);
       host.applyFaults();
       host.revive();

@@ -87,10 +87,6 @@ final class ManagerDisks {
         && (harmed == 0 || (harmed == restored && harmedNanos == world.nanos()));
   }
 
-  boolean areAllHarmed() {
-    return (harmed | damaged | unseated()) == everyone;
-  }
-
   boolean areAllImages() {
     return restored == everyone;
   }

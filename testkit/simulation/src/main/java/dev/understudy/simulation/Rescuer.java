@@ -173,7 +173,7 @@ final class Rescuer {
                     host ->
                         !doesAnyWait()
                             && !host.isRunning()
-                            && !host.mayHalt
+                            && !host.wasEverHurt()
                             && harms.allows(host, true))
                 .findFirst()
                 .ifPresentOrElse(host -> writeOff(host, this::writeOffLater), this::writeOffLater));

@@ -72,11 +72,11 @@ final class Upgrades {
 
   /** Not so a node that has never joined, or a manager whose seat may have been given up. */
   private boolean isCountedOn(Host host) {
-    return cluster.managers.contains(host) ? !host.mayHalt : cluster.isFounder(host);
+    return cluster.managers.contains(host) ? !host.wasEverHurt() : cluster.isFounder(host);
   }
 
   private boolean mayHaveForgotten() {
-    return 2 * cluster.managers.stream().filter(host -> host.mayHalt).count()
+    return 2 * cluster.managers.stream().filter(Host::wasEverHurt).count()
         >= cluster.managers.size();
   }
 

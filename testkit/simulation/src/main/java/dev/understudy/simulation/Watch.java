@@ -22,7 +22,6 @@ import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.simulation.trace.Sighting;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
-import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fleet;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.Map;
@@ -38,6 +37,8 @@ final class Watch {
   final Verdicts verdicts;
   final Checkers checkers;
   final Deployment deployment;
+
+  /** Whether a clock has jumped so far. */
   boolean hasClockJumps;
 
   /** Null unless the run makes backups. */
@@ -76,8 +77,7 @@ final class Watch {
     this.service = service;
     this.trace = trace;
     this.timeline = timeline;
-    hasClockJumps =
-        scenario.faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.CLOCK_JUMP);
+
     Fleet fleet = scenario.fleet();
     verdicts = new Verdicts(world::nanos);
     checkers =

@@ -53,4 +53,21 @@ class AlarmsTest {
     assertUnexplained(story -> story.wipe(0), "holds a term that the managers have not issued");
     assertUnexplained(story -> story.wipe(0), "was sent a copy of another history");
   }
+
+  @Test
+  void damageExplainsNothingOnceItsDiskIsEmptied() {
+    assertUnexplained(
+        story -> {
+          story.damage(0, "a message to damage");
+          story.wipe(0);
+        },
+        DAMAGED);
+  }
+
+  @Test
+  void damageExplainsNoReportOfAnotherNode() {
+    assertUnexplained(
+        story -> story.damage(1, "a message to damage"),
+        "node:2 found its copies of 1 partitions damaged");
+  }
 }

@@ -2,7 +2,6 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.understudy.workload.scenario.Scenario;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -20,7 +19,7 @@ class OpenSeedsTest {
       value = "the archive stands still for 33 s",
       withExceptions = AssertionError.class)
   void anArchiveKeepsUpOverLinksThatLoseTwoPacketsInFive() {
-    assertHoldsWithOtherTimingsToo(2_100_044_841);
+    assertNeverShows("the archive has stood still", 2_100_044_841, 10);
   }
 
   @Test
@@ -63,19 +62,19 @@ class OpenSeedsTest {
       value = "its copies never end, and no other begins",
       withExceptions = AssertionError.class)
   void aStandInWhoseDiskFillsGivesWayToNodesThatJoin() {
-    assertHoldsWithOtherTimingsToo(6_000_017_293L);
+    assertNeverShows("last_refusal_for_space_s", 6_000_017_293L, 10);
   }
 
   @Test
   @ExpectedToFail(value = "no primary is appointed", withExceptions = AssertionError.class)
   void aRecoveredPartitionGoesOnBesideItsPausedPrimary() {
-    assertHoldsWithTimings(6_000_129_080L, 50);
+    assertNeverShows("for 15 s no primary has committed", 6_000_129_080L, 50);
   }
 
   @Test
-  @ExpectedToFail(value = "a read waits 16.5 s", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "a partition waits over 15 s", withExceptions = AssertionError.class)
   void aBackupThatIsCutOffAfterAZonesLossAndAWipeCostsUnder15Seconds() {
-    assertHoldsWithTimings(6_000_022_831L, 400);
+    assertNeverShows("P4 in partition", 6_000_022_831L, 400);
   }
 
   private static void assertHold(long... seeds) {
@@ -83,16 +82,25 @@ class OpenSeedsTest {
   }
 
   private static void assertHoldsWithOtherTimingsToo(long drawn) {
-    assertHoldsWithTimings(drawn, 10);
-  }
-
-  private static void assertHoldsWithTimings(long drawn, int timings) {
-    LongStream.range(drawn, drawn + timings).forEach(seed -> assertHolds(drawn, seed));
+    LongStream.range(drawn, drawn + 10).forEach(seed -> assertHolds(drawn, seed));
   }
 
   private static void assertHolds(long drawn, long seed) {
-    Scenario scenario = Drawn.by(drawn);
-    assertEquals(
-        List.of(), new Simulation(scenario, Subject.inbox(), seed).run().report().violations());
+    assertEquals(List.of(), violations(drawn, seed));
+  }
+
+  /** Any other failure throws what no mark expects. */
+  private static void assertNeverShows(String known, long drawn, int timings) {
+    for (long seed = drawn; seed < drawn + timings; seed++) {
+      List<String> found = violations(drawn, seed);
+      if (!found.stream().allMatch(each -> each.contains(known))) {
+        throw new IllegalStateException("seed " + seed + ": " + found);
+      }
+      assertEquals(List.of(), found);
+    }
+  }
+
+  private static List<String> violations(long drawn, long seed) {
+    return new Simulation(Drawn.by(drawn), Subject.inbox(), seed).run().report().violations();
   }
 }

@@ -137,7 +137,11 @@ public final class RebuiltState {
       if (!silent.contains(learner.node())
           && (former == null || former.isLost() || former.disk() != learner.disk())) {
         formers.removeIf(each -> each.node() == learner.node());
-        formers.add(doubted(last, learner.node(), learner.disk()));
+        // A blank one has lost nothing. It cannot deny a later configuration, which isLatest sees.
+        formers.add(
+            isBlank(last, learner.node(), learner.disk())
+                ? new Member(learner.node(), learner.disk(), Member.DOUBTED)
+                : doubted(last, learner.node(), learner.disk()));
         filling.add(learner.node());
       }
     }
@@ -163,11 +167,15 @@ public final class RebuiltState {
    * partition waits anyway.
    */
   private boolean hasYetToStore(Config last, Member former) {
-    Disk answered = disks.getOrDefault(former.node(), NO_DISK);
+
     return former.boot() == Member.DOUBTED
         && last.filling().contains(former.node())
-        && answered.id == former.disk()
-        && answered.blank.test(last.partition());
+        && isBlank(last, former.node(), former.disk());
+  }
+
+  private boolean isBlank(Config last, int node, long disk) {
+    Disk answered = disks.getOrDefault(node, NO_DISK);
+    return answered.id == disk && answered.blank.test(last.partition());
   }
 
   private Config.Evidence evidence(

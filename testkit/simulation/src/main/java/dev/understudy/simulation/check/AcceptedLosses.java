@@ -193,7 +193,8 @@ final class AcceptedLosses {
     while (index > 0 && replacedTerm(index) != end.term()) {
       index--;
     }
-    return index;
+    // What an operator has already given up is not owed again when its disk returns.
+    return isAboutToFork() ? Math.min(index, accepted.salvageableIndex) : index;
   }
 
   private long replacedTerm(long index) {

@@ -8,7 +8,6 @@ import dev.understudy.simulation.check.Prospects.Prospect;
 import dev.understudy.workload.history.Request;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -157,10 +156,10 @@ public final class BackInTime {
   }
 
   /** Whether the partition has been owed service for the last 15 s. */
-public boolean hasOwed(int partition) {
-  Track track = tracks[partition];
-  return track != null && track.owedSince < lookedNanos - LIMIT_NANOS;
-}
+  public boolean hasOwed(int partition) {
+    Track track = tracks[partition];
+    return track != null && track.owedSince < lookedNanos - LIMIT_NANOS;
+  }
 
   /** Sorts the failures, and excuses none. */
   private String label(long fromNanos) {

@@ -171,10 +171,6 @@ public final class Checkers {
     }
   }
 
-  public void onNoManagerLeft() {
-    retention.onNoManagerLeft();
-  }
-
   /** Every manager has been put back to an image. */
   public void onManagersRestored() {
     retention.onManagersRestored();

@@ -30,7 +30,6 @@ final class Retention {
   private final Disks disks;
   private final int replicas;
   private final Verdicts verdicts;
-  private boolean lostEveryManager;
 
   Retention(
       Configurations configurations, Copies copies, Disks disks, int replicas, Verdicts verdicts) {
@@ -39,10 +38,6 @@ final class Retention {
     this.disks = disks;
     this.replicas = replicas;
     this.verdicts = verdicts;
-  }
-
-  void onNoManagerLeft() {
-    lostEveryManager = true;
   }
 
   void onManagersRestored() {
@@ -136,21 +131,10 @@ final class Retention {
     }
   }
 
-  /** It has never logged an entry, and a rebuild has left the partition to an operator anyway. */
-  private boolean losesNothing(Member voter, Config config) {
-    return lostEveryManager
-        && config.members().isEmpty()
-        && RebuiltState.isUnledSinceRebuild(config)
-        && !copies.of(config.partition(), voter.node()).hasEverSynced(1, 0);
-  }
-
   private void requireCause(Config before, Config config) {
     for (Member voter : Prospects.voters(before)) {
       Member former = config.former(voter.node());
-      if (former != null
-          && former.isLost()
-          && disks.isIntact(voter)
-          && !losesNothing(voter, config)) {
+      if (former != null && former.isLost() && disks.isIntact(voter)) {
         verdicts.broken(
             "retention",
             config.partition(),
