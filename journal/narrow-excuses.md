@@ -20,4 +20,6 @@ Testers found losses in `recover` that 60,000 seeds had passed. The checkers too
 
 **Still unseen.** `Salvage` counts nothing on a damaged or restored disk, and no shelved state, so it is a lower bound. The operator declines a recovery into a given-up history. Exploration draws no standby, restore, `for-each` or `remove-node`.
 
+**Planted bugs.** `NarrowExcusesTest` guards eleven, each of which goes just beyond an old excuse. None is planted for the rule about space.
+
 **Frozen scenarios.** Tests that named drawn seeds read them from `src/test/resources/drawn`, as they were drawn before this change.

@@ -334,9 +334,9 @@ class CheckersTest {
     for (int i = 1; i <= 5; i++) {
       losses.onFirstApplied(
           new AcceptedLosses.Applied(
-              i, 1, i, List.of(new AcceptedLosses.Executed(i + "-0", i, i))));
+              Entry.opening(1, i, 0, 1), i, List.of(new AcceptedLosses.Executed(i + "-0", i, i))));
     }
-    losses.onAccepted(3);
+    losses.onAccepted(new AcceptedLosses.Offer(3, 0));
     forcedAt = 9;
     losses.onConfigured(configure(9, 0), 6);
     losses.onRead(term, index);
