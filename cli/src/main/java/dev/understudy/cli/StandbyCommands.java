@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -122,7 +123,11 @@ final class StandbyCommands {
       List<Integer> unusable = force ? stakes.unusable() : List.of();
       if (stakes.closed() > 0 && yes) {
         if (force) {
-          unusable = regions.force(stakes).unusable();
+          unusable =
+              Stream.concat(unusable.stream(), regions.force(stakes).unusable().stream())
+                  .distinct()
+                  .sorted()
+                  .toList();
         } else {
           regions.switchOver(stakes);
         }

@@ -11,6 +11,7 @@ import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Health;
 import dev.understudy.node.mail.PostOffice;
 import dev.understudy.node.readers.LogCalls;
+import dev.understudy.node.readers.OlderReaders;
 import dev.understudy.node.readers.ReaderHolds;
 import dev.understudy.node.replica.Budget;
 import dev.understudy.node.replica.DueQueue;
@@ -208,6 +209,7 @@ public final class Node {
     private byte[] schema = service.schema();
     private int partitions;
     private long modeChanges;
+    private @Nullable OlderReaders olderReaders;
     private @Nullable Mirrors mirrors;
     private @Nullable RoleDuties duties;
     private @Nullable Replicas replicas;
@@ -369,7 +371,8 @@ public final class Node {
               service.schema(),
               service.gate(schema, partitions),
               command -> own.methodOf(command).key(command));
-      LogCalls.accept(parts, replicas, holds, service, description, () -> schema);
+      olderReaders =
+          LogCalls.accept(parts, replicas, holds, service, description, () -> schema).olderReaders;
       RestoreCalls.accept(parts.switchboard(), calls);
       mirrors = new Mirrors(parts, replicas, own, partitions);
       duties = new RoleDuties(mirrors);
@@ -439,6 +442,11 @@ public final class Node {
     @Override
     public @Nullable RoleChange roleNews() {
       return duties == null ? null : duties.news();
+    }
+
+    @Override
+    public int olderReadersLevel() {
+      return olderReaders == null ? 0 : olderReaders.level();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
@@ -124,6 +125,36 @@ class ClusterRoleTest {
     }
   }
 
+  private static void upgrade(TwoRegions regions, TwoRegions.Region region) {
+    for (Host host :
+        Stream.concat(region.cluster.managers.stream(), region.cluster.nodes.stream()).toList()) {
+      host.hold(Machine::kill);
+      host.loops.forEach(loop -> loop.install(Levels.SECOND));
+      host.release();
+      regions.run(ofSeconds(3));
+    }
+  }
+
+  private static void awaitSecondLevel(TwoRegions.Region region) {
+    region.awaitStatus("the level rises", status -> status.featureLevel() == Levels.SECOND);
+  }
+
+  @Test
+  void aSourceThatIsUpgradedFirstKeepsItsLevelForItsStandby() {
+    try (TwoRegions regions =
+        new TwoRegions(1, 1, 1, TwoRegions.SERVICE, TwoRegions.scenario(), Levels.FIRST)) {
+      regions.finish(regions.enlist(false));
+      regions.operator.install(Levels.SECOND);
+      upgrade(regions, regions.source);
+      regions.run(ofSeconds(60));
+      assertEquals(Levels.FIRST, regions.source.status().featureLevel());
+      assertTrue(regions.source.status().warnings().toString().contains("a standby"));
+      upgrade(regions, regions.standby);
+      awaitSecondLevel(regions.source);
+      assertTrue(regions.standby.status().standby().lagMillis() < 5000);
+    }
+  }
+
   @Test
   void upgradedManagersLearnTheRolesFromThePartitions() {
     try (TwoRegions regions =
@@ -133,15 +164,8 @@ class ClusterRoleTest {
       regions.world.install(Levels.SECOND);
       regions.operator.install(Levels.SECOND);
       for (TwoRegions.Region region : List.of(regions.standby, regions.source)) {
-        for (Host host :
-            Stream.concat(region.cluster.managers.stream(), region.cluster.nodes.stream())
-                .toList()) {
-          host.hold(Machine::kill);
-          host.loops.forEach(loop -> loop.install(Levels.SECOND));
-          host.release();
-          regions.run(ofSeconds(3));
-        }
-        region.awaitStatus("the level rises", status -> status.featureLevel() == Levels.SECOND);
+        upgrade(regions, region);
+        awaitSecondLevel(region);
       }
       regions.standby.loseAllAndRecover();
       assertEquals(0, write(regions, regions.standby));

@@ -19,9 +19,11 @@ import dev.understudy.service.TypedMethod;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Visit;
 import dev.understudy.state.reach.Primaries;
+import dev.understudy.state.standby.Stakes;
 import dev.understudy.workload.scenario.Scenario;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +119,17 @@ class StandbyClaimsTest {
           regions
               .attempt(inSource(regions, new Visit(1, 0, null, "0", call)))
               .contains(regions.standby.address));
+    }
+  }
+
+  @Test
+  void aPartitionThatFollowsNothingHasNoWholeCopy() {
+    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+      Station emptied = regions.stations(regions.standby).get(0);
+      regions.finish(regions.enlist(false));
+      assertEquals(
+          List.of(0),
+          Stakes.of(List.of(emptied, regions.stations(regions.standby).get(1))).unusable());
     }
   }
 

@@ -16,10 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Two clusters under faults. {@code -Dstandby.seeds=N} searches further. */
+/** Two clusters under faults. {@code -Dstandby.from=M -Dstandby.seeds=N} searches further. */
 class TwoRegionsTest {
   static LongStream seeds() {
-    return LongStream.rangeClosed(1, Long.getLong("standby.seeds", 24));
+    return LongStream.rangeClosed(
+        Long.getLong("standby.from", 1), Long.getLong("standby.seeds", 24));
   }
 
   private static TwoRegions drawn(long seed) {
@@ -114,6 +115,9 @@ class TwoRegionsTest {
       if (regions.random.nextBoolean()) {
         finishAfterInterruptions(regions, regions.switchOver());
         regions.source.loseAllAndRecover();
+        // A feed that reads in tiny pages from the other region is slower than the writers.
+        users.stop();
+        regions.run(ofSeconds(30));
         users.assertNothingLost();
       } else {
         regions.world.cut(regions.standby.primaryOf(0).loops, regions.source.machines);

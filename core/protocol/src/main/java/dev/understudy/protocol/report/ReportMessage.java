@@ -185,6 +185,7 @@ public sealed interface ReportMessage {
    * @param notServing in rising order
    * @param restoring partitions that a restore has closed, whoever leads them
    * @param damaged partitions found damaged while running, repeated until the report is answered
+   * @param olderReadersLevel that of a standby or an archive with an older build, or 0
    */
   record Report(
       long sequence,
@@ -210,7 +211,8 @@ public sealed interface ReportMessage {
       @Nullable Standby standby,
       CommitWaits commitWaits,
       List<Holdback> holdbacks,
-      @Nullable RoleChange roleNews)
+      @Nullable RoleChange roleNews,
+      int olderReadersLevel)
       implements ReportMessage {}
 
   /** The report's damage is committed. The managers' ids stand in the node field. */

@@ -7,6 +7,7 @@ import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.Seat;
@@ -23,12 +24,16 @@ public final class Builds {
   private static final long PERIOD_NANOS = 500_000_000L;
   private static final int ABSENT = 0;
 
+  /** For a standby to find the processes that have just restarted. */
+  private static final long READERS_NANOS = 4_000_000_000L;
+
   private final ClusterState state;
   private final Fleet fleet;
   private final Raft raft;
   private final int ownId;
   private final int ownLevel;
   private long askedNanos = Long.MAX_VALUE;
+  private long heldBackNanos;
 
   public Builds(ClusterState state, Fleet fleet, Raft raft, int ownId, int ownLevel) {
     this.state = state;
@@ -40,15 +45,26 @@ public final class Builds {
 
   /** Looks again and again, until nothing is left that this leader's build could enable. */
   public void watch(Agenda agenda, Orders orders) {
+    heldBackNanos = agenda.now();
+    look(agenda, orders);
+  }
+
+  private void look(Agenda agenda, Orders orders) {
     if (state.level() < ownLevel) {
       orders.enableLevel(
           () -> levelToEnable(agenda.now()),
-          () -> agenda.after(PERIOD_NANOS, () -> watch(agenda, orders)));
+          () -> agenda.after(PERIOD_NANOS, () -> look(agenda, orders)));
     }
   }
 
   private int levelToEnable(long now) {
     int level = state.isLaidOut() ? namesByLevel().firstKey() : ABSENT;
+    if (level <= state.level() || fleet.views().stream().anyMatch(view -> view.report() == null)) {
+      heldBackNanos = now;
+    }
+    if (now - heldBackNanos < READERS_NANOS) {
+      level = ABSENT;
+    }
     // A node without peers can be gone, and still count as up.
     if (level > state.level()
         && !fleet.views().stream().allMatch(view -> fleet.wasHeardSince(view, askedNanos))) {
@@ -98,6 +114,10 @@ public final class Builds {
               ? link.levels().built()
               : ABSENT;
       add(names, level, NodeIds.processName(view.node()));
+      ReportMessage.Report report = view.report();
+      if (report != null && report.olderReadersLevel() != 0) {
+        add(names, report.olderReadersLevel(), "a standby or an archive that follows this cluster");
+      }
     }
     add(names, ownLevel, "manager:" + ownId);
     for (Seat seat : raft.seats()) {

@@ -29,6 +29,7 @@ public final class LogCalls {
   final NodeParts parts;
   final Replicas replicas;
   final ReaderHolds holds;
+  public final OlderReaders olderReaders;
   final String description;
   private final NodeLog logs;
   private final byte[] ownSchema;
@@ -49,11 +50,12 @@ public final class LogCalls {
     this.replicas = replicas;
     this.description = description;
     logs = parts.log();
+    olderReaders = new OlderReaders(parts);
     this.holds = holds;
     ownSchema = service.schema();
   }
 
-  public static void accept(
+  public static LogCalls accept(
       NodeParts parts,
       Replicas replicas,
       ReaderHolds holds,
@@ -64,6 +66,7 @@ public final class LogCalls {
     parts
         .switchboard()
         .accept(Hello.Purpose.LOGS, LogMessage.CODEC, () -> new ReaderConnection(calls));
+    return calls;
   }
 
   /**

@@ -29,6 +29,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
   private final ArrayDeque<Runnable> toGather = new ArrayDeque<>();
   private @Nullable Channel<LogMessage> channel;
   private byte[] sentSchema = {};
+  private int buildLevel;
   private int gathering;
   private boolean isStarting;
 
@@ -52,11 +53,13 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
   @Override
   public void onOpen(Channel<LogMessage> opened, Hello hello) {
     channel = opened;
+    buildLevel = hello.levels().built();
     opened.sendPieces();
   }
 
   @Override
   public void onMessage(Channel<LogMessage> from, LogMessage message) {
+    calls.olderReaders.onHeard(buildLevel);
     if (message instanceof LogMessage.Follow follow) {
       onFollow(follow);
     } else if (message instanceof LogMessage.Poll) {

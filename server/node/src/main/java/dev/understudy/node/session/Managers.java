@@ -190,6 +190,11 @@ public interface Managers {
       return null;
     }
 
+    /** See {@link ReportMessage.Report#olderReadersLevel}. */
+    default int olderReadersLevel() {
+      return 0;
+    }
+
     default Standby standby() {
       return Standby.NONE;
     }

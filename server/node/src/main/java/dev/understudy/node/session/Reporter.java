@@ -175,7 +175,8 @@ final class Reporter {
             standby.equals(Standby.NONE) ? null : standby,
             commits.report(env.nanos()),
             state.holdbacks().all(),
-            node.roleNews());
+            node.roleNews(),
+            node.olderReadersLevel());
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;

@@ -11,6 +11,7 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 
 /** Takes an operator's commands to partitions' primaries, and repeats each until it is answered. */
 public final class Primaries {
@@ -58,9 +60,13 @@ public final class Primaries {
   public void write(
       int partition, SystemCommand command, Consumer<byte[]> then, Consumer<String> failed) {
     Write write = command.toWrite(env.random());
+    // A transition that does nothing tells where the partition stands now, so its retry is no
+    // repeat.
+    Supplier<Write> attempt =
+        () -> command instanceof Transition ? command.toWrite(env.random()) : write;
     new Errand(
             partition,
-            tag -> new CallMessage.WriteRequest(tag, partition, false, write),
+            tag -> new CallMessage.WriteRequest(tag, partition, false, attempt.get()),
             then,
             failed)
         .attempt();

@@ -37,6 +37,7 @@ public record Stakes(
   public static Stakes of(List<Station> stations) {
     Mirrored first =
         stations.stream().map(Station::mirrored).filter(Objects::nonNull).findFirst().orElse(null);
+    boolean anyFollows = stations.stream().anyMatch(each -> each.mode() == Mode.STANDBY);
     int closed = 0;
     long throughMillis = Long.MAX_VALUE;
     List<Integer> unusable = new ArrayList<>();
@@ -47,6 +48,10 @@ public record Stakes(
       if (first == null || station.mode() == Mode.RESTORING || station.mode() == Mode.SEALED) {
         throw new IllegalArgumentException(
             "this cluster is no standby: partition " + partition + " follows no other");
+      } else if (mirrored == null && anyFollows) {
+        // It was emptied where the managers keep no role.
+        closed++;
+        unusable.add(partition);
       } else if (mirrored != null && station.mode() == Mode.STANDBY) {
         closed++;
         schemas.add(station.schema());
