@@ -9,7 +9,9 @@ public enum Room {
   /** It is into its reserve, so its partitions may not grow. */
   NEARLY_FULL,
   /** Something has used the reserve up as well. It counts as a disk that is failing. */
-  FULL;
+  FULL,
+  /** Half of the reserve is gone, and the rest is for deleting. It needs the second level. */
+  CRAMPED;
 
   private static final Room[] ALL = values();
 

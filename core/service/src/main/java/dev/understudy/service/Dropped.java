@@ -17,6 +17,9 @@ public final class Dropped {
   public static final String NO_SPACE =
       "would take more space, and a disk of its partition is nearly full";
 
+  /** Why a call is dropped that needs a damaged block of the last copy. */
+  public static final String LOST_ROWS = "needs rows that no running replica can read";
+
   private static final byte[] ANY = result("");
   private static final byte[] ANY_FOR_BACKLOG = forBacklog("");
 
@@ -48,7 +51,16 @@ public final class Dropped {
 
   /** Whether it is one for {@link #NO_SPACE}. */
   public static boolean isForSpace(byte[] result) {
-    return is(result) && new String(result, StandardCharsets.UTF_8).contains(NO_SPACE);
+    return isFor(NO_SPACE, result);
+  }
+
+  /** Whether it is one for {@link #LOST_ROWS}. */
+  public static boolean isForLostRows(byte[] result) {
+    return isFor(LOST_ROWS, result);
+  }
+
+  private static boolean isFor(String reason, byte[] result) {
+    return is(result) && new String(result, StandardCharsets.UTF_8).contains(reason);
   }
 
   /** Whether what a {@link StateMachine} has just returned stands for too long a result. */

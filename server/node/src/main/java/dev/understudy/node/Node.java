@@ -464,7 +464,9 @@ public final class Node {
     private void onTick() {
       env.schedule(options.timing().tickNanos(), tick);
       parts.clock().onTick(options.timing().tickNanos());
-      if (state.space().onTick(parts.clock().turnNanos(), options.loops())) {
+      if (state
+          .space()
+          .onTick(parts.clock().turnNanos(), options.loops(), parts.switchboard().level())) {
         parts.managers().reportSoon();
       }
       Objects.requireNonNull(replicas).onTick(health());

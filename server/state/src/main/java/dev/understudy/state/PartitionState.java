@@ -183,9 +183,9 @@ public interface PartitionState {
       return 0;
     }
 
-    /** Whether the write may leave more bytes than it found. It is asked when it is to run. */
-    default boolean mayGrow() {
-      return true;
+    /** It is asked when the write is to run. */
+    default Growth growth() {
+      return Growth.ANY;
     }
   }
 

@@ -6,6 +6,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.DiskUse.Size;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.engine.Engine;
 import java.util.Comparator;
 import java.util.List;
@@ -44,6 +45,7 @@ public final class SpaceGauge {
   private final NodeLog log;
   private final Engine engine;
   private final Supplier<List<Size>> sizes;
+
   private Room room = Room.ENOUGH;
   private @Nullable Space space;
   private long reserveBytes;
@@ -64,7 +66,7 @@ public final class SpaceGauge {
   }
 
   /** Takes a reading if one is due, and returns whether the managers should hear of it. */
-  public boolean onTick(long nowNanos, int loopsOnDisk) {
+  public boolean onTick(long nowNanos, int loopsOnDisk, int level) {
     if (nowNanos < readAtNanos) {
       return false;
     }
@@ -86,10 +88,7 @@ public final class SpaceGauge {
     if (free < 2 * reserveBytes || nowNanos < reclaimedAtNanos) {
       engine.giveBackSpace();
     }
-    room =
-        free >= reserveBytes
-            ? Room.ENOUGH
-            : free > reserveBytes / FULL_PART_OF_RESERVE ? Room.NEARLY_FULL : Room.FULL;
+    room = roomWith(free, level);
     if (room != Room.ENOUGH && before == Room.ENOUGH && nowNanos >= alarmAtNanos) {
       alarmAtNanos = nowNanos + ALARM_GAP_NANOS;
       env.log(
@@ -98,6 +97,15 @@ public final class SpaceGauge {
               .formatted(ALARM, reserveBytes / 1_000_000));
     }
     return room != before || couldLearn != hasRoomToLearn(0);
+  }
+
+  private Room roomWith(long freeBytes, int level) {
+    if (freeBytes >= reserveBytes) {
+      return Room.ENOUGH;
+    } else if (freeBytes <= reserveBytes / FULL_PART_OF_RESERVE) {
+      return Room.FULL;
+    }
+    return freeBytes < reserveBytes / 2 && level >= Levels.SECOND ? Room.CRAMPED : Room.NEARLY_FULL;
   }
 
   private static long reserveOf(long usedBytes, long freeBytes) {

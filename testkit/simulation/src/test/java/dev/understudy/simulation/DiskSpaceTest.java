@@ -79,6 +79,27 @@ class DiskSpaceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "own", "key", "heap"})
+  void theLastHalfOfItsReserveIsKeptForDeletes(String kind) {
+    try (Story story = withData("settings.inbox_state", kind, "settings.store", "disk")) {
+      story.client.append("first");
+      story.client.append("second");
+      int backup = story.backups().get(0);
+      leave(story, backup, 0.1);
+
+      assertRefused(story, "third");
+      assertTrue(
+          assertThrows(ServiceException.class, story.client.send("markRead", USER, 2L)::result)
+              .wasDropped());
+      assertEquals(true, story.client.send("delete", USER, 1L).result());
+      assertEquals(List.of("second"), story.client.bodies());
+
+      leave(story, backup, 0.3);
+      assertEquals(0, story.client.send("markRead", USER, 2L).result());
+    }
+  }
+
   @Test
   void oneDiskThatSomethingElseHasFilledStopsNoWrite() {
     try (Story story = withData()) {

@@ -6,6 +6,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Room;
+import dev.understudy.state.Growth;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
@@ -197,10 +198,11 @@ final class Followers implements Iterable<Follower> {
   }
 
   /**
-   * Whether the members' disks let the partition grow. One that is {@link Room#FULL} will fail and
+   * How far the members' disks let the partition grow. One that is {@link Room#FULL} will fail and
    * be dropped whatever is refused, so it holds nothing up while two others have room.
    */
-  boolean haveRoom(Room own) {
+  Growth growth(Room own) {
+    boolean cramped = own == Room.CRAMPED;
     int roomy = own == Room.ENOUGH ? 1 : 0;
     int members = 1;
     boolean nearlyFull = own == Room.NEARLY_FULL;
@@ -210,9 +212,15 @@ final class Followers implements Iterable<Follower> {
         members++;
         roomy += room == Room.ENOUGH ? 1 : 0;
         nearlyFull |= room == Room.NEARLY_FULL;
+        cramped |= room == Room.CRAMPED;
       }
     }
-    return !nearlyFull && roomy >= Math.min(2, members);
+    if (cramped) {
+      return Growth.NEGATIVE;
+    } else if (nearlyFull) {
+      return Growth.NONE;
+    }
+    return roomy >= Math.min(2, members) ? Growth.ANY : Growth.NEGATIVE;
   }
 
   /** See {@link Link#stillCarries}. */

@@ -13,6 +13,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.Glance;
 import dev.understudy.service.Versions;
+import dev.understudy.state.Growth;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Upgrade;
@@ -406,7 +407,11 @@ final class Writes {
   }
 
   boolean mayGrow() {
-    return primary.followers.haveRoom(replica.node.parts.state().space().room());
+    return growth() == Growth.ANY;
+  }
+
+  private Growth growth() {
+    return primary.followers.growth(replica.node.parts.state().space().room());
   }
 
   private final class OwnEntries implements PartitionState.Completed {
@@ -416,8 +421,8 @@ final class Writes {
     }
 
     @Override
-    public boolean mayGrow() {
-      return Writes.this.mayGrow();
+    public Growth growth() {
+      return Writes.this.growth();
     }
   }
 
@@ -462,8 +467,8 @@ final class Writes {
     }
 
     @Override
-    public boolean mayGrow() {
-      return Writes.this.mayGrow();
+    public Growth growth() {
+      return Writes.this.growth();
     }
 
     void addRetry(Taken retry) {

@@ -1,12 +1,21 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.service.Dropped;
+import dev.understudy.state.Growth;
 import dev.understudy.state.work.Invocation.Breach;
 import org.jspecify.annotations.Nullable;
 
 /** Counts the bytes that a write adds to its partition, where a nearly full disk allows none. */
 final class AddedBytes {
+  /** A write that must shrink its partition may write so many bytes for each that it frees. */
+  private static final int WRITTEN_PER_FREED = 8;
+
+  /** And so many besides, which a delete from a small saved state needs. */
+  private static final int SPARE_BYTES = 4 << 10;
+
+  private final Growth allowed;
   private long bytes;
+  private long writtenBytes;
 
   /** It is no fault of the call's, which may succeed later. */
   static final class Refused extends Breach {
@@ -17,9 +26,14 @@ final class AddedBytes {
     }
   }
 
+  AddedBytes(Growth allowed) {
+    this.allowed = allowed;
+  }
+
   /** A value is null where there is no row. */
   void onChange(byte[] key, byte @Nullable [] before, byte @Nullable [] after) {
     bytes += sizeOf(key, after) - sizeOf(key, before);
+    writtenBytes += sizeOf(key, after);
   }
 
   void onFreed(int elsewhere) {
@@ -31,7 +45,9 @@ final class AddedBytes {
   }
 
   void requireNone() {
-    if (bytes > 0) {
+    boolean isADelete =
+        writtenBytes == 0 || (bytes < 0 && writtenBytes <= SPARE_BYTES - WRITTEN_PER_FREED * bytes);
+    if (bytes > 0 || (allowed == Growth.NEGATIVE && !isADelete)) {
       throw new Refused();
     }
   }

@@ -1,6 +1,7 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
+import dev.understudy.state.Growth;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.saved.HeapMachine;
 import java.util.ArrayList;
@@ -47,7 +48,7 @@ final class HeapCall extends RowCall {
         runner,
         instance,
         onlyReads(requests) ? null : new Changes(),
-        requests.isEmpty() || requests.get(0).mayGrow());
+        requests.isEmpty() ? Growth.ANY : requests.get(0).growth());
     heap = instance.heap();
     this.requests = requests;
     this.enabledVersion = enabledVersion;

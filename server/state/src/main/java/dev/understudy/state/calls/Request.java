@@ -3,6 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.events.EventQuery;
+import dev.understudy.state.Growth;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.SystemCommand;
 import java.util.Arrays;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bytes holds the command, from the offset on for that length. Of a system command it holds
  *     the service's call, if there is one.
- * @param mayGrow see {@link dev.understudy.state.PartitionState.Completed#mayGrow}
+ * @param growth see {@link dev.understudy.state.PartitionState.Completed#growth}
  * @param handler null unless it is a system command
  */
 public record Request(
@@ -23,7 +24,7 @@ public record Request(
     int offset,
     int length,
     @Nullable SystemHandler handler,
-    boolean mayGrow) {
+    Growth growth) {
   static Request toWrite(Entry draft, Write write) {
     return of(draft, write.bytes(), write.offset(), write.length());
   }
@@ -31,23 +32,27 @@ public record Request(
   static Request toRead(byte[] command) {
     return EventQuery.isIn(command)
         ? new Request(
-            null, new byte[0], 0, 0, new EventQueryHandler(EventQuery.decode(command)), true)
+            null, new byte[0], 0, 0, new EventQueryHandler(EventQuery.decode(command)), Growth.ANY)
         : of(null, command, 0, command.length);
   }
 
   private static Request of(@Nullable Entry draft, byte[] bytes, int offset, int length) {
     SystemCommand command = SystemCommand.in(bytes, offset, length);
     if (command == null) {
-      return new Request(draft, bytes, offset, length, null, true);
+      return new Request(draft, bytes, offset, length, null, Growth.ANY);
     }
     byte[] call = Objects.requireNonNullElse(command.call(), new byte[0]);
     Entry logged =
         draft != null && command instanceof MirrorStep step ? step.lighten(draft) : draft;
-    return new Request(logged, call, 0, call.length, SystemHandler.of(command), true);
+    return new Request(logged, call, 0, call.length, SystemHandler.of(command), Growth.ANY);
   }
 
-  Request growingIf(boolean may) {
-    return may ? this : new Request(draft, bytes, offset, length, handler, false);
+  Request within(Growth allowed) {
+    return allowed == growth ? this : new Request(draft, bytes, offset, length, handler, allowed);
+  }
+
+  boolean mayGrow() {
+    return growth == Growth.ANY;
   }
 
   public boolean isWrite() {

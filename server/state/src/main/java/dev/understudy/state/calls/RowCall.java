@@ -2,8 +2,10 @@ package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
+import dev.understudy.service.Dropped;
 import dev.understudy.service.Service;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.Growth;
 import dev.understudy.state.calls.Instance.CallRows;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.Parcel;
@@ -48,13 +50,13 @@ abstract class RowCall extends Invocation {
     private static final long serialVersionUID = 1;
 
     LostRows(DiskStore.Failure failure) {
-      super("needs rows that no running replica can read, as " + failure.getMessage());
+      super(Dropped.LOST_ROWS + ", as " + failure.getMessage());
     }
   }
 
   /** The changes are null for a read. */
-  RowCall(Runner runner, Instance instance, @Nullable Changes changes, boolean mayGrow) {
-    growth = mayGrow ? null : new AddedBytes();
+  RowCall(Runner runner, Instance instance, @Nullable Changes changes, Growth allowed) {
+    growth = allowed == Growth.ANY ? null : new AddedBytes(allowed);
     this.runner = runner;
     this.instance = instance;
     this.changes = changes;

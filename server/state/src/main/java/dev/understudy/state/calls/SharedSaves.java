@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.Growth;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Upgrade;
@@ -56,7 +57,7 @@ final class SharedSaves {
     /** Set when its group is formed, for the worker. */
     long deadlineNanos;
 
-    private boolean mayGrow;
+    private Growth growth = Growth.NONE;
 
     private Waiting(Entry draft, Completed then) {
       this.draft = draft;
@@ -65,7 +66,7 @@ final class SharedSaves {
     }
 
     Request request() {
-      return Request.toWrite(draft, Objects.requireNonNull(draft.write())).growingIf(mayGrow);
+      return Request.toWrite(draft, Objects.requireNonNull(draft.write())).within(growth);
     }
 
     /** A system command whose call was dropped has changes of its own to log. */
@@ -163,7 +164,7 @@ final class SharedSaves {
         break;
       }
       each.deadlineNanos = each.verdict == null ? each.then.deadlineNanos() : Long.MAX_VALUE;
-      each.mayGrow = each.then.mayGrow();
+      each.growth = each.then.growth();
       group.add(each);
     }
     return group;

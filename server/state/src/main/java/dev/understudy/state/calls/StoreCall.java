@@ -39,7 +39,7 @@ final class StoreCall extends RowCall {
         runner,
         instance,
         request.isWrite() ? new Changes(request.write()) : null,
-        request.mayGrow());
+        request.growth());
     this.request = request;
   }
 

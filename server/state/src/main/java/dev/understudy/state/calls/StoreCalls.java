@@ -195,11 +195,7 @@ public final class StoreCalls {
     } else {
       shared.queue.add(
           new CallToWrite(
-              this,
-              runner(),
-              Request.toWrite(draft, write).growingIf(then.mayGrow()),
-              verdict,
-              then));
+              this, runner(), Request.toWrite(draft, write).within(then.growth()), verdict, then));
     }
   }
 

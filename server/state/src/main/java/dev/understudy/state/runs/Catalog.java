@@ -126,6 +126,23 @@ final class Catalog {
     }
   }
 
+  /** Writes a manifest of this state alone, and has its files renamed when they are to go. */
+  void setAside(Stored stored) {
+    stored.runs().forEach(run -> run.file.isKept = true);
+    String name =
+        "%s%s-%d-%d"
+            .formatted(
+                Opening.SET_ASIDE, Manifest.NAME, stored.partition(), stored.position().index());
+    byte[] bytes = new Manifest(host.events().owner(), nextFile, List.of(stored)).encode();
+    DiskFile list = env.disk().open(name, Lane.MANIFEST);
+    list.writeAndSync(0, bytes, bytes.length, unused -> {});
+    list.close();
+    env.log(
+        Environment.Level.WARN,
+        "The damaged state of partition %d is kept as %s*."
+            .formatted(stored.partition(), Opening.SET_ASIDE));
+  }
+
   /** Passes a listed state on, which no manifest needs to know. */
   void transfer(Object from, Object to) {
     listed.put(to, listed.remove(from));
@@ -168,7 +185,11 @@ final class Catalog {
         throw new IllegalStateException(file.name + " is held by nobody, but still listed");
       }
       files.remove(file.number);
-      env.disk().delete(file.name, Lane.BULK, unused -> {});
+      if (file.isKept) {
+        env.disk().rename(file.name, Opening.SET_ASIDE + file.name, Lane.BULK, unused -> {});
+      } else {
+        env.disk().delete(file.name, Lane.BULK, unused -> {});
+      }
     }
   }
 

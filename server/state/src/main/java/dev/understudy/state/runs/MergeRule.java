@@ -26,8 +26,8 @@ final class MergeRule {
   /** The lowest is also rewritten if that shrinks the partition by this share of it. */
   private static final double SHRINKING_SHARE = 0.25;
 
-  /** Or, on a disk that is short of space, if this share of it is deleted. */
-  private static final double PRESSING_SHARE = 0.1;
+  /** An {@link Appraisal} may be off by this share of a partition, as a divisor. */
+  private static final int APPRAISAL_ERROR = 16;
 
   /** This {@link #surplus} comes only of merges that are behind, or of sizes that fall steadily. */
   static final int MANY_RUNS = 7;
@@ -40,8 +40,13 @@ final class MergeRule {
    * @param staleHours how long a change may leave an older value in its partition's runs, and again
    *     in a shared file
    * @param roomBytes what one merge may write, since its inputs are freed only at its end
+   * @param spareShare how much of its lowest run a partition may waste, given the free space
    */
-  record Conditions(long nowHour, long staleHours, long roomBytes, boolean isShortOfSpace) {}
+  record Conditions(long nowHour, long staleHours, long roomBytes, double spareShare) {
+    boolean isShortOfSpace() {
+      return spareShare < LEAST_LOWEST_FACTOR;
+    }
+  }
 
   /** The number of runs beyond one for each doubling from the newest's size to that of all. */
   static int surplus(List<Run> runs) {
@@ -97,16 +102,21 @@ final class MergeRule {
       }
       above += run.treeBytes;
     }
-    long deleted = deletedFromLast(runs);
+    long deleted = Math.max(deletedFromLast(runs), appraisedAsDead(runs));
     double place = ((partition * 0x9E3779B9) >>> 16) / 65_536.0;
     return above >= (LEAST_LOWEST_FACTOR + LOWEST_FACTOR_SPREAD * place) * lowestBytes
         || deleted - above >= SHRINKING_SHARE * lowestBytes
-        || (now.isShortOfSpace && deleted >= PRESSING_SHARE * lowestBytes);
+        || Math.max(above, deleted) >= now.spareShare * lowestBytes;
   }
 
-  /** An estimate, which does not know of rows that were overwritten. */
-  private static long mergedBytes(List<Run> runs) {
-    return Run.bytesOf(runs) - deletedFromLast(runs);
+  /** An estimate. The runs must be a partition's newest. */
+  static long mergedBytes(List<Run> runs) {
+    long bytes = Run.bytesOf(runs);
+    return bytes - Math.max(deletedFromLast(runs), appraisedAsDead(runs) - bytes / APPRAISAL_ERROR);
+  }
+
+  private static long appraisedAsDead(List<Run> runs) {
+    return runs.stream().mapToLong(run -> run.deadBytes).sum();
   }
 
   private static long deletedFromLast(List<Run> runs) {

@@ -5,19 +5,22 @@ import dev.understudy.env.Environment;
 import dev.understudy.state.DiskStore;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the merges that {@link MergeRule} asks for. Small ones share a file. Large ones each get
- * their own, and a turn of their own, so that no small one waits for them, not even of the same
- * partition. It is for the loop.
+ * their own. Each class of size has its own line, so that no merge waits for a far larger one. It
+ * is for the loop.
  */
 final class Merger {
-  private static final long LARGE_BYTES = 16 << 20;
+  /** Where the classes begin and end. */
+  private static final long[] CLASS_BYTES = {Long.MAX_VALUE, 4L << 30, 256 << 20, 16 << 20, 0};
+
   private static final long SHARED_FILE_BYTES = 32 << 20;
   private static final int FREE_SHARE = 8;
   private static final long GATHERING_NANOS = 100_000_000;
@@ -25,28 +28,46 @@ final class Merger {
 
   private final RunEngine engine;
   private final Environment env;
-  private final Line small;
-  private final Line large;
+
+  /** A large merge includes the small one, so it comes first if its line is free. */
+  private final List<Line> largestFirst = new ArrayList<>();
 
   Merger(RunEngine engine) {
     this.engine = engine;
     env = engine.host.env();
-    small = new Line();
-    large = new Line();
+    for (int i = 1; i < CLASS_BYTES.length; i++) {
+      largestFirst.add(new Line(CLASS_BYTES[i], CLASS_BYTES[i - 1]));
+    }
   }
 
   /** Comes whenever a merge may have become due for a state. */
   void consider(RunState state) {
-    // A large merge includes the small one, so it comes first if its line is free.
-    large.consider(state);
-    small.consider(state);
+    largestFirst.forEach(line -> line.consider(state));
+  }
+
+  /** About what the merges under way write in all. */
+  long promisedBytes() {
+    return largestFirst.stream().mapToLong(line -> line.promisedBytes).sum();
   }
 
   private final class Line {
     private final Set<RunState> waiting = new LinkedHashSet<>();
     private final Scribe scribe =
         new Scribe(env, engine.catalog, Lane.BULK, () -> !engine.hasManyRuns());
+    private final long leastBytes;
+    private final long limitBytes;
+    private final Set<RunState> merging = new LinkedHashSet<>();
+    private long promisedBytes;
     private boolean due;
+
+    Line(long leastBytes, long limitBytes) {
+      this.leastBytes = leastBytes;
+      this.limitBytes = limitBytes;
+    }
+
+    private boolean sharesFiles() {
+      return leastBytes == 0;
+    }
 
     void consider(RunState state) {
       if (!dueOf(state).isEmpty()) {
@@ -60,16 +81,16 @@ final class Merger {
         return List.of();
       }
       List<Run> runs = state.stored().runs();
-      long limitBytes = this == large ? Long.MAX_VALUE : LARGE_BYTES;
+
       List<Run> first =
           runs.subList(
               0,
               MergeRule.dueBelow(limitBytes, state.partition, runs, engine.sweeper.conditions()));
-      return this == large && Run.bytesOf(first) < LARGE_BYTES ? List.of() : first;
+      return Run.bytesOf(first) < leastBytes ? List.of() : first;
     }
 
     private long gatheringNanos() {
-      return this == large || engine.hasManyRuns() ? 0 : GATHERING_NANOS;
+      return !sharesFiles() || engine.hasManyRuns() ? 0 : GATHERING_NANOS;
     }
 
     private void startAfter(long nanos) {
@@ -83,14 +104,12 @@ final class Merger {
       List<Rewrite> rewrites = new ArrayList<>();
       // Its last merge may take half of what is free on top of this.
       long sharedBytes = Math.min(SHARED_FILE_BYTES, 1 + engine.sweeper.freeBytes() / FREE_SHARE);
-      long room = this == large ? 1 : sharedBytes;
-      for (Iterator<RunState> next = waiting.iterator(); room > 0 && next.hasNext(); ) {
-        RunState state = next.next();
-        if (this == large && state.stored().runs().stream().anyMatch(run -> run.isMerging)) {
-          // It keeps its place until its small merge has ended.
-          continue;
-        }
-        next.remove();
+      if (sharesFiles() && engine.sweeper.conditions().isShortOfSpace()) {
+        orderByFile();
+      }
+      long room = sharesFiles() ? sharedBytes : 1;
+      for (RunState state = next(); room > 0 && state != null; state = next()) {
+        waiting.remove(state);
         List<Run> runs = List.copyOf(dueOf(state));
         if (!runs.isEmpty()) {
           boolean isLowest = runs.size() == state.stored().runs().size();
@@ -98,6 +117,8 @@ final class Merger {
           runs.forEach(run -> run.isMerging = true);
           engine.catalog.hold(runs);
           room -= Run.bytesOf(runs);
+          merging.add(state);
+          promisedBytes += MergeRule.mergedBytes(runs);
         }
       }
       due = !rewrites.isEmpty();
@@ -106,7 +127,47 @@ final class Merger {
       }
     }
 
+    /** No space comes back until all runs of a file have left it. */
+    private void orderByFile() {
+      List<RunState> ordered = new ArrayList<>(waiting);
+      ordered.sort(Comparator.comparingLong(this::rankOf));
+      waiting.clear();
+      waiting.addAll(ordered);
+    }
+
+    private long rankOf(RunState state) {
+      if (state.surplus() >= MergeRule.MANY_RUNS) {
+        return 0;
+      }
+      return state.stored().runs().stream()
+          .filter(run -> run.file.isDoomed)
+          .mapToLong(run -> run.file.number)
+          .min()
+          .orElse(Long.MAX_VALUE);
+    }
+
+    /**
+     * One whose runs pile up goes first, as all writes will soon wait for it. Any keeps its place
+     * until a smaller merge of it has ended.
+     */
+    private @Nullable RunState next() {
+      Stream<RunState> candidates = waiting.stream();
+      if (!sharesFiles()
+          && waiting.stream().anyMatch(state -> state.surplus() >= MergeRule.MANY_RUNS)) {
+        candidates = candidates.max(Comparator.comparingInt(RunState::surplus)).stream();
+      }
+      return candidates.filter(state -> !isInASmallerMerge(state)).findFirst().orElse(null);
+    }
+
+    private boolean isInASmallerMerge(RunState state) {
+      return largestFirst.stream()
+          .anyMatch(line -> line.leastBytes < leastBytes && line.merging.contains(state));
+    }
+
     private void onEnded(List<Rewrite> rewrites, @Nullable IOException failure) {
+      merging.clear();
+      promisedBytes = 0;
+      largestFirst.forEach(line -> line.startAfter(line.gatheringNanos()));
 
       for (Rewrite rewrite : rewrites) {
         rewrite.runs.forEach(run -> run.isMerging = false);
@@ -121,6 +182,7 @@ final class Merger {
         engine.catalog.release(rewrite.runs);
         consider(rewrite.state);
       }
+      engine.sweeper.onMerged();
       if (failure != null) {
         engine.host.events().onNotStored();
       }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the store's files and reads its manifest, which is all that a start needs of it. */
 final class Opening {
-  private static final String SET_ASIDE = "damaged-";
+  static final String SET_ASIDE = "damaged-";
 
   private final Environment env;
   private final Disk disk;
@@ -57,7 +57,7 @@ final class Opening {
         bytes -> {
           Manifest manifest = Manifest.decode(bytes, catalog::found);
           if (manifest != null) {
-            then.accept(manifest);
+            findKeptFiles(SET_ASIDE + Manifest.NAME + "-", () -> then.accept(manifest));
           } else {
             Runnable others = () -> setAside(names, "damaged");
             disk.rename(
@@ -65,6 +65,31 @@ final class Opening {
           }
         },
         this::stop);
+    file.close();
+  }
+
+  /**
+   * Reads the lists of {@link Catalog#setAside} after that name, whose files may not have gone yet.
+   */
+  private void findKeptFiles(String after, Runnable done) {
+    var next = disk.filesAtStart().higherEntry(after);
+    if (next == null || !next.getKey().startsWith(SET_ASIDE + Manifest.NAME)) {
+      done.run();
+      return;
+    }
+    Runnable goOn = () -> findKeptFiles(next.getKey(), done);
+    DiskFile file = disk.open(next.getKey(), Lane.BULK);
+    file.read(
+        0,
+        Math.toIntExact(next.getValue()),
+        bytes -> {
+          Manifest kept = Manifest.decode(bytes, catalog::found);
+          if (kept != null) {
+            kept.states().forEach(state -> state.runs().forEach(run -> run.file.isKept = true));
+          }
+          goOn.run();
+        },
+        unreadable -> goOn.run());
     file.close();
   }
 

@@ -34,6 +34,9 @@ final class Run {
   /** Whether its state's {@link Health} knows of a bad place in it. That is for the loop too. */
   boolean isFlawed;
 
+  /** How much of it newer runs hide, by the last {@link Appraisal}. That is for the loop too. */
+  long deadBytes;
+
   /** A few pointers. Threads may race to read it, since a record's fields are final. */
   private @Nullable Block root;
 

@@ -36,6 +36,7 @@ public final class RunEngine implements Engine {
   final Merger merger;
 
   final Sweeper sweeper;
+  final Appraiser appraiser;
   private final List<RunWorker> workers = new ArrayList<>();
 
   /** Every partition that has a state here, though it may be closed. */
@@ -51,6 +52,7 @@ public final class RunEngine implements Engine {
     flusher = new Flusher(this);
     merger = new Merger(this);
     sweeper = new Sweeper(this);
+    appraiser = new Appraiser(this);
     while (workers.size() < store.workers()) {
       OnWorker env = new OnWorker(host.env(), workers.size());
       workers.add(
@@ -90,6 +92,7 @@ public final class RunEngine implements Engine {
     new Scrubber(this).start();
     // Writes may be waiting for a merge that the last process did not finish.
     states.values().forEach(merger::consider);
+    states.values().forEach(appraiser::consider);
     then.accept(positions);
   }
 
@@ -127,16 +130,21 @@ public final class RunEngine implements Engine {
     catalog.transfer(from, imported);
     RunState old = states.put(stored.partition(), imported);
     built.accept(imported);
-    erase(old);
+    erase(old, stored.position());
   }
 
   @Override
   public void erase(int partition) {
-    erase(states.remove(partition));
+    erase(states.remove(partition), Position.EMPTY);
   }
 
-  private void erase(@Nullable RunState state) {
+  /** A damaged state may have been given up for want of a better one, with most rows intact. */
+  private void erase(@Nullable RunState state, Position replacement) {
     if (state != null) {
+      boolean isDamaged = state.isUnreadable || state.stop() != null;
+      if (isDamaged && replacement.index() < state.stored().position().index()) {
+        catalog.setAside(state.stored());
+      }
       state.close();
       catalog.unlist(state);
     }
@@ -178,7 +186,11 @@ public final class RunEngine implements Engine {
 
   /** How much a worker's memtables may hold. The gauge of free space does not see them. */
   long diskRoomOfAWorker() {
-    return Math.max(LEAST_UNWRITTEN_BYTES, sweeper.freeBytes() / UNWRITTEN_SHARE) / workers.size();
+    return mostUnwrittenBytes() / workers.size();
+  }
+
+  long mostUnwrittenBytes() {
+    return Math.max(LEAST_UNWRITTEN_BYTES, sweeper.freeBytes() / UNWRITTEN_SHARE);
   }
 
   long hour() {

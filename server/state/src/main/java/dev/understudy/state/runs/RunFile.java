@@ -17,6 +17,9 @@ final class RunFile {
   /** Whether its runs are to be written elsewhere. */
   boolean isDoomed;
 
+  /** Whether it holds rows of a damaged state that was given up, and so is never deleted. */
+  boolean isKept;
+
   /** Since when it is worth emptying, or 0. */
   long sparseSinceNanos;
 

@@ -66,6 +66,10 @@ final class RunState implements LiveState {
     engine.onSurplus(before, surplus);
   }
 
+  int surplus() {
+    return surplus;
+  }
+
   boolean uses(Run run) {
     return !isClosed() && stored.runs().contains(run);
   }
@@ -94,14 +98,17 @@ final class RunState implements LiveState {
   void onFlushed(List<Freeze> frozen, Run made) {
     List<Run> runs = new ArrayList<>(stored.runs());
     runs.add(0, made);
+    engine.sweeper.onWritten(made.bytes());
     become(frozen.get(0).position(), runs, frozen.size());
     engine.merger.consider(this);
+    engine.appraiser.consider(this);
   }
 
   void onMerged(List<Run> merged, Run made) {
     List<Run> runs = new ArrayList<>(stored.runs());
     runs.set(runs.indexOf(merged.get(0)), made);
     runs.removeAll(merged);
+    engine.sweeper.onWritten(made.bytes());
     become(stored.position(), runs, 0);
   }
 

@@ -20,12 +20,18 @@ final class Sweeper {
   /** An erased byte counts as so many dead ones, since no merge is on its way to free it. */
   private static final int ERASED_WEIGHT = 4;
 
-  // A file is sparse once more than this share of it is dead, as a divisor.
-  private static final int USUAL_SHARE = 2;
-  private static final int HURRIED_SHARE = 3;
+  // A file is sparse once more than this share of it is dead.
+  private static final double USUAL_SHARE = 1 / 2.0;
+  private static final double HURRIED_SHARE = 1 / 3.0;
 
   /** The disk is short of space with less than this share of the store free, as a divisor. */
   private static final int SHORT_SHARE = 5;
+
+  /** Then no partition is rewritten for less than this share of it, however little is free. */
+  private static final double LEAST_SPARE_SHARE = 0.02;
+
+  /** A merge that writes no more than this share of what is free always may, as a divisor. */
+  private static final int LAST_ROOM_SHARE = 16;
 
   /** Each reading of the space has the directory measured anew. */
   private static final long SPACE_NANOS = 200_000_000;
@@ -37,11 +43,17 @@ final class Sweeper {
   private final RunEngine engine;
   private final Environment env;
   private long nextHurryNanos;
+  private long hurriedUntilNanos;
+  private long nextTidyingNanos;
   private long staleHours = MergeRule.staleHours(Long.MAX_VALUE);
   private long storeBytes;
   private boolean wasTight;
   private @Nullable Space space;
   private long nextSpaceNanos;
+
+  /** What has been written since the space was read. */
+  private long unseenBytes;
+
   private long reviewedHour = Long.MIN_VALUE;
 
   Sweeper(RunEngine engine) {
@@ -60,9 +72,18 @@ final class Sweeper {
 
   /** Space is wanted now. */
   void hurry() {
+    hurriedUntilNanos = env.nanos() + HURRY_GAP_NANOS;
     if (env.nanos() >= nextHurryNanos) {
       nextHurryNanos = env.nanos() + HURRY_GAP_NANOS;
       engine.flushDeletions();
+      sweep(0, HURRIED_SHARE);
+    }
+  }
+
+  /** On a disk that is short of space, the files that a merge has thinned out go first. */
+  void onMerged() {
+    if (conditions().isShortOfSpace() && env.nanos() >= nextTidyingNanos) {
+      nextTidyingNanos = env.nanos() + SPACE_NANOS;
       sweep(0, HURRIED_SHARE);
     }
   }
@@ -75,26 +96,40 @@ final class Sweeper {
     if (env.nanos() >= nextSpaceNanos) {
       nextSpaceNanos = env.nanos() + SPACE_NANOS;
       space = env.disk().space();
+      unseenBytes = 0;
     }
-    return space == null ? Long.MAX_VALUE : space.freeBytes();
+    return space == null ? Long.MAX_VALUE : Math.max(0, space.freeBytes() - unseenBytes);
+  }
+
+  void onWritten(long bytes) {
+    unseenBytes += bytes;
   }
 
   MergeRule.Conditions conditions() {
     long freeBytes = freeBytes();
-    return new MergeRule.Conditions(
-        engine.hour(), staleHours, freeBytes / 2, freeBytes < storeBytes / SHORT_SHARE);
+    boolean isShort = freeBytes < storeBytes / SHORT_SHARE || env.nanos() < hurriedUntilNanos;
+    double spareShare =
+        isShort
+            ? Math.max(LEAST_SPARE_SHARE, freeBytes / 2.0 / Math.max(1, storeBytes))
+            : Double.POSITIVE_INFINITY;
+    long leftBytes = freeBytes - engine.merger.promisedBytes();
+    // Both the active and the frozen memtables have yet to be written.
+    long besideFlushes = leftBytes - 2 * engine.mostUnwrittenBytes();
+    long roomBytes = Math.min(leftBytes / 2, Math.max(leftBytes / LAST_ROOM_SHARE, besideFlushes));
+    return new MergeRule.Conditions(engine.hour(), staleHours, roomBytes, spareShare);
   }
 
-  private void sweep(long patienceNanos, int deadShare) {
+  private void sweep(long patienceNanos, double mostDeadShare) {
     Collection<RunFile> files = engine.catalog.files();
     storeBytes = files.stream().mapToLong(file -> file.liveBytes).sum();
     staleHours = MergeRule.staleHours(storeBytes);
+    double deadShare = Math.min(mostDeadShare, conditions().spareShare());
     boolean tooManySmall = files.stream().filter(Sweeper::isSmall).count() > MOST_SMALL_FILES;
     boolean doomed = false;
     long now = env.nanos();
     for (RunFile file : files) {
       long deadBytes = file.length - file.liveBytes + (ERASED_WEIGHT - 1) * file.erasedBytes;
-      boolean sparse = deadBytes > file.length / deadShare || (tooManySmall && isSmall(file));
+      boolean sparse = deadBytes > file.length * deadShare || (tooManySmall && isSmall(file));
       if (file.liveBytes == 0 || !sparse) {
         file.sparseSinceNanos = 0;
         continue;

@@ -185,6 +185,27 @@ class DamageTest {
     assertFalse(rig.engine.isSaturated());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDamagedStateThatIsErasedIsSetAside(boolean crashes) {
+    List<String> names = runFiles();
+    names.forEach(name -> drive.write(name, Arrays.copyOf(drive.read(name), 100)));
+    rig.start();
+    drive.freezeName(crashes ? StoreFiles.LIST : "");
+
+    rig.readEverything();
+    if (crashes) {
+      rig.world.runFor(Duration.ofSeconds(1));
+      rig.crash();
+      drive.write(StoreFiles.LIST, new Manifest(Owner.UNKNOWN, 1, List.of()).encode());
+      rig.start();
+    }
+    rig.world.runFor(Duration.ofSeconds(5));
+
+    assertEquals(List.of(), runFiles());
+    names.forEach(name -> assertEquals(100, drive.list().get("damaged-" + name), name));
+  }
+
   @Test
   void aRunThatIsOutOfOrderIsNotMerged() {
     RunFile file = new RunFile(1);

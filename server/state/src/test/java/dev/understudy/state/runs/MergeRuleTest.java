@@ -14,7 +14,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The rule on sizes alone, which reach further than any test's files. */
 class MergeRuleTest {
   private static final long FLUSH_BYTES = 100_000;
-  private static final Conditions ROOMY = new Conditions(0, 12, Long.MAX_VALUE, false);
+  private static final Conditions ROOMY =
+      new Conditions(0, 12, Long.MAX_VALUE, Double.POSITIVE_INFINITY);
 
   private static Run run(long bytes, long coveredBytes) {
     return new Run(new RunFile(1), 0, bytes, 0, 0, new Run.Tally(1, 0, coveredBytes, 0));
@@ -47,7 +48,7 @@ class MergeRuleTest {
 
   @Test
   void aMergeWaitsUntilWhatItKeepsFits() {
-    Conditions tight = new Conditions(0, 12, 1500, false);
+    Conditions tight = new Conditions(0, 12, 1500, Double.POSITIVE_INFINITY);
     assertEquals(0, MergeRule.due(1, List.of(run(900, 0), run(1000, 0)), tight));
     assertEquals(2, MergeRule.due(1, List.of(run(900, 900), run(1000, 0)), tight));
   }
@@ -56,6 +57,6 @@ class MergeRuleTest {
   void aDiskThatIsShortOfSpaceDropsReplacedRowsSooner() {
     List<Run> runs = List.of(run(200, 200), run(1000, 0));
     assertEquals(0, MergeRule.due(1, runs, ROOMY));
-    assertEquals(2, MergeRule.due(1, runs, new Conditions(0, 12, 1500, true)));
+    assertEquals(2, MergeRule.due(1, runs, new Conditions(0, 12, 1500, 0.1)));
   }
 }

@@ -87,19 +87,38 @@ class SpaceTest implements Host.Events {
     assertFalse(engine.isSaturated());
   }
 
-  @Test
-  void aBusyPartitionBehindALineOfLargeMergesHoldsNoWritesBack() {
-    for (int row = 0; row < 180 * PARTITIONS; row++) {
-      byte[] key = Rows.key(row / PARTITIONS);
-      change(row % PARTITIONS, changes -> changes.put(GROUP, key, new byte[100_000]));
+  private void lineUpLargeMerges(int partitions, int readMillis) {
+    for (int row = 0; row < 180 * partitions; row++) {
+      byte[] key = Rows.key(row / partitions);
+      change(row % partitions, changes -> changes.put(GROUP, key, new byte[100_000]));
     }
     world.runFor(ofSeconds(200));
-    machine.slowBlockingReads(ofMillis(50).toNanos());
-    for (int partition = PARTITIONS - 1; partition >= 0; partition--) {
+    machine.slowBlockingReads(ofMillis(readMillis).toNanos());
+    for (int partition = partitions - 1; partition >= 0; partition--) {
       change(partition, changes -> changes.deleteRange(GROUP, Rows.key(0), Rows.key(70)));
       engine.attach(partition, Position.EMPTY).checkpoint();
     }
+  }
 
+  @Test
+  void aPartitionWhoseRunsPileUpPassesALineOfLargeMerges() {
+    lineUpLargeMerges(20, 20);
+    RunState busy = (RunState) engine.attach(0, Position.EMPTY);
+    long mostRuns = 0;
+    for (int flush = 0; flush < 200; flush++) {
+      byte[] key = Rows.key(1000 + flush % 20);
+      change(0, changes -> changes.put(GROUP, key, new byte[1 << 20]));
+      world.runFor(ofMillis(500));
+      mostRuns =
+          Math.max(
+              mostRuns, busy.stored().runs().stream().filter(run -> run.bytes() > 4 << 20).count());
+    }
+    assertTrue(mostRuns < 0, mostRuns + " runs");
+  }
+
+  @Test
+  void aBusyPartitionBehindALineOfLargeMergesHoldsNoWritesBack() {
+    lineUpLargeMerges(PARTITIONS, 50);
     for (int flush = 0; flush < 40; flush++) {
       change(0, changes -> changes.put(GROUP, GROUP, new byte[500]));
       engine.attach(0, Position.EMPTY).checkpoint();
@@ -137,6 +156,55 @@ class SpaceTest implements Host.Events {
     assertTrue(storedBytes() < full / 5, storedBytes() + " of " + full);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoesThatOfAFewLargeRowsAmongManySmallOnes(boolean byEmptying) {
+    for (int user = 0; user < 80; user++) {
+      byte[] group = Rows.key(user);
+      change(
+          user % 2,
+          changes -> {
+            IntStream.range(0, 200).forEach(row -> changes.put(group, Rows.key(row), new byte[20]));
+            changes.put(group, Rows.key(100), new byte[100_000]);
+          });
+    }
+    world.runFor(ofSeconds(200));
+    long full = storedBytes();
+
+    for (int user = 0; user < 80; user++) {
+      byte[] group = Rows.key(user);
+      change(
+          user % 2,
+          byEmptying
+              ? changes -> changes.put(group, Rows.key(100), new byte[0])
+              : changes -> changes.delete(group, Rows.key(100)));
+    }
+    world.runFor(ofMinutes(2));
+
+    assertTrue(storedBytes() < full / 5, storedBytes() + " of " + full);
+  }
+
+  @Test
+  void overwrittenRowsAreMergedAwayBeforeTheDiskIsFull() {
+    machine.drive().resize(40 << 20);
+    int rows = 0;
+    for (; machine.drive().space().freeBytes() > 10 << 20; rows++) {
+      putLargeRow(rows);
+    }
+    Random random = new Random(1);
+    for (int write = 0; write < 2 * rows; write++) {
+      putLargeRow(random.nextInt(rows));
+      engine.giveBackSpace();
+    }
+    double fullest = machine.drive().takeFullest();
+    assertTrue(fullest < 0.97, fullest + " full");
+  }
+
+  private void putLargeRow(int row) {
+    change(row % 64, changes -> changes.put(GROUP, Rows.key(row), new byte[10_000]));
+    world.runFor(ofMillis(20));
+  }
+
   @Test
   void oneDeletedRowLeavesTheDiskWithinAWeekAndThenNothingIsWritten() {
     change(3, changes -> changes.put(GROUP, GROUP, "secret".getBytes(StandardCharsets.UTF_8)));
@@ -167,10 +235,11 @@ class SpaceTest implements Host.Events {
     }
   }
 
-  @Test
-  void neitherMergesNorMemtablesUseUpWhatIsLeftOfADisk() {
+  @ParameterizedTest
+  @ValueSource(ints = {600, 900, 1024})
+  void neitherMergesNorMemtablesUseUpWhatIsLeftOfADisk(int leftKilobytes) {
     machine.drive().resize(4 << 20);
-    for (int row = 0; machine.drive().space().freeBytes() > 1 << 20; row++) {
+    for (int row = 0; machine.drive().space().freeBytes() > leftKilobytes << 10; row++) {
       byte[] key = Rows.key(row);
       change(row % 64, changes -> changes.put(GROUP, key, new byte[500]));
     }

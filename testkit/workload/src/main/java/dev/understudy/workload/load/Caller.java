@@ -247,7 +247,9 @@ final class Caller {
 
   private void end(Open request, Outcome told, byte[] body, long now) {
     // It changed nothing, and must not count as a write that was saved.
-    Outcome outcome = request.method.write() && Dropped.isForSpace(body) ? Outcome.REFUSED : told;
+    boolean metABadDisk =
+        (request.method.write() && Dropped.isForSpace(body)) || Dropped.isForLostRows(body);
+    Outcome outcome = metABadDisk ? Outcome.REFUSED : told;
     request.ended = true;
     if (request.older != null) {
       request.older.newer = request.newer;
