@@ -402,7 +402,7 @@ public final class NodeStates implements NodeState {
       if (stop == null) {
         env.log(
             Environment.Level.INFO, "The rows of partition " + partition + " can be read again.");
-      } else if (stop.extent() == Stop.Extent.PART) {
+      } else if (stop.lasts()) {
         raiseDamage(partition, stop.reason());
       } else {
         env.log(Environment.Level.WARN, "In partition " + partition + ", " + stop.reason());

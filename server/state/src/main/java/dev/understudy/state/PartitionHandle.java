@@ -38,6 +38,9 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   /** Whether a damaged state is still stored, which no call uses. */
   private boolean keptDamaged;
 
+  /** The state takes no entries meanwhile, or it would outrun its replacement. */
+  private boolean awaitsRepair;
+
   private boolean hasToldOfUnreadEntries;
   private int erasures;
   private long checkpointBytes;
@@ -71,7 +74,8 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
 
   @Override
   public boolean isBusy() {
-    return exists() && (foreignCall != null || stopsAtUnreadEntries() || live().isBusy());
+    return exists()
+        && (awaitsRepair || foreignCall != null || stopsAtUnreadEntries() || live().isBusy());
   }
 
   private boolean stopsAtUnreadEntries() {
@@ -220,6 +224,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   @Override
   public void repair(Supplier<List<Address>> sources, Runnable done) {
     long minIndex = foreignCall == null ? appliedIndex() : appliedIndex() + 1;
+    awaitsRepair = live != null && live.stop() != null && !Stop.isWhole(live.stop());
     giveWayToCopy();
     node.copies.receive(
         partition, Math.max(minIndex, currentLog.unreadIndex()), sources, false, done);
@@ -230,6 +235,10 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   public void cancelRepair() {
     if (exists()) {
       node.copies.cancel(partition);
+    }
+    if (awaitsRepair) {
+      awaitsRepair = false;
+      node.env.schedule(0, () -> node.onReady(partition));
     }
   }
 
@@ -255,6 +264,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   @Override
   public void shelveState() {
     shelved = true;
+
     currentLog.checkpointed(0);
     checkpoint();
   }
@@ -438,6 +448,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
     foreignCall = null;
     shelved = false;
     keptDamaged = false;
+    awaitsRepair = false;
     node.log.removeShelved(partition);
     if (ended != null) {
       ended.close();

@@ -1,6 +1,7 @@
 package dev.understudy.state;
 
 import dev.understudy.service.Versions;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Why a state cannot go on. That may pass, and its log is whole, so it still counts as a copy and
@@ -14,8 +15,19 @@ public record Stop(String reason, Extent extent) {
     WHOLE,
     /** A read of some rows has failed, and may work again in a moment. The others are served. */
     PART_FOR_NOW,
-    /** Some rows are damaged, or have stayed unreadable. */
+    /** Some rows have stayed unreadable. That too may pass. */
+    PART_UNREAD,
+    /** Some rows are damaged. */
     PART
+  }
+
+  public static boolean isWhole(@Nullable Stop stop) {
+    return stop != null && stop.extent == Extent.WHOLE;
+  }
+
+  /** Whether it is worth a copy. */
+  public boolean lasts() {
+    return extent != Extent.PART_FOR_NOW;
   }
 
   public Stop(String reason) {

@@ -18,6 +18,7 @@ import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the disk store is found early and told at once, and costs only the damaged rows. */
@@ -177,6 +178,58 @@ class DamagedRowsTest {
 
       assertServed(story, HIT);
       story.awaitWhole(3);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"store, 3", "store, 30", "heap, 3", "heap, 30"})
+  void readsThatFailAtAPartitionsFirstUseStopNoNode(String kind, int seconds) {
+    try (Story story = Story.withSmallLog(1, "disk", "2KB", "settings.inbox_state", kind)) {
+      story.client.append("first");
+      story.run(ofSeconds(70));
+      NODES.forEach(node -> story.stop(node, Machine::kill));
+      NODES.forEach(node -> harmed(story, node).failReads(StoreFiles::isOfRuns));
+      NODES.forEach(story::start);
+      StoryClient.Pending write = story.client.sendAppend("second");
+      story.run(ofSeconds(seconds));
+
+      NODES.forEach(node -> story.node(node).drive().heal());
+
+      assertEquals(2L, write.result());
+      story.run(Story.LIMIT);
+      story.awaitWhole(3);
+      assertEquals(List.of("first", "second"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void norDoThoseOfAHeapServicesRows() {
+    try (Story story = Story.withSmallLog(1, "disk", "2KB", "settings.inbox_state", "heap")) {
+      story.client.send("append", HIT, bodyOf(HIT)).result();
+      story.run(ofSeconds(70));
+      NODES.forEach(node -> story.stop(node, Machine::kill));
+      NODES.forEach(node -> spoil(story, node, HIT, true));
+      NODES.forEach(story::start);
+      StoryClient.Pending write = story.client.send("append", HIT, "second");
+      story.run(ofSeconds(4));
+
+      NODES.forEach(node -> story.node(node).drive().heal());
+
+      assertEquals(2L, write.result());
+    }
+  }
+
+  @Test
+  void backupsWhoseErrorsHavePassedCanTakeOverAtOnce() {
+    try (Story story = storyWithColdRows()) {
+      NODES.forEach(node -> spoil(story, node, HIT, true));
+      story.run(ofSeconds(150));
+      assertEquals(3, story.count(ALARM));
+
+      NODES.forEach(node -> story.node(node).drive().heal());
+      story.stop(story.primary(), Machine::kill);
+
+      assertServed(story, HIT);
     }
   }
 }

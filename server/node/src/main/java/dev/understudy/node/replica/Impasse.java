@@ -45,7 +45,7 @@ final class Impasse {
     if (whole != null) {
       replica.node.parts.env().reached("a stopped primary hands over");
       primary.release(whole.member);
-    } else if (Stops.isWhole(stop)) {
+    } else if (Stop.isWhole(stop)) {
       reached = stop;
     }
     return true;

@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * replicas stop.
  *
  * <p>A state that has lost only some rows serves the others for as long as no peer has a whole one.
- * Then it is shelved, and the replica joins anew.
+ * Then it is shelved, and the replica joins anew. One that merely cannot read them stays a member
+ * until its copy is here.
  */
 final class Stops {
   /** Many stops end by themselves, as when the managers name a version. */
@@ -24,6 +25,7 @@ final class Stops {
 
   private static final long LONGEST_PAUSE_NANOS = 64 * PATIENCE_NANOS;
 
+  private static final long LONGEST_SILENCE_NANOS = 10 * PATIENCE_NANOS;
   private static final int MOST_REPORTED = 16;
 
   private final Replicas node;
@@ -42,6 +44,7 @@ final class Stops {
     Stage stage = Stage.OVER;
     long sinceNanos;
     long pauseNanos;
+    long receivedBytes;
 
     Case(Replica replica) {
       this.replica = replica;
@@ -105,14 +108,37 @@ final class Stops {
         announce(each);
       } else if (each.stage == Stage.ANNOUNCED
           && waitedNanos > each.pauseNanos
-          && isWhole(of(each.replica))) {
+          && wantsACopy(each.replica)) {
         copy(each);
+      } else if (each.stage == Stage.COPYING && waitsInVain(each, waitedNanos)) {
+        each.replica.state.cancelRepair();
+        moveTo(each, Stage.ANNOUNCED);
       }
     }
   }
 
-  static boolean isWhole(@Nullable Stop stop) {
-    return stop != null && stop.extent() == Stop.Extent.WHOLE;
+  private static boolean wantsACopy(Replica replica) {
+    Stop stop = of(replica);
+    return Stop.isWhole(stop) || (stop != null && stop.lasts() && replica.primary() == null);
+  }
+
+  /** A state that could go on with its other rows stands still only for a copy that is arriving. */
+  private boolean waitsInVain(Case each, long waitedNanos) {
+    return !wantsACopy(each.replica)
+        || (!Stop.isWhole(of(each.replica))
+            && waitedNanos > LONGEST_SILENCE_NANOS
+            && !hasMoved(each));
+  }
+
+  private boolean hasMoved(Case each) {
+    long before = each.receivedBytes;
+    each.receivedBytes =
+        node.parts.state().copies().stream()
+            .filter(copy -> copy.partition() == each.replica.partition)
+            .mapToLong(copy -> copy.receivedBytes())
+            .sum();
+    each.sinceNanos = node.parts.env().nanos();
+    return each.receivedBytes != before;
   }
 
   private void announce(Case each) {
@@ -120,7 +146,7 @@ final class Stops {
 
     Stop stop = of(replica);
     if (stop != null && !replica.isReplaying()) {
-      if (isWhole(stop)) {
+      if (Stop.isWhole(stop)) {
         node.alarm(
             replica.partition,
             "has stopped here, and cannot lead until it has another replica's state: "

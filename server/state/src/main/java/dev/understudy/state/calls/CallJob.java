@@ -25,7 +25,7 @@ abstract class CallJob extends StoreJob {
   private @Nullable String warning;
   private int cost = 1;
   private boolean late;
-  private @Nullable Miss miss;
+
   private byte misses;
 
   CallJob(StoreCalls calls, Runner by, Request request, long deadlineNanos) {
@@ -144,15 +144,6 @@ abstract class CallJob extends StoreJob {
   private void onMiss(Miss missed) {
     miss = missed;
     misses++;
-  }
-
-  @Override
-  public final @Nullable Miss takeMiss() {
-    Miss taken = miss;
-    if (taken != null) {
-      miss = null;
-    }
-    return taken;
   }
 
   @Override

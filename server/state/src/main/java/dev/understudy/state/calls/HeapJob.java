@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.work.Invocation;
 import java.util.List;
@@ -51,7 +52,12 @@ abstract class HeapJob extends StoreJob {
     ended.settle();
     stateBytes = ended.stateBytes();
     Throwable failure = ended.failure();
-    backing().afterCall();
+    try {
+      backing().afterCall();
+    } catch (DiskStore.Failure unread) {
+      by.discard(ended);
+      throw unread;
+    }
     if (by.isAbandoned()) {
       return;
     }

@@ -87,6 +87,11 @@ public final class StoreCalls {
 
     default void onFailedRead(DiskStore.Failure failure) {}
 
+    /** What work that can start again is to wait for after a failed read, if that may help. */
+    default @Nullable Miss pauseFor(DiskStore.Failure failure) {
+      return null;
+    }
+
     /** A read of the disk has failed, without which the state cannot go on. */
     default void onFailure(DiskStore.Failure failure) {
       throw failure;

@@ -3,6 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.calls.StoreCalls.Backing;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.rows.Miss;
 import dev.understudy.state.work.Invocation;
 import dev.understudy.state.work.Track;
 import dev.understudy.state.work.WorkQueue;
@@ -18,6 +19,7 @@ public abstract class StoreJob implements WorkQueue.Task {
   public byte guessedReads;
 
   final StoreCalls calls;
+  @Nullable Miss miss;
   private final Track track;
   private @Nullable String damage;
   private DiskStore.@Nullable Failure failedRead;
@@ -99,7 +101,7 @@ public abstract class StoreJob implements WorkQueue.Task {
     try {
       return calls.isClosed() || calls.backing.damage() != null ? null : begin(calls.machine());
     } catch (DiskStore.Failure failure) {
-      calls.backing.onFailure(failure);
+      onFailure(failure);
       return null;
     } finally {
       noteHealth();
@@ -122,9 +124,27 @@ public abstract class StoreJob implements WorkQueue.Task {
     try {
       end();
     } catch (DiskStore.Failure failure) {
-      calls.backing.onFailure(failure);
+      onFailure(failure);
     }
     noteHealth();
+  }
+
+  /** A call keeps nothing until it has ended, and nothing at all is done without the machine. */
+  private void onFailure(DiskStore.Failure failure) {
+    miss =
+        isCall() || calls.backing.machineAtHand() == null ? calls.backing.pauseFor(failure) : null;
+    if (miss == null) {
+      calls.backing.onFailure(failure);
+    }
+  }
+
+  @Override
+  public final @Nullable Miss takeMiss() {
+    Miss taken = miss;
+    if (taken != null) {
+      miss = null;
+    }
+    return taken;
   }
 
   @Override

@@ -50,6 +50,8 @@ final class WriteGroup extends HeapJob {
 
   @Override
   @Nullable List<Request> prepare(PartitionMachine machine) {
+    plans.clear();
+    running.clear();
     Map<Id, Integer> runs = new HashMap<>();
     Chains chains = new Chains();
     long now = by.shared.host.env().workerNanos();

@@ -42,7 +42,7 @@ public record Host(
 
     /** Some rows are out of use, or with null none is any more. The state goes on with the rest. */
     default void onHealth(int partition, @Nullable Stop stop) {
-      if (stop != null && stop.extent() == Stop.Extent.PART) {
+      if (stop != null && stop.lasts()) {
         onDamaged(partition, stop.reason());
       }
     }

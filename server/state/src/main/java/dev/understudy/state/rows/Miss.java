@@ -16,7 +16,10 @@ public abstract class Miss extends Error {
   /** Has the read also bring that row of its partition. */
   public abstract void expect(byte[] group, byte[] key);
 
-  /** What {@link #fetch} does, for other threads. Each acts once, however often it is run. */
+  /**
+   * What {@link #fetch} does, for other threads. Each acts once, however often it is run. With
+   * none, only {@link #fetch} will do.
+   */
   public abstract List<? extends Runnable> reads();
 
   /** Starts the read, and calls back however it ends. Both happen on the loop. */

@@ -17,19 +17,22 @@ import org.jspecify.annotations.Nullable;
 final class Health {
   private static final long PAUSE_NANOS = 1_000_000_000L;
 
-  /** An error that has lasted for so many tries is taken for damage. */
+  /** An error that has lasted for so many tries is worth a copy. */
   private static final int PATIENT_TRIES = 5;
 
   /** Calls wait for so many, in which a sound replica may restart. */
   private static final int QUICK_TRIES = 10;
 
+  private static final int TRIES_IN_A_MINUTE = QUICK_TRIES + 5;
   private static final long LONG_PAUSE_NANOS = 10 * PAUSE_NANOS;
 
   private final RunEngine engine;
   private final RunState state;
   private final List<Flaw> flaws = new ArrayList<>(0);
   private @Nullable Stop stop;
-  private volatile boolean failsCalls;
+
+  /** Of any one place. */
+  private volatile int mostTries;
 
   private static final class Flaw {
     final BadRead read;
@@ -41,12 +44,10 @@ final class Health {
       this.reason = reason;
     }
 
-    boolean lasts() {
-      return read.isDamage() || tries >= PATIENT_TRIES;
-    }
-
     Stop stop() {
-      return new Stop(reason, lasts() ? Stop.Extent.PART : Stop.Extent.PART_FOR_NOW);
+      Stop.Extent unread =
+          tries < PATIENT_TRIES ? Stop.Extent.PART_FOR_NOW : Stop.Extent.PART_UNREAD;
+      return new Stop(reason, read.isDamage() ? Stop.Extent.PART : unread);
     }
   }
 
@@ -63,7 +64,12 @@ final class Health {
    * Whether a call that needs a bad place is to fail, and not to be sent again. Any thread may ask.
    */
   boolean failsCalls() {
-    return failsCalls;
+    return mostTries >= QUICK_TRIES;
+  }
+
+  /** Whether work that cannot fail has waited long enough. Any thread may ask. */
+  boolean isHopeless() {
+    return mostTries >= TRIES_IN_A_MINUTE;
   }
 
   /** Takes who read, as in "a merge". */
@@ -95,7 +101,7 @@ final class Health {
           engine.catalog.release(held);
           if (persists) {
             flaw.tries++;
-            failsCalls = failsCalls || flaw.tries >= QUICK_TRIES;
+
             env.schedule(
                 flaw.tries >= QUICK_TRIES ? LONG_PAUSE_NANOS : PAUSE_NANOS, () -> tryAgain(flaw));
             review();
@@ -108,11 +114,12 @@ final class Health {
   private void forget(Flaw flaw) {
     flaw.read.run.isFlawed = false;
     flaws.remove(flaw);
-    failsCalls = failsCalls && !flaws.isEmpty();
+
     review();
   }
 
   private void review() {
+    mostTries = flaws.stream().mapToInt(flaw -> flaw.tries).max().orElse(0);
     Stop worst =
         flaws.stream().map(Flaw::stop).max(Comparator.comparing(Stop::extent)).orElse(null);
     if (!Objects.equals(worst, stop) && !state.isClosed()) {

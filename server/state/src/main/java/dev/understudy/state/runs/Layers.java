@@ -7,6 +7,7 @@ import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Groups;
+import dev.understudy.state.rows.Miss;
 import dev.understudy.state.work.Track;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -202,6 +203,14 @@ final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public void onFailedRead(DiskStore.Failure failed) {
     state.health.onFailed("a call", failed);
+  }
+
+  @Override
+  public @Nullable Miss pauseFor(DiskStore.Failure failed) {
+    failure = null;
+    return failed.isDamage() || state.health.isHopeless()
+        ? null
+        : new Pause(worker.host.env(), () -> state.onPaused(failed));
   }
 
   @Override

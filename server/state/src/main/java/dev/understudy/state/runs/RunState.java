@@ -2,6 +2,7 @@ package dev.understudy.state.runs;
 
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Stop;
@@ -23,6 +24,9 @@ final class RunState implements LiveState {
 
   /** Whether damage has left nothing of use. */
   boolean isUnreadable;
+
+  /** Whether its work waits in a {@link Pause}, so that more would only fill the queue. */
+  private boolean isPaused;
 
   final Health health;
 
@@ -58,7 +62,7 @@ final class RunState implements LiveState {
   private void countSurplus() {
     Stop stop = health.stop();
     List<Run> runs = isClosed() ? List.of() : stored.runs();
-    if (stop != null && stop.extent() == Stop.Extent.PART) {
+    if (stop != null && stop.lasts()) {
       runs = runs.stream().takeWhile(run -> !run.isFlawed).toList();
     }
     int before = surplus;
@@ -74,7 +78,13 @@ final class RunState implements LiveState {
     return !isClosed() && stored.runs().contains(run);
   }
 
+  void onPaused(DiskStore.Failure failure) {
+    health.onFailed("a call", failure);
+    isPaused = health.stop() != null;
+  }
+
   void onHealthChanged() {
+    isPaused &= health.stop() != null;
     countSurplus();
     engine.merger.consider(this);
     engine.host.events().onHealth(partition, health.stop());
@@ -145,7 +155,7 @@ final class RunState implements LiveState {
 
   @Override
   public boolean isBusy() {
-    return worker.busy.holdsBack(onReady);
+    return isPaused || worker.busy.holdsBack(onReady);
   }
 
   @Override

@@ -147,7 +147,9 @@ final class RunWorker implements WorkQueue.Batches {
 
   @Override
   public void onMissed(Miss miss, List<WorkQueue.Task> parked) {
-    guesses.extend((Fetch) miss, parked);
+    if (miss instanceof Fetch fetch) {
+      guesses.extend(fetch, parked);
+    }
   }
 
   @Override

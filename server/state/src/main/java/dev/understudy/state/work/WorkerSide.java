@@ -138,7 +138,9 @@ final class WorkerSide {
     for (int i = 0; i < missed.size(); i++) {
       heldUp += Objects.requireNonNull(missed.get(i).track.parked).size();
     }
-    if (missed.isEmpty() || heldUp * SHARE_WORTH_A_WAIT < given) {
+    if (missed.isEmpty()
+        || heldUp * SHARE_WORTH_A_WAIT < given
+        || missed.stream().anyMatch(each -> each.miss.reads().isEmpty())) {
       return false;
     } else if (missed.size() < ENOUGH_MISSES) {
       guessAhead();

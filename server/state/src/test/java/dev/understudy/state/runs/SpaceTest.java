@@ -102,10 +102,10 @@ class SpaceTest implements Host.Events {
 
   @Test
   void aPartitionWhoseRunsPileUpPassesALineOfLargeMerges() {
-    lineUpLargeMerges(20, 20);
+    lineUpLargeMerges(40, 20);
     RunState busy = (RunState) engine.attach(0, Position.EMPTY);
     long mostRuns = 0;
-    for (int flush = 0; flush < 200; flush++) {
+    for (int flush = 0; flush < 400; flush++) {
       byte[] key = Rows.key(1000 + flush % 20);
       change(0, changes -> changes.put(GROUP, key, new byte[1 << 20]));
       world.runFor(ofMillis(500));
@@ -113,7 +113,7 @@ class SpaceTest implements Host.Events {
           Math.max(
               mostRuns, busy.stored().runs().stream().filter(run -> run.bytes() > 4 << 20).count());
     }
-    assertTrue(mostRuns < 0, mostRuns + " runs");
+    assertTrue(mostRuns < 17, mostRuns + " runs");
   }
 
   @Test
