@@ -8,6 +8,6 @@
 
 **Fix.** An unknown option states no limit.
 
-**Cost.** `MemoryBudgetTest`.
+**Tests.** `MemoryBudgetTest`.
 
-**Tests.** None.
+**Cost.** None.

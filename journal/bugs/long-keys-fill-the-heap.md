@@ -8,6 +8,6 @@
 
 **Fix.** A root of over 1 KiB is read through the block cache.
 
-**Cost.** `GroupRootsTest`.
+**Tests.** `GroupRootsTest`.
 
-**Tests.** A copy from the cache for each search of such a run. Pointers still hold whole keys on the disk.
+**Cost.** A copy from the cache for each search of such a run. Pointers still hold whole keys on the disk.

@@ -12,6 +12,6 @@
 
 **What shaped it.** A batch cannot simply leave entries out, because a manifest states where every log ends, and a note must not outrun earlier appends. So stored shapes and commit points end with the last entry that is in a batch, and entries from before a change of shape are never put off.
 
-**Cost.** `BulkLoadTest` in `log`.
+**Tests.** `BulkLoadTest` in `log`.
 
-**Tests.** A backlog takes a sync for each 4 MiB, where it took one. No format has changed.
+**Cost.** A backlog takes a sync for each 4 MiB, where it took one. No format has changed.

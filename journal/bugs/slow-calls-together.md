@@ -8,6 +8,6 @@
 
 **Fix.** While 32 calls run aside, or a fifth of the free heap has gone while several did, further calls of their methods are sent back as under overload. The 32 MiB that are beyond blame are shared among the calls aside, so those that allocate late are dropped.
 
-**Cost.** `WatchdogTest`.
+**Tests.** `WatchdogTest`.
 
-**Tests.** Quick calls of such a method are sent back too. Timers and messages are not, so beyond 64 slow calls one still keeps the worker.
+**Cost.** Quick calls of such a method are sent back too. Timers and messages are not, so beyond 64 slow calls one still keeps the worker.

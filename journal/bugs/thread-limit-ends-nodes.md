@@ -8,6 +8,8 @@
 
 **Fix.** What a server cannot do without starts with it. Every other start may fail: a slow call then keeps the worker, with an alarm, until a thread can be had; a read goes to the first reader; a look-up or signature runs on the thread that wanted it. The `renice` is gone.
 
-**Cost.** `WatchdogTest`.
+A first version still ended every node: the alarm was the first line of standard error, whose thread had not started. Only `checks/bugs/reports/thread-limit-ends-every-node` shows that.
 
-**Tests.** A few idle threads more. At the limit, slow calls hold up other partitions.
+**Tests.** `WatchdogTest`.
+
+**Cost.** A few idle threads more. At the limit, slow calls hold up other partitions.

@@ -6,10 +6,10 @@
 
 **Cause.** A node that is tried again after being slow is a learner of its old partitions. When one of their two members went, that learner counted as the stand-in, and no other was named.
 
-**Fix.** `StandIns` names a second one while all that are named are on trial.
+**Fix.** `StandIns` replaces it, if there is another node, and `Repairs` does not recall it meanwhile.
 
-**Wrong guess.** Counting such a node as merely doubtful changed nothing. That rule waits for a survey to show a prompt node, which took longer than the stall.
+**Wrong guesses.** With a second learner beside it, the primary still chose the slow one in 2 of 12 seeds. Counting such a node as merely doubtful changed nothing. That rule waits for a survey to show a prompt node, which took longer than the stall.
 
-**Test.** The same, unchanged. Of 12 seeds, 8 waited over a second without the fix. With it 2 do, by 23 and 80 ms; in one of them the slow node had already become a member. The known issues cover that.
+**Test.** The same, unchanged. Of 12 seeds, 8 waited over a second without the fix. With it, the longest wait in 20 seeds is 650 ms.
 
 **Cost.** Up to one more copy for each partition of the node on trial.

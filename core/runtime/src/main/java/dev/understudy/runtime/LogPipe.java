@@ -30,6 +30,8 @@ public final class LogPipe extends OutputStream {
 
   LogPipe(OutputStream sink) {
     this.sink = new PrintStream(sink, true, StandardCharsets.UTF_8);
+    // The first line may be the one that says that no thread can be started.
+    writer.execute(() -> {});
   }
 
   /** From now on the process must call {@link #drain} before it ends. */

@@ -18,6 +18,7 @@ import dev.understudy.protocol.report.ReportMessage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +36,20 @@ class GoingAloneTest {
       story.managers().forEach(manager -> manager.drive().slow(ofMillis(50)));
       readFor(story, ofSeconds(12), ofMillis(10));
       assertWaitsAndGoesOnAlone(story);
+    }
+  }
+
+  @Test
+  void aWriteThatFindsNoRoomCountsAsWaiting() {
+    try (Story story = new Story(1, "fleet.partitions", 60)) {
+      story.stop(1, Machine::kill);
+      story.stop(2, Machine::kill);
+      List<StoryClient.Pending> writes =
+          IntStream.range(0, 40)
+              .mapToObj(user -> story.client.send("append", "u" + user, "x".repeat(2 << 20)))
+              .toList();
+      story.run(ofSeconds(15));
+      assertEquals(0, writes.stream().filter(write -> write.outcome == null).count());
     }
   }
 

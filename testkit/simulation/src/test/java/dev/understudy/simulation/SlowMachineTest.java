@@ -138,9 +138,11 @@ class SlowMachineTest {
       value = "its queue grows for as long as it takes to tell it from a passing stall",
       withExceptions = AssertionError.class)
   void oneThatTurnsSlowCostsNoMoreThanOneThatDies() {
-    try (BusyFleet fleet = new BusyFleet(1, 9)) {
-      fleet.story.node(0).scaleProcessorTime(350);
-      assertWaitsUnder(600, fleet, 5);
+    for (long seed = 1; seed <= 20; seed++) {
+      try (BusyFleet fleet = new BusyFleet(seed, 9)) {
+        fleet.story.node(0).scaleProcessorTime(350);
+        assertWaitsUnder(600, fleet, 5);
+      }
     }
   }
 

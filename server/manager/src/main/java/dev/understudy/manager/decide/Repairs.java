@@ -165,7 +165,8 @@ final class Repairs {
           && !draft.isHolder(former.node())
           && isReady(view, draft)
           && (StandIns.isNeeded(draft)
-              || facts.hasPassed(facts.returnsAtNanos(draft, view), draft))) {
+              ? !(fleet.strains().isOnTrial(view) && StandIns.isNamed(draft))
+              : facts.hasPassed(facts.returnsAtNanos(draft, view), draft))) {
         draft.learners.add(new Config.Learner(view.node(), former.disk(), sources(draft).get(0)));
         room--;
       }

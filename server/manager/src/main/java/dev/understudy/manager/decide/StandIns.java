@@ -67,7 +67,7 @@ final class StandIns {
           draft, view -> hasFailed(view.node(), draft) || facts.isMissed(draft, view))) {
         nameUntried(draft, view -> isPrompt(view, draft) || isLate(view, draft));
       } else if (areAllNamed(draft, fleet.strains()::isOnTrial)) {
-        nameUntried(draft, view -> !facts.isMissed(draft, view));
+        replaceThoseOnTrial(draft);
       } else if (areAllNamed(draft, view -> isDoubtful(view, draft))) {
         nameUntried(draft, view -> isPrompt(view, draft));
       }
@@ -159,6 +159,17 @@ final class StandIns {
     NodeView chosen = choose(draft);
     if (chosen != null && !hasFailed(chosen.node(), draft) && isPromising.test(chosen)) {
       add(chosen, draft);
+    }
+  }
+
+  /** The primary may already have chosen such a learner, and would wait for it. */
+  private void replaceThoseOnTrial(Draft draft) {
+    nameUntried(draft, view -> !facts.isMissed(draft, view));
+    if (!areAllNamed(draft, fleet.strains()::isOnTrial)) {
+      draft.learners.removeIf(
+          each ->
+              isElsewhere(each.node(), draft)
+                  && fleet.strains().isOnTrial(fleet.view(each.node())));
     }
   }
 

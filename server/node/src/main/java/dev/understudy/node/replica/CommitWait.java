@@ -25,8 +25,8 @@ final class CommitWait {
 
   private long openedNanos;
 
-  /** Whether a timer or a message has been found waiting since the last commit. */
-  private boolean isLaterCallWaiting;
+  /** Whether a timer, a message or a refused write has waited since the last commit. */
+  private boolean isUnloggedCallWaiting;
 
   /** Whether the timeline has yet to hear of a commit since a new term or a member's failure. */
   private boolean owesFirstCommit;
@@ -65,7 +65,7 @@ final class CommitWait {
    * write.
    */
   private boolean isCommitAwaited() {
-    if (!writes.isEmpty() || isLaterCallWaiting) {
+    if (!writes.isEmpty() || isUnloggedCallWaiting) {
       return true;
     } else if (!primary.isServing()) {
       return primary.isLeading() && !primary.isHistorySettled();
@@ -84,9 +84,9 @@ final class CommitWait {
     return replica.config().solo() == Config.Solo.OFFERED;
   }
 
-  void noteLaterCall() {
+  void noteUnloggedCall() {
     if (decidesOnGoingAlone()) {
-      isLaterCallWaiting = true;
+      isUnloggedCallWaiting = true;
       noteCaller();
     }
   }
@@ -128,7 +128,7 @@ final class CommitWait {
         parts.noteStep(Span.Step.LATE_COMMIT);
       }
     }
-    isLaterCallWaiting = false;
+    isUnloggedCallWaiting = false;
     replica.writeWaitsSinceNanos = 0;
     askedNanos =
         index < replica.log.lastIndex() || writes.anyAfter(index) ? parts.clock().turnNanos() : 0;

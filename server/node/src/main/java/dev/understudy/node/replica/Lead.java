@@ -53,7 +53,7 @@ public final class Lead {
 
   /** A message counts as a waiting write, whether or not it can be logged. */
   public void onMessageOffered() {
-    primary.commitWait.noteLaterCall();
+    primary.commitWait.noteUnloggedCall();
   }
 
   /** Whether callers queue for the worker. */

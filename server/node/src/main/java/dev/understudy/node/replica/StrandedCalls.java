@@ -34,7 +34,7 @@ final class StrandedCalls {
     nextLookNanos = nowNanos + LOOK_NANOS;
     if (primary.isServing() ? primary.writes.hasOpenSystemWrite() : !primary.isHistorySettled()) {
       // No look can tell what such entries have left.
-      primary.commitWait.noteLaterCall();
+      primary.commitWait.noteUnloggedCall();
     } else if (replica.state.exists() && !replica.state.isBusy() && primary.writes.canRun()) {
       look(new ListBacklogs(0), found -> !ListBacklogs.RESULT.fromBytes(found).isEmpty());
       look(
@@ -53,7 +53,7 @@ final class StrandedCalls {
         listing.encode(),
         (status, found) -> {
           if (status == Status.OK && primary.isLeading() && showsACall.test(found)) {
-            primary.commitWait.noteLaterCall();
+            primary.commitWait.noteUnloggedCall();
           }
         });
   }

@@ -135,6 +135,8 @@ final class Writes {
         || !results.hasRoomFor(expectedBytes, expectedBytes > 0 && isPrompt(), now)
         || !primary.allowance.tryTake(weight)) {
       replica.node.countRefusal();
+      // The room may be held by other partitions' writes, which wait to go on alone too.
+      primary.commitWait.noteUnloggedCall();
       caller.refuseForNow(request.tag());
       return;
     }
