@@ -8,6 +8,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +52,22 @@ class BackupClaimsTest {
     other.up().run("restore", "--from", backup).exits(0);
     assertEquals(List.of("first"), other.inbox(OneNode.keyIn(0)));
     assertEquals(List.of("second"), other.inbox(OneNode.keyIn(1)));
+  }
+
+  @Test
+  void oneThatIsStoppedWhileItSavesAgainSucceedsOnlyIfItCanBeRestored() throws Exception {
+    source.run("call", "append", OneNode.keyIn(0), "first").exits(0);
+    source.run("backup", "--to", backup, "--archive=0").exits(0);
+    Files.delete(file("partition-0-*"));
+    try (Run resumed = source.run("backup", "--to", backup, "--archive=forever", "--resume")) {
+      resumed.awaitOutput("goes on").process().destroy();
+      Matcher claim = Pattern.compile("every write from before (\\S+Z)").matcher(resumed.ends());
+      if (claim.find()) {
+        other.up().run("restore", "--from", backup, "--at", claim.group(1)).exits(0);
+      } else {
+        resumed.refuses(143, "not yet whole");
+      }
+    }
   }
 
   @Test

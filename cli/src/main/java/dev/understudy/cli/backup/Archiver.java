@@ -60,6 +60,10 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private final Map<Integer, Path> savedFiles = new ConcurrentHashMap<>();
 
   private final RealEnvironment env;
+
+  /** Up to this time nothing can be restored, since a saved state is gone. */
+  private final long lostThroughMillis;
+
   private final Mender mender;
   private final Queue<Gap> gaps = new ConcurrentLinkedQueue<>();
   private final CompletableFuture<Void> syncing;
@@ -126,6 +130,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
             ? new Archive.End(0, Instant.parse(plan.began()).toEpochMilli())
             : earlier.end;
     bytes = synced.bytes();
+    lostThroughMillis = unsaved.isEmpty() ? Long.MIN_VALUE : synced.throughMillis();
     file = new ArchiveFile(directory, plan, synced);
     throughMillis = new long[partitions.count];
     List<Position> starts =
@@ -246,6 +251,9 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     closed = true;
     syncing.copy().completeOnTimeout(null, LAST_SYNC_SECONDS, TimeUnit.SECONDS).join();
     requireNoLoss();
+    if (synced.throughMillis() <= lostThroughMillis) {
+      throw new Failure("the backup is not yet whole again. Run the same command to finish it.");
+    }
     return Instant.ofEpochMilli(synced.throughMillis());
   }
 
