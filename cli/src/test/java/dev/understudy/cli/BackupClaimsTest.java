@@ -59,6 +59,7 @@ class BackupClaimsTest {
     source.run("call", "append", OneNode.keyIn(0), "first").exits(0);
     source.run("backup", "--to", backup, "--archive=0").exits(0);
     Files.delete(file("partition-0-*"));
+    source.run("call", "append", OneNode.keyIn(0), "second").exits(0);
     try (Run resumed = source.run("backup", "--to", backup, "--archive=forever", "--resume")) {
       resumed.awaitOutput("goes on").process().destroy();
       Matcher claim = Pattern.compile("every write from before (\\S+Z)").matcher(resumed.ends());
