@@ -13,7 +13,11 @@ final class GatewayStory implements AutoCloseable {
   private final EmulatedGateway gateway;
 
   GatewayStory(Object... keysAndValues) {
-    story = new Story(1, keysAndValues);
+    this(new Story(1, keysAndValues));
+  }
+
+  GatewayStory(Story story) {
+    this.story = story;
     machine = story.world.add("gateway");
     gateway =
         new EmulatedGateway(

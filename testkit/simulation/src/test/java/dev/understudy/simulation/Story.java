@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
+import dev.understudy.env.Environment;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
@@ -55,6 +56,11 @@ final class Story implements AutoCloseable {
 
   /** Starts a cluster of one partition on three nodes, unless the keys and values say otherwise. */
   Story(long seed, Object... keysAndValues) {
+    this(keysAndValues, seed, Environment.BUILD_LEVEL);
+  }
+
+  /** The same with builds of that feature level. */
+  Story(Object[] keysAndValues, long seed, int buildLevel) {
     Scenario scenario = Scenario.parse("[fleet]\nnodes = 3\npartitions = 1");
     for (int i = 0; i < keysAndValues.length; i += 2) {
       scenario = scenario.with((String) keysAndValues[i], keysAndValues[i + 1]);
@@ -62,6 +68,7 @@ final class Story implements AutoCloseable {
     partitions = scenario.fleet().partitions();
     inbox = Subject.inbox().service(scenario);
     world = new World(seed, ScenarioHardware.of(scenario), 1);
+    world.install(buildLevel);
     watch = new Watch(world, scenario, inbox, false, null, null);
     watch.witness = sightings::add;
     watch.checkers.expectRecoveries();

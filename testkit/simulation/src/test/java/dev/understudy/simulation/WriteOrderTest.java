@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.simulation.gateway.Conversation;
 import java.time.Duration;
 import java.util.List;
@@ -169,6 +170,24 @@ class WriteOrderTest {
       Conversation again = the.connect();
       the.story.run(Duration.ofMillis(10));
       assertEquals("1 LATE", the.ask(again, append("a-2-" + (ahead + 2)), append("a-1-" + ahead)));
+    }
+  }
+
+  @Test
+  void atTheFirstLevelAnExpiredIdClosesItsKeyForEveryLaterPrimary() {
+    Object[] settings = {"settings.id_window", "20s"};
+    try (GatewayStory the = new GatewayStory(new Story(settings, 1, Levels.FIRST))) {
+      String old = the.newId();
+      the.ask(the.connect(), append(the.newId()));
+      the.story.run(Duration.ofSeconds(30));
+      the.ask(the.connect(), append(the.newId()));
+      String behind = the.newId();
+      assertEquals("UNKNOWN ERR", the.ask(the.connect(), append(old), append(behind, old)));
+
+      the.story.stop(the.story.config("bob").primary().node(), Machine::kill);
+      the.story.run(Duration.ofSeconds(2));
+
+      assertEquals("UNKNOWN 3", the.ask(the.connect(), append(behind), append(the.newId())));
     }
   }
 
