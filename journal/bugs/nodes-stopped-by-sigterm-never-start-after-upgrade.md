@@ -8,4 +8,4 @@
 
 **Fix.** `StoredConfig` reads both layouts. After the common front, one has exactly four numbers and the other at least five.
 
-**Test.** `WrittenCodecsTest`.
+**Test.** `WrittenCodecsTest`, and `ReleasedClusterTest` on directories that both releases wrote. `ReleasedMessagesTest` now fails if a released record changes.

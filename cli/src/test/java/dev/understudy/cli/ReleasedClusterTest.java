@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The directories of clusters that earlier releases ran. A manager keeps its address, so the tests
- * need ports 9740 to 9743, 20900 to 20903 and 25100 to 25123.
+ * need ports 9740 to 9743, 20900 to 20903 and 25100 to 25146.
  */
 class ReleasedClusterTest {
   @TempDir private Path scratch;
@@ -50,7 +50,22 @@ class ReleasedClusterTest {
   @ParameterizedTest
   @ValueSource(strings = {"disk", "memory", "heap"})
   void oneThatWasKilledUnderLoadKeepsItsWritesAndTheirIds(String name) throws Exception {
-    try (Cluster cluster = open("/left-by-31de97cf/" + name + ".zip")) {
+    assertKeepsWritesAndIds("/left-by-31de97cf/" + name + ".zip");
+  }
+
+  /**
+   * Each has four nodes, of which one was written off and came back. After a blackout two started
+   * empty, for which the later release needed `recover`. At last all nodes got SIGTERM at once, so
+   * they stored handovers.
+   */
+  @ParameterizedTest
+  @ValueSource(strings = {"/left-by-31de97cf/stopped.zip", "/left-by-e2c9c0e7.zip"})
+  void soDoesOneThatWasStoppedAfterAnOperatorsRepairs(String archive) throws Exception {
+    assertKeepsWritesAndIds(archive);
+  }
+
+  private void assertKeepsWritesAndIds(String archive) throws Exception {
+    try (Cluster cluster = open(archive)) {
       Remote<Inbox> inbox = cluster.service(Inbox.class);
       List<String> written = Files.readAllLines(directory.resolve("written.properties"));
       assertEquals(4, written.size());
