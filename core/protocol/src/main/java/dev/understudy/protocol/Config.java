@@ -143,6 +143,20 @@ public record Config(
     return solo == Solo.TAKEN || solo == Solo.PLANNED;
   }
 
+  /**
+   * Whether it has gone on with one machine that could serve its writes. A stand-in's log is no
+   * second copy, since it is of no use without the state before it (rule 1).
+   */
+  public boolean savesOneCopy() {
+    return alone() || (completeMembers() < members.size() && !areTwoCopies(members, filling));
+  }
+
+  /** Whether those of the lives that have the whole state are on two machines. */
+  public static boolean areTwoCopies(List<Member> lives, List<Integer> filling) {
+    return Member.spanTwoMachines(
+        lives.stream().filter(life -> !filling.contains(life.node())).toList());
+  }
+
   /** Whether the primary and the members are such that writes can commit (rule 1). */
   public boolean allowsCommits() {
     return member(primary.node()) != null && (alone() || Member.spanTwoMachines(members));

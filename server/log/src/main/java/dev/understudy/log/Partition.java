@@ -243,12 +243,6 @@ final class Partition implements PartitionLog {
   }
 
   @Override
-  public boolean isFarBack(long index) {
-    long place = placeOf(index);
-    return place != NO_PLACE && endPlace() - place > log.recentBytes();
-  }
-
-  @Override
   public void readRuns(
       long fromIndex, int maxBytes, @Nullable Stretch stretch, Consumer<List<Entries>> then) {
     if (fromIndex <= unreadIndex) {

@@ -83,12 +83,6 @@ public interface PartitionLog {
   long endPlace();
 
   /**
-   * Whether an entry is not in memory, and so much has been logged since that it is slow to read
-   * on.
-   */
-  boolean isFarBack(long index);
-
-  /**
    * The entries through this index could not be read in this boot, or it is 0. They are not lost,
    * and the next boot looks for them again. A checkpoint at or past it makes it the base.
    */

@@ -331,11 +331,6 @@ public final class SharedLog implements NodeLog {
     return Math.max(LEAST_BUFFER_BYTES, Math.min(MOST_BUFFER_BYTES, settings.cacheBytes() / 4));
   }
 
-  /** So much of the log is read and sent in a moment. */
-  long recentBytes() {
-    return settings.segmentBytes() / 4;
-  }
-
   Manifest manifest(long segmentBytes) {
     return new Manifest(self, cluster, earlierBoots, List.of(), segmentBytes);
   }

@@ -102,7 +102,7 @@ final class Rehearsal implements ClusterState.Listener {
             new ReportMessage.Probe(1),
             new ReportMessage.Configs(configs),
             new ReportMessage.Synced(
-                1, 1, index, 0, false, PARTITIONS, addresses, new byte[0], List.of(), 1, null),
+                1, 1, index, 0, false, PARTITIONS, addresses, new byte[0], List.of(), 1, null, 1),
             new ReportMessage.Ack(index),
             new ReportMessage.Reported(1, 1, 1, 1, Debt.NONE, NODES, addresses, 1));
     for (int node = 0; node < EXCHANGES; node++) {

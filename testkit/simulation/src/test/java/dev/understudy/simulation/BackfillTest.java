@@ -13,9 +13,12 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A former that is far back stands in at once, and fetches what it missed behind new writes. */
+/**
+ * A former that is far back stands in once a write has waited, and fetches what it missed behind
+ * new writes.
+ */
 class BackfillTest {
-  private static final String LONG = "x".repeat(4_000);
+  private static final String LONG = "x".repeat(10_000);
 
   private int last;
   private int former;
@@ -67,10 +70,12 @@ class BackfillTest {
     IntStream.range(0, 180).forEach(i -> story.client.append(i + LONG));
     story.stop(second, Machine::powerLoss);
     story.run(ofSeconds(1));
+    story.node(former).limitNetwork(1);
     story.start(former);
     story.client.append("ahead of the backlog");
     assertEquals(former, story.standIn());
     assertFalse(isJoined(story));
+    story.node(former).limitNetwork(10_000);
     return story;
   }
 

@@ -172,7 +172,7 @@ class RecoverTest {
   @ValueSource(longs = {1, 2, 3})
   void aStandInCopiesNoStateOfTheHistoryThatWasGivenUp(long seed) {
     try (Story story =
-        Story.withSmallLog(seed, "memory", "2KB", "fleet.nodes", 4, "fleet.ballast", "100MB")) {
+        Story.withSmallLog(seed, "memory", "2KB", "fleet.nodes", 4, "fleet.ballast", "700MB")) {
       List<Integer> members = List.of(story.primary(), story.backups().get(1));
       int source = leaveBehind(story);
       members.forEach(member -> story.stop(member, Machine::powerLoss));

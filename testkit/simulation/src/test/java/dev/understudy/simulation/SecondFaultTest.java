@@ -43,8 +43,8 @@ class SecondFaultTest {
       """;
 
   @Test
-  void aPauseDoesNotWaitForTheBacklog() throws IOException {
-    assertWaitsAtMost(900, SCENARIO.formatted("20us", 6000, "pause"));
+  void aPauseWaitsOnlyForTheBacklog() throws IOException {
+    assertWaitsAtMost(2100, SCENARIO.formatted("20us", 6000, "pause"));
   }
 
   @Test

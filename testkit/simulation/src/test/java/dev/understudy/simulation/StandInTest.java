@@ -15,6 +15,8 @@ import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal;
+import dev.understudy.protocol.operations.OperatorMessage.AskPartition;
+import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
 import dev.understudy.protocol.report.ReportMessage.Propose;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -37,11 +39,12 @@ class StandInTest {
       story.client.append("on both members");
       story.stop(story.backups().get(0), Machine::kill);
       story.await(() -> !story.config().learners().isEmpty());
+      StoryClient.Pending write = story.client.sendAppend("beside the stand-in");
+      story.run(ofMillis(2900));
       story.world.cutOneWay(List.of(story.node(last)), story.managers());
       story.awaitEvent(
           sent(Propose.class, asked -> asked.proposal().kind() == Proposal.Kind.MEMBERS)
               .on(story.node(last)));
-      StoryClient.Pending write = story.client.sendAppend("beside the stand-in");
       probe.read();
       story.run(ofSeconds(2));
       assertNull(write.outcome);
@@ -149,7 +152,7 @@ class StandInTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void oneThatHasItsCopyNeedsNoFormer(long seed) {
-    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "100MB")) {
+    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "700MB")) {
       int last = story.primary();
       story.client.append("in the copy");
       story.stop(story.backups().get(0), Machine::powerLoss);
@@ -160,6 +163,53 @@ class StandInTest {
       story.stop(last, Machine::powerLoss);
       assertEquals(List.of("in the copy", "in the log"), story.client.bodies());
       assertEquals(standIn, story.primary());
+    }
+  }
+
+  @Test
+  void aWriteWaitsForItsCopyAndThenSurvivesOnItAlone() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.ballast", "100MB")) {
+      assertAWriteSurvivesOnTheNewMember(story);
+    }
+  }
+
+  @Test
+  void withTwoCopiesRequiredAWriteWaitsHoweverLongThatTakes() {
+    try (Story story =
+        new Story(1, "fleet.replicas", 2, "fleet.ballast", "4GB", "settings.min_copies", 2)) {
+      assertAWriteSurvivesOnTheNewMember(story);
+    }
+  }
+
+  private static void assertAWriteSurvivesOnTheNewMember(Story story) {
+    story.client.append("in the copy");
+    story.wipe(story.backups().get(0));
+    StoryClient.Pending write = story.client.sendAppend("after it");
+    story.world.await(() -> write.outcome != null, ofSeconds(1000));
+
+    story.wipe(story.primary());
+    story.cluster.nodes.stream().filter(host -> !host.isRunning()).forEach(Host::release);
+
+    StoryClient.Pending next = story.client.sendAppend("on the survivor");
+    story.world.await(() -> next.outcome != null, ofSeconds(1000));
+    assertEquals(List.of("in the copy", "after it", "on the survivor"), story.client.bodies());
+  }
+
+  @Test
+  void aPartitionThatGoesOnBesideOneIsAloneAndSaysSo() {
+    try (Story story = withTwoReplicas(1)) {
+      story.client.append("on both members");
+      story.stop(story.backups().get(0), Machine::kill);
+      StoryClient.Pending write = story.client.sendAppend("on one copy");
+      story.run(ofMillis(2900));
+      assertNull(write.outcome);
+
+      assertEquals(2L, write.result());
+      StoryOperator operator = new StoryOperator(story);
+      assertEquals(1, operator.status().alone());
+      PartitionStatus status = operator.ask(new AskPartition(0), PartitionStatus.class);
+      assertEquals(List.of(), status.backups());
+      assertEquals(story.standIn(), status.standIn());
     }
   }
 

@@ -115,6 +115,10 @@ final class Story implements AutoCloseable {
 
   /** Runs until a member logs new writes while it still lacks the state, and gives it. */
   int standIn() {
+    if (config().members().size() == config().completeMembers()) {
+      // Only a write that has waited makes one a member. This one changes nothing.
+      client.send("markRead", USER, 0L);
+    }
     await(() -> config().members().size() > config().completeMembers());
     return backups().stream().filter(config().filling()::contains).findFirst().orElseThrow();
   }

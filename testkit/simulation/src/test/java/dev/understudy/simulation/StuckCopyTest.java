@@ -46,7 +46,7 @@ class StuckCopyTest {
   @ParameterizedTest
   @CsvSource({"2, 4", "3, 6"})
   void soDoesAStandIn(int replicas, int nodes) {
-    try (Story story = written(nodes, replicas, "disk")) {
+    try (Story story = written(nodes, replicas, "disk", "fleet.ballast", "700MB")) {
       story.backups().forEach(backup -> story.stop(backup, Machine::kill));
       int full = story.standIn();
       story.node(full).drive().fill(true);
@@ -79,9 +79,10 @@ class StuckCopyTest {
   }
 
   private static Story written(int nodes, int replicas, String store, Object... more) {
-    List<Object> keysAndValues = new ArrayList<>(List.of(more));
+    List<Object> keysAndValues = new ArrayList<>();
     keysAndValues.addAll(List.of("fleet.nodes", nodes, "fleet.replicas", replicas));
     keysAndValues.addAll(List.of("fleet.ballast", "30MB", "settings.copy_delay", "1s"));
+    keysAndValues.addAll(List.of(more));
     Story story = Story.withSmallLog(1, store, "64KB", keysAndValues.toArray());
     for (int i = 0; i < 200; i++) {
       story.client.append("x".repeat(2000));

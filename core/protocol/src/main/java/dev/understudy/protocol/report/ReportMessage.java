@@ -149,6 +149,7 @@ public sealed interface ReportMessage {
    * @param schema the enabled schema, unless it is unchanged
    * @param provenBoots see {@link dev.understudy.protocol.Standing#of}; only in a whole delta
    * @param level the enabled feature level
+   * @param minCopies that of the plan, or 0 from an earlier release
    */
   record Synced(
       long raftTerm,
@@ -161,7 +162,8 @@ public sealed interface ReportMessage {
       byte[] schema,
       List<Long> provenBoots,
       int level,
-      @Nullable Role role)
+      @Nullable Role role,
+      int minCopies)
       implements FromLeader {
     @Override
     public String toString() {

@@ -43,7 +43,10 @@ final class Proposals {
   }
 
   private void setMembers(Draft draft, List<Member> lives, Proposal.Basis basis) {
-    boolean enough = Member.spanTwoMachines(lives) || draft.solo != Config.Solo.FORBIDDEN;
+    boolean enough =
+        facts.state.plan().minCopies() > 1
+            ? Config.areTwoCopies(lives, basis.filling())
+            : Member.spanTwoMachines(lives) || draft.solo != Config.Solo.FORBIDDEN;
     if (enough
         && lives.contains(draft.primary())
         && !Facts.any(lives, life -> !mayBeNamed(life, draft))) {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a partition whose members would all be on one machine a learner on another (rule 1). The
- * primary proposes it as soon as it logs new writes, and it copies the older state behind them.
+ * primary proposes it once it has the state, or for its log alone if a write has waited too long
+ * for that.
  */
 final class StandIns {
   /** Shorter than a write waits, and longer than a machine that comes and goes stays away. */
@@ -73,9 +74,9 @@ final class StandIns {
       }
     }
     if (draft.solo == Config.Solo.FORBIDDEN || draft.solo == Config.Solo.OFFERED) {
-      boolean offered = wanted && facts.state.plan().minCopies() == 1 && isLastMachine(draft);
-      draft.solo = offered ? Config.Solo.OFFERED : Config.Solo.FORBIDDEN;
-      if (offered) {
+      boolean mayGoAlone = wanted && facts.state.plan().minCopies() == 1;
+      draft.solo = mayGoAlone && isLastMachine(draft) ? Config.Solo.OFFERED : Config.Solo.FORBIDDEN;
+      if (mayGoAlone) {
         waits.passOn(draft);
       }
     }

@@ -37,7 +37,13 @@ final class Tally {
           draft.completeMembers().size() < draft.members().size() && before.filling().isEmpty()
               ? 1
               : 0;
-      alone += draft.solo == Config.Solo.TAKEN && !before.alone() ? 1 : 0;
+      alone +=
+          (draft.solo == Config.Solo.TAKEN
+                      || draft.completeMembers().size() < draft.members().size())
+                  && draft.config().savesOneCopy()
+                  && !before.savesOneCopy()
+              ? 1
+              : 0;
       if (!draft.members().isEmpty()) {
         reportedUnavailable.remove(draft.partition);
       } else if (vacant && reportedUnavailable.add(draft.partition)) {
@@ -55,7 +61,8 @@ final class Tally {
       agenda.note(Event.Kind.RECONFIGURED, NodeIds.NONE, reason);
     }
     if (alone > 0) {
-      String reason = alone + " partitions now save writes on ONE disk: no other node can stand in";
+      String reason =
+          alone + " partitions now save writes on ONE disk: no other node has the state";
       agenda.note(Event.Kind.ONE_COPY, NodeIds.NONE, reason);
     }
     if (leaderless > 0) {

@@ -324,7 +324,8 @@ public final class Pusher implements Planner.Replies {
             withSchema ? state.enabledSchema() : new byte[0],
             fromVersion == 0 ? view.record().provenBoots() : List.of(),
             state.level(),
-            state.role()));
+            state.role(),
+            state.plan().minCopies()));
   }
 
   private Outbox outbox(int node) {

@@ -77,7 +77,7 @@ public final class StatusView {
     Set<Integer> inDoubt = new TreeSet<>();
     unavailable.forEach(config -> inDoubt.add(config.primary().node()));
     int replicas = state.hasPlan() ? state.plan().replicas() : 0;
-    int alone = replicas == 1 ? 0 : (int) unsettled.stream().filter(Config::alone).count();
+    int alone = replicas == 1 ? 0 : (int) unsettled.stream().filter(Config::savesOneCopy).count();
     CopySlots slots = planner == null ? null : planner.slots();
     CopyView progress = new CopyView(state, this::reportOf);
     List<CopyStatus> copies = slots == null ? List.of() : progress.running(slots);
@@ -251,7 +251,10 @@ public final class StatusView {
         config.version(),
         isServing(config) && !isClosed(config),
         primary,
-        config.members().stream().map(Member::node).filter(node -> node != primary).toList(),
+        config.members().stream()
+            .map(Member::node)
+            .filter(node -> node != primary && config.isComplete(node))
+            .toList(),
         config.filling().stream()
             .filter(node -> config.member(node) != null)
             .findFirst()
@@ -281,7 +284,9 @@ public final class StatusView {
     } else if (missing <= 0) {
       return "";
     }
-    return config.alone() ? "writes are saved on one disk" : missing + " of its replicas missing";
+    return config.savesOneCopy()
+        ? "writes are saved on one disk"
+        : missing + " of its replicas missing";
   }
 
   /** A report counts only while its connection lasts. */

@@ -127,7 +127,9 @@ final class Aligner {
       replica.applyCommitted();
     } else if (!state.exists() && copy != Copy.ON_ITS_WAY) {
       setCopy(Copy.ON_ITS_WAY);
-      state.copy(log.baseIndex(), this::copySources, replica.config().completeMembers() < 2);
+      Config config = replica.config();
+      long leaving = config.dismissed().stream().filter(config::isComplete).count();
+      state.copy(log.baseIndex(), this::copySources, config.completeMembers() - leaving < 2);
     }
   }
 

@@ -63,8 +63,7 @@ final class Alignments {
         || (follower.isOnAnotherMachine()
             && !replica.config().alone()
             && !mayHoldSecondCopy(follower)
-            && (replica.log.isFarBack(index)
-                || replica.node.parts.env().rarely("a stand-in skips a short backlog")));
+            && replica.node.parts.env().rarely("a stand-in skips a short backlog"));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
@@ -27,6 +28,12 @@ final class Proposer {
    * Outlasts a staggered restart, and leaves time within P4's limit for the failure to be found.
    */
   private static final long ALONE_AFTER_NANOS = 8_000_000_000L;
+
+  /** How long a write waits for a stand-in's copy. With 8 s, lossy links missed P4. */
+  private static final long COPY_WAIT_NANOS = 3_000_000_000L;
+
+  /** On slow disks these use up the time that P4 leaves for awaiting a stand-in's copy. */
+  private static final int SYNCS_OF_A_FAILOVER = 10;
 
   private static final int MAX_OPENINGS = 4;
   private static final int MAX_DOUBLINGS = 3;
@@ -170,20 +177,57 @@ final class Proposer {
     }
     if (!mayAdd && !replica.isMember()) {
       return null;
-    } else if (config.solo() == Config.Solo.PLANNED
-        || chosen.stream().anyMatch(Follower::isOnAnotherMachine)) {
-      return chosen;
     }
-    Follower standIn = mayAdd ? standIn() : null;
-    if (standIn != null) {
+    return config.solo() == Config.Solo.PLANNED ? chosen : withEnoughCopies(chosen, mayAdd);
+  }
+
+  /** A stand-in joins without the state only if writes cannot wait for that (rule 1). */
+  private @Nullable List<Follower> withEnoughCopies(List<Follower> chosen, boolean mayAdd) {
+    Config config = replica.config();
+    List<Follower> copies = chosen.stream().filter(this::isACopy).toList();
+    if (copies.stream().anyMatch(Follower::isOnAnotherMachine)) {
+      return copies;
+    }
+    if (chosen.stream().noneMatch(Follower::isOnAnotherMachine)) {
+      Follower standIn = mayAdd ? standIn() : null;
+      if (standIn == null) {
+        boolean hasWaited = primary.commitWait.nanos() >= ALONE_AFTER_NANOS;
+        return config.alone() || (config.solo() == Config.Solo.OFFERED && hasWaited)
+            ? chosen
+            : null;
+      }
       chosen.add(standIn);
-      return chosen;
     }
-    boolean alone =
-        config.solo() == Config.Solo.TAKEN
-            || (config.solo() == Config.Solo.OFFERED
-                && primary.commitWait.nanos() >= ALONE_AFTER_NANOS);
-    return alone ? chosen : null;
+    return config.savesOneCopy() || cannotAwaitACopy() ? chosen : workingMembers();
+  }
+
+  /** A recovery's callers have waited long already, and without room they are refused. */
+  private boolean cannotAwaitACopy() {
+    NodeParts parts = replica.node.parts;
+    long spareNanos = COPY_WAIT_NANOS - SYNCS_OF_A_FAILOVER * parts.log().syncNanos();
+    return parts.managers().allowsOneCopy()
+        && (primary.commitWait.nanos() > Math.max(0, spareNanos)
+            || replica.config().isRecovering()
+            || !primary.followers.haveRoom(parts.state().space().room()));
+  }
+
+  /** A dismissed member may work again, and is a second copy where a stand-in is none. */
+  private @Nullable List<Follower> workingMembers() {
+    List<Follower> working = new ArrayList<>();
+    for (Follower each : primary.followers) {
+      if (each.role == Follower.Role.MEMBER
+          && each.keepsUp()
+          && each.link.isWell()
+          && isACopy(each)) {
+        working.add(each);
+      }
+    }
+    return working.stream().anyMatch(Follower::isOnAnotherMachine) ? working : null;
+  }
+
+  private boolean isACopy(Follower follower) {
+    return follower.fitness() == Fitness.WHOLE
+        || replica.config().isComplete(follower.member.node());
   }
 
   /**

@@ -33,6 +33,7 @@ final class ConfigFeed {
   private long syncedVersion;
 
   private int partitions;
+  private int minCopies;
 
   ConfigFeed(
       Environment env,
@@ -51,6 +52,10 @@ final class ConfigFeed {
 
   long syncedVersion() {
     return syncedVersion;
+  }
+
+  boolean allowsOneCopy() {
+    return minCopies <= 1;
   }
 
   Era era() {
@@ -75,6 +80,7 @@ final class ConfigFeed {
       return;
     }
     partitions = synced.partitions();
+    minCopies = synced.minCopies();
     node.onLevel(synced.level());
     heard.raise(synced.toVersion());
     boolean gapless = synced.whole() || (registered && synced.fromVersion() <= receivedVersion);

@@ -248,6 +248,11 @@ public final class ManagerSession implements Managers {
   }
 
   @Override
+  public boolean allowsOneCopy() {
+    return feed.allowsOneCopy();
+  }
+
+  @Override
   public Era era() {
     return feed.era();
   }

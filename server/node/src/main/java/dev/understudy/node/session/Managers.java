@@ -111,6 +111,9 @@ public interface Managers {
 
   boolean hasLeader();
 
+  /** Whether the cluster's {@code min_copies} is 1. */
+  boolean allowsOneCopy();
+
   /** Where the managers listen, as far as this node knows. */
   List<Address> addresses();
 

@@ -192,6 +192,14 @@ public final class BackInTime {
       return "no primary has committed";
     } else if (!disks.isLatest(config.primary())) {
       return "the primary's process has been gone";
+    } else if (prospect == Prospect.ON_TWO_MACHINES
+        && !config.alone()
+        && prospects.awaitsACopy(
+            config,
+            node ->
+                conditions.works(node) && conditions.areLinked(config.primary().node(), node))) {
+      // Only a write ends that wait, and its own is judged.
+      return null;
     }
     for (Member member : config.members()) {
       if (conditions.isOut(member.node())

@@ -95,10 +95,29 @@ public final class Prospects {
                 .allMatch(voter -> !voter.isLost() && reached.test(voter.node())));
   }
 
+  /** Whether all that the primary reaches on other machines are learners without the state. */
+  boolean awaitsACopy(Config config, IntPredicate reached) {
+    int primary = config.primary().node();
+    int[] others =
+        Arrays.stream(config.holderIds())
+            .filter(node -> NodeIds.machine(node) != NodeIds.machine(primary) && reached.test(node))
+            .toArray();
+    return others.length > 0
+        && !config.primary().equals(Member.NOBODY)
+        && reached.test(primary)
+        && Arrays.stream(others)
+            .allMatch(
+                node ->
+                    config.member(node) == null && !copies.of(config.partition(), node).hasState());
+  }
+
   private Prospect withSecondMachine(
       Member leader, Config config, Conditions conditions, IntPredicate reached) {
     if (rules.replicas() == 1) {
       return Prospect.ON_ONE_MACHINE;
+    }
+    if (rules.minCopies() > 1 && awaitsACopy(config, reached)) {
+      return Prospect.NONE;
     }
     boolean isLast = true;
     for (int node : conditions.nodes()) {

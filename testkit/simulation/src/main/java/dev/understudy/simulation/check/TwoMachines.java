@@ -44,6 +44,9 @@ final class TwoMachines {
   }
 
   void onConfigured(@Nullable Config before, Config config, long nanos) {
+    if (rules.minCopies() > 1 && restsOnAStandIn(config)) {
+      broken(config, "a stand-in's log passes for the second copy that is required");
+    }
     if (config.solo() != Config.Solo.TAKEN || before == null || before.solo() == config.solo()) {
       return;
     }
@@ -53,6 +56,12 @@ final class TwoMachines {
         && waitedAtVersion[config.partition()] != before.version()) {
       broken(config, "it goes on alone before a write has waited");
     }
+  }
+
+  private static boolean restsOnAStandIn(Config config) {
+    List<Member> whole =
+        config.members().stream().filter(each -> !config.filling().contains(each.node())).toList();
+    return whole.size() < config.members().size() && !spans(whole);
   }
 
   private boolean hasWaited(int partition, long nanos) {
