@@ -6,6 +6,8 @@
 
 **Cause.** Only `cluster restart` asked the managers first, and only if most of them ran.
 
-**Fix.** `LocalCluster.start`, through which every start goes, first greets each process of the directory that runs. If one refuses this build, nothing is started or written.
+**Fix.** `LocalCluster.start`, through which every start goes, first greets each process of the directory that runs. If one is of a release from before feature levels, nothing is started or written.
+
+**What failed.** At first any refusal counted. That broke the check of a rolling upgrade, and by reading also a node that waits for its managers refuses.
 
 **Test.** The script, which needs a build of 31de97cf.

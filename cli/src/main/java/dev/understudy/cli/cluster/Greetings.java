@@ -21,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 final class Greetings implements Channel.Handler<OperatorMessage> {
   private static final long PATIENCE_NANOS = 2_000_000_000L;
 
-  /** Empty unless the greeting was refused. */
+  /** Empty unless this build objects to the answer. */
   private final CompletableFuture<String> refusal = new CompletableFuture<>();
 
   private Greetings() {}
@@ -38,7 +38,7 @@ final class Greetings implements Channel.Handler<OperatorMessage> {
         if (!reason.isEmpty()) {
           throw new Failure(
               running.get(i).name()
-                  + " runs and refuses this build, so nothing was started: "
+                  + " runs and cannot work with this build, so nothing was started: "
                   + reason);
         }
       }
@@ -47,7 +47,8 @@ final class Greetings implements Channel.Handler<OperatorMessage> {
 
   private static Greetings greet(LocalProcess process, String host, RealEnvironment env) {
     Greetings greeting = new Greetings();
-    Hello.Purpose purpose = process.isNode() ? Hello.Purpose.LOGS : Hello.Purpose.OPERATIONS;
+    // Every release accepts a later client, which then sees how old the server is.
+    Hello.Purpose purpose = process.isNode() ? Hello.Purpose.CALLS : Hello.Purpose.ROUTES;
     env.execute(
         () -> {
           new Switchboard(env, 0, Member.NOBODY)
@@ -71,6 +72,7 @@ final class Greetings implements Channel.Handler<OperatorMessage> {
 
   @Override
   public void onClosed(Channel<OperatorMessage> channel, Channel.Ending ending, String reason) {
-    refusal.complete(ending == Channel.Ending.REJECTED ? reason : "");
+    // A node that waits for its managers accepts nobody, which says nothing of its release.
+    refusal.complete(ending == Channel.Ending.REJECTED && channel.wasAccepted() ? reason : "");
   }
 }

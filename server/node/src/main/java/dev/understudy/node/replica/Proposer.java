@@ -208,7 +208,7 @@ final class Proposer {
     return parts.managers().allowsOneCopy()
         && (primary.commitWait.nanos() > Math.max(0, spareNanos)
             || replica.config().isRecovering()
-            || !primary.followers.haveRoom(parts.state().space().room()));
+            || !primary.writes.mayGrow());
   }
 
   /** A dismissed member may work again, and is a second copy where a stand-in is none. */
