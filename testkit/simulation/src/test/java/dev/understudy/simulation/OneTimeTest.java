@@ -126,18 +126,20 @@ class OneTimeTest {
     try (HeapRig rig = new HeapRig(BELL, BELL, 6, 3)) {
       rig.call("set", "ann", "tomorrow", DAY_MILLIS);
       List<CompletableFuture<Object>> times = new ArrayList<>();
-      for (int millis = 0; millis < 12_000; millis++) {
-        times.add(rig.send("cancel", "user" + millis % 20, "none"));
-        if (millis % 307 == 0) {
-          Duration step = Duration.ofDays(millis % 2 == 0 ? 2 : -2);
-          rig.nodes.forEach(node -> node.clock().jump(step));
+      rig.nodes.get(2).kill();
+      rig.run(5);
+      for (int write = 0; write < 4000; write++) {
+        times.add(rig.send("cancel", "user" + write % 20, "none"));
+        if (write % 31 == 0) {
+          int jumps = write / 31;
+          rig.nodes.get(jumps % 2).clock().jump(Duration.ofDays(jumps % 4 < 2 ? 2 : -2));
         }
-        rig.world.runFor(Duration.ofMillis(1));
+        rig.world.runFor(Duration.ofMillis(11));
       }
 
       LongSummaryStatistics seen =
           times.stream().mapToLong(time -> (Long) rig.await(time)).summaryStatistics();
-      assertEquals(12_000, (double) (seen.getMax() - seen.getMin()), 100);
+      assertEquals(44_000, (double) (seen.getMax() - seen.getMin()), 500);
       assertEquals(0, rings(rig));
     }
   }
