@@ -15,6 +15,8 @@ Every version that a node has had stays welcome, so nothing that runs stops. [Th
 The way out is `@SameParameterOrder` on a version that has names. An option of `node` was the other choice, but the test kit would need it too, and `cluster up` and unit files keep options for good.
 The mark cannot go stale: it counts only on the way from no names to names.
 
+**Restores** once skipped that rule, though saved timers and messages hold arguments. `restore` now applies it to a backup that may have any (`WithdrawnMethodTest`).
+
 **Limit.** Code is known to be new only by its version, which is a digest of `--classpath`. Under 0.1.0 and 6434e623 a `Store` service had none, so the jar must stay the same in the upgrade from those.
 
 **Tests.** `MeaningTest`, and `LineageTest` on real processes.

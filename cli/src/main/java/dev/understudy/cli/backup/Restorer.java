@@ -153,6 +153,9 @@ public final class Restorer {
 
   private void requireService(byte[] savedSchema) {
     String objection = Admissions.objectionToRestore(partitions.schema.encode(), savedSchema);
+    if (objection == null) {
+      objection = Admissions.doubtOfSavedCalls(partitions.schema.encode(), savedSchema);
+    }
     if (objection != null) {
       throw new IllegalArgumentException(
           "this cluster's nodes could not have joined the one that was saved: " + objection);

@@ -18,12 +18,28 @@ public final class Admissions {
     }
     Schema node = Schema.decode(nodeSchema);
     Schema enabled = Schema.decode(enabledSchema);
-    List<Long> known = enabled.lineage().versions();
-    // Code without a version may be what has run so far, as under the first releases.
-    boolean isNewCode =
-        node.version() != Versions.UNNAMED && !known.isEmpty() && !known.contains(node.version());
     objection = objectionByLineage(node, enabled);
-    return objection == null && isNewCode ? unseenSwap(node, enabled) : objection;
+    return objection == null && isNewCode(node, enabled) ? unseenSwap(node, enabled) : objection;
+  }
+
+  /** Code without a version may be what has run so far, as under the first releases. */
+  private static boolean isNewCode(Schema node, Schema enabled) {
+    List<Long> known = enabled.lineage().versions();
+    return node.version() != Versions.UNNAMED
+        && !known.isEmpty()
+        && !known.contains(node.version());
+  }
+
+  /** Why a cluster may misread the arguments of saved timers and messages, or null. */
+  public static @Nullable String doubtOfSavedCalls(byte[] enabledSchema, byte[] savedSchema) {
+    if (savedSchema.length == 0) {
+      return null;
+    }
+    Schema target = Schema.decode(enabledSchema);
+    Schema saved = Schema.decode(savedSchema);
+    return (saved.hasTimers() || saved.hasOutbox()) && isNewCode(target, saved)
+        ? unseenSwap(target, saved)
+        : null;
   }
 
   /** The schema of a node that is given that code, and has kept the version that runs. */

@@ -85,11 +85,7 @@ final class RowGuard {
 
   void beforeEncoding(Shape shape) {
     if (isWriting && anyReadInPart && recordsIn(shape).anyMatch(readInPart::contains)) {
-      throw noted(
-          new VersionGap(
-              "would have rewritten a "
-                  + shape
-                  + " without the fields that a later version gave it"));
+      throw noted(new UnknownField(shape));
     }
   }
 }

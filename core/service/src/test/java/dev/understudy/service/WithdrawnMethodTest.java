@@ -71,4 +71,31 @@ class WithdrawnMethodTest {
     assertNull(Admissions.lackOfTriedVersion(tried, saved));
     assertNull(Admissions.lackOfTriedVersion(first, Admissions.noting(first, List.of(first))));
   }
+
+  private static byte[] withoutNames(long version) {
+    Shape number = Shape.of(Shape.Kind.LONG);
+    Signature refund =
+        Signature.of(
+            "refund",
+            true,
+            0,
+            List.of(new Field("arg0", number), new Field("arg1", number)),
+            Shape.VOID);
+    return new Schema(
+            "Bank",
+            List.of(refund),
+            Shape.VOID,
+            List.of(),
+            List.of(version),
+            List.of(StoredType.TIMERS))
+        .encode();
+  }
+
+  @Test
+  void savedTimersAreNotRestoredOntoNewCodeThatMayHaveSwappedTheirArguments() {
+    byte[] saved = Admissions.noting(withoutNames(1), List.of(withoutNames(1)));
+
+    assertNotNull(Admissions.doubtOfSavedCalls(withoutNames(2), saved));
+    assertNull(Admissions.doubtOfSavedCalls(withoutNames(1), saved));
+  }
 }

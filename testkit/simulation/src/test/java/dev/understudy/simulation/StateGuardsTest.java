@@ -14,6 +14,7 @@ import dev.understudy.api.Read;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.NamedService;
@@ -112,10 +113,15 @@ class StateGuardsTest {
       Order order = one.decode(row);
       switch (how) {
         case "list" -> store.own("orders").put(new byte[0], many.encode(List.of(order)));
+        case "later" -> outbox.send(shop -> shop.move(key, row, "list"));
         case "message" -> outbox.send(shop -> shop.take(key, order));
         default -> events.emit(order);
       }
     }
+  }
+
+  private static byte[] withLaterField() {
+    return new Encoder(8).putInt(3).putBoolean(true).putBoolean(true).putByte(7).toBytes();
   }
 
   private static HeapRig rigOf(Class<?> kind) {
@@ -148,9 +154,8 @@ class StateGuardsTest {
   @ValueSource(strings = {"list", "message", "event"})
   void aLaterFieldIsNotErasedThroughAnotherType(String how) {
     try (HeapRig rig = rigOf(Moving.class)) {
-      byte[] withLaterField =
-          new Encoder(8).putInt(3).putBoolean(true).putBoolean(true).putByte(7).toBytes();
-      String answer = String.valueOf(rig.call("move", "ann", withLaterField, how));
+
+      String answer = String.valueOf(rig.call("move", "ann", withLaterField(), how));
 
       assertTrue(answer.contains("without the fields that a later version gave it"), answer);
     }
@@ -320,6 +325,16 @@ class StateGuardsTest {
 
       long tries = rig.alarms.stream().filter(alarm -> alarm.contains("stays on")).count();
       assertTrue(tries >= 1 && tries <= 3, tries + " tries");
+    }
+  }
+
+  @Test
+  void withNoOtherVersionAMessageWithAnUnknownFieldFailsAndDoesNotWait() {
+    try (HeapRig rig = rigOf(Moving.class)) {
+      rig.call("move", "ann", withLaterField(), "later");
+      rig.run(5);
+
+      assertEquals(new LaterCalls(0, 0, 1, 0), rig.status().laterCalls());
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.understudy.protocol.Role;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.UnknownConstant;
+import dev.understudy.service.UnknownField;
 import dev.understudy.service.VersionGap;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.PartitionMachine;
@@ -244,9 +245,9 @@ final class Runner {
     if (handler == null) {
       return false;
     }
-    // Any bytes may look like a constant. A saved state has been loaded once, by whatever saved it.
+    // Any bytes may look like a constant or a field. A saved state was loaded by whatever saved it.
     boolean needsOtherVersion =
-        failure instanceof UnknownConstant
+        failure instanceof UnknownConstant || failure instanceof UnknownField
             ? shared.host.events().mayHoldLaterRows()
             : failure instanceof VersionGap || failure instanceof UnreadableState;
     return failure instanceof AddedBytes.Refused
