@@ -52,7 +52,14 @@ class LineageTest {
       }
       saved.run("backup", "--to", scratch.resolve("backup")).exits(0);
       saved.down();
-      restored.up(bare).run("restore", "--from", scratch.resolve("backup")).exits(0);
+      restored
+          .up(bare)
+          .run("restore", "--from", scratch.resolve("backup"))
+          .awaitOutput("may have stored {string from, string to}")
+          .exits(2);
+      restored
+          .run("restore", "--from", scratch.resolve("backup"), "--without-tried-versions")
+          .exits(0);
 
       assertRefused("Codec of {string from, string to}", restored, version("-g", "", "Swapped"));
     } finally {

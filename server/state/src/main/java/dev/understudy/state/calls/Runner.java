@@ -247,7 +247,7 @@ final class Runner {
     }
     // Any bytes may look like a constant or a field. A saved state was loaded by whatever saved it.
     boolean needsOtherVersion =
-        failure instanceof UnknownConstant || failure instanceof UnknownField
+        (failure instanceof UnknownConstant || failure instanceof UnknownField)
             ? shared.host.events().mayHoldLaterRows()
             : failure instanceof VersionGap || failure instanceof UnreadableState;
     return failure instanceof AddedBytes.Refused
