@@ -12,6 +12,7 @@ Both need feature level 2, at which an expired id no longer closes its key. The 
 
 - An error code of its own, `LATE`. Programs written to the released manual took it for a lost connection, and repeated the write 427,000 times. It is now a kind of `REFUSED`.
 - Comparing whole milliseconds. Lettuce still had 1 of 117,944 writes swapped. `IdRanks` also compares within one, once the ids have shown a counter. Doing that always would refuse most of a resent backlog of random ids.
+- Taking shared leading bits for a counter. Random UUIDs whose first 12 bits are always zero were then refused though in order, which `PlannedStopTest` showed now and then. A counter further back now needs some 20 rising pairs.
 - Letting any expiry make the rest of a key's writes late. With shuffled resends, a write with `AFTER` was refused because its own successor had expired.
 - Remembering every read that has an id. A program that gives a read and a write the same id would have lost the write. A read now asks for it with `AFTER`.
 - Judging only ids from before the connection. A second tester had node-redis time a command out on a connection that never ended (281 of 2,500 writes out of order), and hid Lettuce's resends behind a clock that was 0.8 s fast. Both look like threads that share a connection. So old ids are judged only for node-redis, and the first second only for a clock that is plainly fast.

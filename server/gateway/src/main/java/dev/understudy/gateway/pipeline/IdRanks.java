@@ -20,7 +20,8 @@ final class IdRanks {
   /** Evidence is counted in bits: random ids give so much once in 2 to that power. */
   private static final int ENOUGH_EVIDENCE = 12;
 
-  private static final int LEAST_SHARED_BITS = 8;
+  private static final int SMALL_STEP = 7;
+  private static final int WORTH_OF_A_SMALL_STEP = 8;
   private static final int COST_OF_A_FALL = 8;
 
   private final long aroundMillis;
@@ -34,11 +35,22 @@ final class IdRanks {
 
   void onArrived(RequestId id) {
     if (last != null && last.issuedMillis() == id.issuedMillis() && !last.equals(id)) {
-      long step = id.placeInMillisecond(PLACE_BITS) - last.placeInMillisecond(PLACE_BITS);
-      int sharedBits = Long.numberOfLeadingZeros(Math.abs(step)) - (Long.SIZE - PLACE_BITS) - 1;
-      evidence += sharedBits >= LEAST_SHARED_BITS ? sharedBits : step > 0 ? 1 : -COST_OF_A_FALL;
+      evidence += evidenceIn(last, id);
     }
     last = id;
+  }
+
+  /** Bits that two ids share prove nothing, since a maker may keep some constant. */
+  private static int evidenceIn(RequestId earlier, RequestId later) {
+    long distance = Math.abs(later.sequence() - earlier.sequence());
+    if (earlier.client() == later.client()) {
+      return ENOUGH_EVIDENCE;
+    } else if (distance > 0 && distance <= SMALL_STEP) {
+      return WORTH_OF_A_SMALL_STEP;
+    }
+    return later.placeInMillisecond(PLACE_BITS) > earlier.placeInMillisecond(PLACE_BITS)
+        ? 1
+        : -COST_OF_A_FALL;
   }
 
   long of(RequestId id) {

@@ -10,6 +10,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IdRanksTest {
   private static final long MILLIS = 1_800_000_000_000L;
@@ -36,18 +38,28 @@ class IdRanksTest {
     Random random = new Random(1);
     assertEquals(
         1, overtakenAmong(LongStream.of(1, 2, 0).mapToObj(n -> uuid(n, random.nextLong()))));
-    assertEquals(1, overtakenAmong(LongStream.of(71, 70).mapToObj(n -> uuid(9, n << 34))));
+    assertEquals(
+        1,
+        overtakenAmong(
+            LongStream.concat(LongStream.range(71, 95), LongStream.of(70))
+                .mapToObj(n -> uuid(9, n << 34))));
   }
 
-  @Test
-  void randomIdsHardlyEverPassForSwapped() {
+  /** Some makers leave the first bits constant. */
+  @ParameterizedTest
+  @CsvSource({"4096, 0", "1, 0", "1, 16"})
+  void randomIdsHardlyEverPassForSwapped(int firstValues, int constantBits) {
     Random random = new Random(1);
     long connections =
         IntStream.range(0, 20_000)
             .filter(
                 unused ->
                     overtakenAmong(
-                            random.longs(20).mapToObj(rest -> uuid(random.nextInt(4096), rest)))
+                            random
+                                .longs(20)
+                                .mapToObj(
+                                    rest ->
+                                        uuid(random.nextInt(firstValues), rest >>> constantBits)))
                         > 0)
             .count();
     assertTrue(connections < 20, connections + " connections had a false refusal");
