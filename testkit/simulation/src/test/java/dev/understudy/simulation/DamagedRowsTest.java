@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the disk store is found early and told at once, and costs only the damaged rows. */
 class DamagedRowsTest {
@@ -135,14 +136,29 @@ class DamagedRowsTest {
     }
   }
 
+  private static Story storyWithNoSoundCopy() {
+    Story story = storyWithColdRows();
+    spoil(story, 1, HIT, false);
+    spoil(story, 2, "u20", false);
+    story.wipe(0);
+    story.start(0);
+    story.run(ofSeconds(30));
+    return story;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a copy comes from one source, and is all or nothing",
+      withExceptions = AssertionError.class)
+  void twoCopiesThatAreDamagedInDifferentRowsMakeAWholeOne() {
+    try (Story story = storyWithNoSoundCopy()) {
+      story.awaitWhole(3);
+    }
+  }
+
   @Test
   void aCopyThatMeetsABadBlockInEachSourceLeavesThePartitionServing() {
-    try (Story story = storyWithColdRows()) {
-      spoil(story, 1, HIT, false);
-      spoil(story, 2, "u20", false);
-      story.wipe(0);
-      story.start(0);
-      story.run(ofSeconds(30));
+    try (Story story = storyWithNoSoundCopy()) {
 
       assertEquals(2, story.count(ALARM));
       USERS.subList(8, 20).forEach(user -> assertServed(story, user));

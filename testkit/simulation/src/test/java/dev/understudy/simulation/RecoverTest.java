@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.ServiceException;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
@@ -17,6 +18,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.service.Dropped;
 import dev.understudy.simulation.trace.Step;
 import dev.understudy.state.runs.StoreFiles;
 import java.time.Duration;
@@ -143,6 +145,7 @@ class RecoverTest {
         story.client.append("x".repeat(500));
         story.run(ofSeconds(1));
       }
+      int appended = story.client.bodies().size();
       List<Integer> members = List.of(story.primary(), story.backups().get(1));
       int source = leaveBehind(story);
       members.forEach(story::wipe);
@@ -163,7 +166,14 @@ class RecoverTest {
           story.count(
                   logged(Level.ALARM, "The state of partition " + partition).on(story.node(source)))
               > 0);
-      story.assertWaits(ofSeconds(20));
+      StoryClient.Pending read = story.client.send("unread", Story.USER);
+      story.run(ofSeconds(20));
+      try {
+        // It waits if the damage is in the request ids. The one more is from `leaveBehind`.
+        assertTrue(read.outcome == null || read.result().equals(appended + 1));
+      } catch (ServiceException failed) {
+        assertTrue(failed.detail().contains(Dropped.LOST_ROWS), failed.detail());
+      }
     }
   }
 

@@ -25,7 +25,7 @@ final class Resumptions {
     String state =
         stopped.blocksPartition()
             ? "partition %d is out of service, as no replica can go on. On %s, %s"
-            : "partition %d has a replica that cannot lead until it is repaired. On %s, %s";
+            : "partition %d has a replica that awaits repair. On %s, %s";
     return state.formatted(stopped.partition(), NodeIds.processName(node), stopped.reason());
   }
 
