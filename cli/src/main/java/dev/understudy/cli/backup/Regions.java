@@ -157,7 +157,8 @@ public final class Regions {
   private void requireNoLiveRival() {
     if (statusAt(cluster.address, cluster.patience) instanceof OperatorMessage.Status own
         && !own.standby().rival().isEmpty()
-        && statusAt(own.standby().rival(), RIVAL_PATIENCE) instanceof OperatorMessage.Status) {
+        && statusAt(own.standby().rival(), RIVAL_PATIENCE) instanceof OperatorMessage.Status rival
+        && rival.standby().following() < rival.partitions()) {
       throw new Failure(
           "the source has handed over to %s, which is running. Both would serve the same keys, so stop that first."
               .formatted(own.standby().rival()));

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -173,6 +174,36 @@ class ClusterRoleTest {
       awaitEndOfWarning(regions.standby);
       assertEquals(2, write(regions, regions.source));
       assertEquals(3, write(regions, regions.standby));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void ofTwoSwitchesAtOnceOneGetsAllPartitions(long seed) {
+    try (TwoRegions regions = new TwoRegions(seed, 6, 1)) {
+      List<TwoRegions.Region> rivals = List.of(regions.standby, regions.addRegion(6));
+      rivals.forEach(rival -> regions.finish(TwoRegions.enlist(rival, regions.source, false)));
+      List<String> outcomes = new ArrayList<>();
+      List<Machine> operators = rivals.stream().map(rival -> rival.add("operator")).toList();
+      Host last = regions.source.primaryOf(5);
+      for (int at = 0; at < 2; at++) {
+        long closings = 6L * (at + 1);
+        TwoRegions.switchOver(regions.source, rivals.get(at))
+            .start(operators.get(at).start(), () -> outcomes.add(""), outcomes::add);
+        regions.await(
+            "it closes the source", () -> regions.count("a partition is sealed") >= closings);
+        regions.run(ofMillis(10));
+        operators.get(at).pause();
+      }
+      regions.run(ofMillis(500));
+      regions.world.cut(List.of(operators.get(0)), last.loops);
+      operators.get(0).resume();
+      regions.await("a seal is final", () -> regions.count("a partition is sealed") > 12);
+      operators.get(1).resume();
+      regions.run(ofSeconds(2));
+      regions.world.heal();
+      regions.await("both end", () -> outcomes.size() == 2);
+      assertEquals(1, outcomes.stream().filter(String::isEmpty).count(), outcomes.toString());
     }
   }
 

@@ -34,6 +34,9 @@ public final class Switchover {
   /** The source is closed only once the standby has caught up in less than this. */
   private static final long CLOSE_BEHIND_NANOS = 3_000_000_000L;
 
+  private static final String TAKEN = "the source has handed over to another standby";
+  private static final String REOPENED =
+      "another command has opened a part of the source again. Run this one again.";
   private static final AskStation ASK = new AskStation(false);
 
   private final Environment env;
@@ -189,7 +192,7 @@ public final class Switchover {
         found -> {
           long askedNanos = env.nanos();
           if (!successorsIn(found).allMatch(this::isOurs)) {
-            failed.accept("the source has handed over to another standby");
+            failed.accept(TAKEN);
             return;
           } else if (!roleOfSource.isKnown()
               && found.stream().anyMatch(each -> each.mode() == Mode.SUCCEEDING)) {
@@ -288,15 +291,33 @@ public final class Switchover {
                 && mirrored.position().term() >= goal.term()));
   }
 
+  /**
+   * The first partition decides alone, or two switches at once could each get a part of the source.
+   */
   private void forward(List<Station> closed) {
+    IntFunction<SystemCommand> forwards = seals(Seal.Kind.FORWARD, closed, successor);
+    source.once(
+        partition -> partition == 0 ? forwards.apply(0) : ASK,
+        found -> {
+          if (!successorsIn(found).allMatch(this::isOurs)) {
+            failed.accept(TAKEN);
+          } else if (found.get(0).successor().isEmpty()) {
+            failed.accept(REOPENED);
+          } else {
+            forwardAll(closed);
+          }
+        },
+        failed);
+  }
+
+  private void forwardAll(List<Station> closed) {
     source.once(
         seals(Seal.Kind.FORWARD, closed, successor),
         after -> {
           if (after.stream().map(Station::successor).allMatch(this::isOurs)) {
             open();
           } else {
-            failed.accept(
-                "another command has opened a part of the source again. Run this one again.");
+            failed.accept(REOPENED);
           }
         },
         failed);
