@@ -410,6 +410,11 @@ public final class NodeStates implements NodeState {
       onReady(partition);
     }
 
+    @Override
+    public void onCheckpointSpoilt(int partition) {
+      partition(partition).checkpointAnew();
+    }
+
     private void raiseDamage(int partition, String reason) {
       env.reached("state is damaged");
       env.log(

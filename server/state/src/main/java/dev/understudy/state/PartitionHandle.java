@@ -358,6 +358,12 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
     return checkpointBytes > 0 ? checkpointBytes : node.engine.storedBytes(partition);
   }
 
+  void checkpointAnew() {
+    if (exists()) {
+      live().checkpoint();
+    }
+  }
+
   boolean isShelved() {
     return shelved;
   }

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeStatesTest {
   private final World world = new World(1);
@@ -310,5 +311,27 @@ class NodeStatesTest {
     rig.start();
     assertEquals(7, rig.log.cluster());
     assertEquals(10, rig.states.partition(0).appliedIndex());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aColdCheckpointThatIsDamagedIsWrittenAnewOrReported(boolean isLoaded) {
+    StateRig rig = new StateRig(new World(1), Kind.MEMORY);
+    rig.add(0, 100);
+    rig.checkpoint(0);
+    rig.world.runFor(Duration.ofSeconds(1));
+    if (!isLoaded) {
+      rig.restart();
+    }
+    rig.machine.drive().flipBit("checkpoints-v2-0", Pack.HEAD_BYTES + 300);
+
+    rig.world.runFor(Duration.ofMinutes(3));
+
+    assertEquals(isLoaded ? List.of() : List.of(0), rig.damaged);
+    if (isLoaded) {
+      rig.restart();
+      assertEquals(100, rig.states.partition(0).appliedIndex());
+      rig.assertExact(0);
+    }
   }
 }

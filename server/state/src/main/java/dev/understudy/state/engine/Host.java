@@ -47,6 +47,9 @@ public record Host(
       }
     }
 
+    /** The state is to be saved again if it is loaded, and otherwise to try loading. */
+    default void onCheckpointSpoilt(int partition) {}
+
     /** A state could not be stored, perhaps for lack of room. */
     default void onNotStored() {}
 

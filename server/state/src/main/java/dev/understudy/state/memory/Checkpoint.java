@@ -24,6 +24,9 @@ final class Checkpoint {
   /** Whether the state has ended, so that no head may list it any more. */
   boolean erased;
 
+  /** Whether it is to be written anew, as it may not load. */
+  boolean isSpoilt;
+
   Checkpoint(int partition, Position position) {
     this.partition = partition;
     this.position = position;

@@ -74,6 +74,16 @@ final class CheckpointFiles {
     return Objects.requireNonNull(currentIfAny(partition));
   }
 
+  List<Checkpoint> currents() {
+    return new TreeMap<>(known)
+        .values().stream().flatMap(List::stream).filter(Checkpoint::isCurrent).toList();
+  }
+
+  boolean isSpoilt(int partition) {
+    Checkpoint current = currentIfAny(partition);
+    return current != null && current.isSpoilt;
+  }
+
   private @Nullable Checkpoint currentIfAny(int partition) {
     for (Checkpoint checkpoint : known.getOrDefault(partition, List.of())) {
       if (checkpoint.isCurrent()) {
@@ -144,7 +154,11 @@ final class CheckpointFiles {
     Checkpoint before = currentIfAny(checkpoint.partition);
     if (before == null || before.position.index() <= checkpoint.position.index()) {
       checkpoint.setCurrent(true);
-      if (before != null) {
+      if (before != null && before.isSpoilt) {
+        // Of two at one index, a start might take either.
+        forget(before);
+        erase(before);
+      } else if (before != null) {
         before.setCurrent(false);
         packs.review(Objects.requireNonNull(before.pack));
       }

@@ -55,6 +55,7 @@ public final class MemoryEngine implements Engine {
   @Override
   public void open(Consumer<TreeMap<Integer, Position>> then) {
     files.open(then);
+    new CheckpointScrubber(host, files).start();
   }
 
   @Override

@@ -200,7 +200,7 @@ final class MemoryState implements LiveState {
 
   @Override
   public void checkpoint() {
-    if (appliedIndex == durable.index()) {
+    if (appliedIndex == durable.index() && (calls == null || !engine.files.isSpoilt(partition))) {
       engine.host.events().onDurable(partition, durable, checkpointBytes);
     } else if (!checkpointing) {
       checkpointing = true;

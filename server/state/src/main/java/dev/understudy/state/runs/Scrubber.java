@@ -2,10 +2,9 @@ package dev.understudy.state.runs;
 
 import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Environment;
+import dev.understudy.state.engine.ScrubPace;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -14,23 +13,11 @@ import org.jspecify.annotations.Nullable;
  * while peers still have them. It is for the loop.
  */
 final class Scrubber {
-  private static final long FIRST_REST_NANOS = 120_000_000_000L;
-  private static final long REST_NANOS = 600_000_000_000L;
-  private static final int STEP_BYTES = 256 << 10;
-
-  /** A read costs at least as much as so many bytes do. */
-  private static final int SEEK_BYTES = 16 << 10;
-
-  private static final double LEAST_BYTES_A_SECOND = 1 << 20;
-
-  /** A large store is read as much faster as gets it done in a week. */
-  private static final double LONGEST_PASS_SECONDS = 7 * 86_400;
 
   private final RunEngine engine;
   private final Environment env;
   private final ArrayDeque<RunState> states = new ArrayDeque<>();
   private final ArrayDeque<Check> checks = new ArrayDeque<>();
-  private double bytesASecond;
 
   Scrubber(RunEngine engine) {
     this.engine = engine;
@@ -38,16 +25,11 @@ final class Scrubber {
   }
 
   void start() {
-    env.schedule(FIRST_REST_NANOS, this::beginPass);
+    env.schedule(ScrubPace.FIRST_REST_NANOS, this::beginPass);
   }
 
   private void beginPass() {
-    List<RunState> all = new ArrayList<>(engine.states());
-    // A node that restarts often would otherwise never reach the last ones.
-    Collections.rotate(all, Long.hashCode(env.wallMillis()));
-    states.addAll(all);
-    bytesASecond =
-        Math.max(LEAST_BYTES_A_SECOND, engine.sweeper.storeBytes() / LONGEST_PASS_SECONDS);
+    states.addAll(ScrubPace.pass(engine.states(), env));
     step();
   }
 
@@ -60,14 +42,14 @@ final class Scrubber {
     if (!checks.isEmpty()) {
       checks.element().advance();
     } else if (states.isEmpty()) {
-      env.schedule(REST_NANOS, this::beginPass);
+      env.schedule(ScrubPace.REST_NANOS, this::beginPass);
     } else {
       restAfter(0);
     }
   }
 
   private void restAfter(long readBytes) {
-    env.schedule((long) ((SEEK_BYTES + readBytes) * 1e9 / bytesASecond), this::step);
+    env.schedule(ScrubPace.nanosAfter(readBytes, engine.sweeper.storeBytes()), this::step);
   }
 
   /** The way through one run. */
@@ -100,7 +82,7 @@ final class Scrubber {
       try {
         Walk through = walk == null ? new Walk(List.of(), List.of(run), this::read) : walk;
         walk = through;
-        while (!isOver && stepBytes < STEP_BYTES) {
+        while (!isOver && stepBytes < ScrubPace.STEP_BYTES) {
           isOver = !through.items().next() && !through.nextGroup();
         }
         if (isOver) {
