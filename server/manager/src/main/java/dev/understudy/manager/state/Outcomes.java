@@ -14,6 +14,7 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -108,7 +109,49 @@ public final class Outcomes {
       int level,
       @Nullable Role role) {
     static final Codec<Rest> CODEC = Records.growing(Rest.class);
+
+    /** It starts with its length, and the earlier layout with a number of notes, which is less. */
+    static Rest from(byte[] bytes) {
+      Decoder in = new Decoder(bytes);
+      return in.getVar() == in.remaining()
+          ? CODEC.fromBytes(bytes)
+          : UnsizedRest.CODEC.fromBytes(bytes).toRest();
+    }
   }
+
+  /** The earlier of the two released layouts of format 3. */
+  private record UnsizedRest(
+      List<Notes> notes,
+      Doubts.@Nullable Raised doubt,
+      List<Integer> heard,
+      List<Member> endedUnheard,
+      boolean doubtsConfirmed,
+      Doubts.@Nullable Saved savedDoubts,
+      List<DiskWithoutZone> replacedDisks,
+      List<Address> unseatedManagers,
+      List<Address> seatedManagers) {
+    static final Codec<UnsizedRest> CODEC = Records.codec(UnsizedRest.class);
+
+    Rest toRest() {
+      return new Rest(
+          notes,
+          doubt,
+          heard,
+          endedUnheard,
+          doubtsConfirmed,
+          savedDoubts,
+          replacedDisks.stream()
+              .map(disk -> new KnownDisk(disk.node.inZone(0), disk.markPosition))
+              .toList(),
+          unseatedManagers,
+          seatedManagers,
+          List.of(),
+          0,
+          null);
+    }
+  }
+
+  private record DiskWithoutZone(StoredNode node, long markPosition) {}
 
   /** Its notes are those of the formats before 3. */
   record Body(
@@ -194,7 +237,7 @@ public final class Outcomes {
     Body body = BODY.decode(in);
     Outcomes batch = of(body, ConfigList.CODEC.decode(in));
     if (format == FORMAT) {
-      Rest rest = Rest.CODEC.decode(in);
+      Rest rest = Rest.from(Arrays.copyOfRange(bytes, bytes.length - in.remaining(), bytes.length));
       batch.notes.addAll(rest.notes());
       batch.doubt = rest.doubt();
       batch.level = rest.level();
