@@ -8,4 +8,4 @@
 
 **Fix.** `Continuation` works out for each state how far it reaches through every log that answered, matched by index and term as in a takeover. The furthest wins.
 
-**Test.** `StandInsInTurnTest`.
+**Test.** `StandInsInTurnTest` and `RecoverySourcesTest`.

@@ -8,4 +8,4 @@
 
 **Fix.** Both use `Config.hasForgotten`.
 
-**Test.** The script.
+**Test.** `RecoverySourcesTest`.

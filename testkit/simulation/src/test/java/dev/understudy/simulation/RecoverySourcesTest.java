@@ -1,0 +1,83 @@
+package dev.understudy.simulation;
+
+import static dev.understudy.simulation.RebuildTest.wipeManagers;
+import static java.time.Duration.ofSeconds;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.OperatorMessage.Progress;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
+import dev.understudy.simulation.RebuildTest.Command;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A recovery finds the writes on nodes that the partition no longer counts on. */
+class RecoverySourcesTest {
+  @Test
+  void aReplacedNodeThatHasOnlyJustResumed() {
+    try (Story story = new Story(1, "fleet.nodes", 5, "settings.copy_delay", "1s")) {
+      story.client.append("kept");
+      int away = story.backups().get(0);
+      story.node(away).pause();
+      story.await(() -> !story.config().names(away));
+      story.config().nodes().forEach(node -> story.stop(node, Machine::powerLoss));
+      story.run(ofSeconds(15));
+
+      story.node(away).resume();
+
+      assertEquals(away, new StoryOperator(story).ask(new Recover(0, 0), Recovery.class).source());
+    }
+  }
+
+  @Test
+  void aStandInThatARebuildHasMadeAFormer() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
+      List<Integer> first = story.config().nodes();
+      story.client.append("on both members");
+      story.stop(story.backups().get(0), Machine::kill);
+      story.client.append("on the stand-in");
+      story.wipe(story.primary());
+      wipeManagers(story, 2);
+      first.forEach(story::start);
+      new Command(story).run(true);
+
+      new StoryOperator(story).recover();
+
+      assertEquals(List.of("on both members", "on the stand-in"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void nodesThatARebuildMissedAndWhoseWritesAreOfATermThatItKnew() {
+    try (Story story =
+        new Story(1, "fleet.nodes", 7, "fleet.racks", 7, "settings.copy_delay", "1s")) {
+      story.client.append("early");
+      List<Integer> first = story.backups();
+      first.forEach(node -> story.stop(node, Machine::kill));
+      story.client.append("between");
+      story.awaitWhole(3);
+      story.client.append("late");
+      List<Integer> late = story.backups();
+      story.stop(story.primary(), Machine::powerLoss);
+      late.forEach(node -> story.stop(node, Machine::powerLoss));
+      story.leaveTheModel();
+      wipeManagers(story, 3);
+      new Command(story).startAndInterrupt();
+      first.forEach(story::start);
+      story.run(ofSeconds(5));
+      StoryOperator operator = new StoryOperator(story);
+      operator.ask(new WriteOff(List.of(), List.of(), true, true), Progress.class);
+      operator.recover();
+      story.awaitWhole(3);
+      late.forEach(story::start);
+      story.run(ofSeconds(10));
+      story.config().members().forEach(each -> story.stop(each.node(), Machine::kill));
+
+      operator.recover();
+
+      assertEquals(List.of("early", "between", "late"), story.client.bodies());
+    }
+  }
+}
