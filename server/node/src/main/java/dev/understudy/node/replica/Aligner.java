@@ -122,7 +122,12 @@ final class Aligner {
   void ensureState() {
     if (!state.exists() && log.baseIndex() == 0) {
       // The log is the whole history, and the only other copy may be gone before it has been sent.
-      state.startEmpty();
+      boolean wasShelved = state.recoverableEnd() != null;
+state.startEmpty();
+if (wasShelved) {
+// If a crash brought that one back, this member would seem to have lost its state.
+state.finishErasing(() -> {});
+}
       setCopy(Copy.NONE);
       replica.applyCommitted();
     } else if (!state.exists() && copy != Copy.ON_ITS_WAY) {
