@@ -59,6 +59,7 @@ class Cluster:
         os.environ["AUDIT_DIRECTORY"] = str(self.root.parent.resolve())
         self.keys = directory / "keys"
         self.edition = 0
+        self.doubted = set()  # The processes that were rebooted, or whose disks were harmed.
         self.is_closed = False  # As a standby is, and its source after a promotion.
         self.launcher = LAUNCHER
         self.nodes = [f"node:{n}" for n in range(nodes)]
@@ -250,6 +251,7 @@ class Cluster:
 
     def cut_power(self, names):
         """Leaves them silent, with their unsynced writes undone, until they are killed."""
+        self.doubted.update(names)
         self.impose(names, power_off=True)
         for name in names:
             mark = Path(f"{self._fault_file(name)}.off")
@@ -260,6 +262,7 @@ class Cluster:
 
     def lose_proofs(self, names):
         """A reboot empties /dev/shm, also of what a process that was already dead has left there."""
+        self.doubted.update(names)
         directories = [Path(self._entry(name)["dir"]).resolve() for name in names]
         for link in Path(f"/dev/shm/understudy-{os.getuid()}").glob("*.directory"):
             if any(map(link.resolve().is_relative_to, directories)):
@@ -283,6 +286,7 @@ class Cluster:
 
     def replace_disk(self, name, old):
         """With an empty one, or with its image."""
+        self.doubted.add(name)
         live = self._entry(name)["dir"]
         shutil.rmtree(live)
         if old:
@@ -290,6 +294,7 @@ class Cluster:
 
     def flip_bit(self, name, kinds, draw):
         """In a stopped node's files whose names match one of the kinds. Returns where."""
+        self.doubted.add(name)
         live = Path(self._entry(name)["dir"])
         stored = [file for kind in kinds for file in live.rglob(kind)]
         used = {file: len(file.read_bytes().rstrip(b"\0")) for file in sorted(stored)}

@@ -2,13 +2,15 @@
 
 import contextlib
 import json
+import re
 import signal
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Broken
-from promises import Window
+from promises import LONGEST_WAIT, Violation, Window
+from record import SECOND
 
 OPERATOR_ARRIVES_SECONDS = 8
 
@@ -30,6 +32,7 @@ class Injector:
 
     def episode(self, name):
         status = self.cluster.await_whole()
+        self.cluster.doubted.clear()
         self.leader = status["manager_leader"]
         # A node that was hurt a moment ago may lead nothing, and so have nothing stale to serve.
         busiest = max(status["node_list"], key=lambda loop: loop["primaries"])
@@ -84,12 +87,26 @@ class Injector:
         """A witness is gone, so a partition may wait. Another has every write, so `recover` must lose nothing."""
         start = time.time_ns()
         time.sleep(OPERATOR_ARRIVES_SECONDS)
-        offer = json.loads(self.cluster.ask("recover", "--json").splitlines()[-1])
+        offer = self._dry_run()
+        if any(map(self._needs_no_operator, offer["sample"])):
+            time.sleep(max(0, start + LONGEST_WAIT - time.time_ns()) / SECOND)
+            offer = self._dry_run()
+        self.violations += [
+            Violation("P4", "a wait beside a sure member", each) for each in offer["sample"] if self._needs_no_operator(each)
+        ]
         for each in offer["sample"]:
             self._note("recover", f"{each['partition']}: {each['loss']}")
         if offer["remaining"]:
             self.cluster.ask("recover", "--accept-loss", offer["version"])
             self.windows.append(Window("outage", start, time.time_ns()))
+
+    def _dry_run(self):
+        return json.loads(self.cluster.ask("recover", "--json").splitlines()[-1])
+
+    def _needs_no_operator(self, offer):
+        """Its source is a whole member, and neither that nor any manager has been rebooted or harmed in this episode."""
+        source = re.search(r"from the copy on (node:\d+).* There is none, unless", offer["loss"])
+        return bool(source) and self.cluster.doubted.isdisjoint([source[1], *self.cluster.managers])
 
     def _all_but(self, names):
         return [name for name in self.cluster.everyone if name not in names]

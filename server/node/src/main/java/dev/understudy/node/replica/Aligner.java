@@ -123,11 +123,11 @@ final class Aligner {
     if (!state.exists() && log.baseIndex() == 0) {
       // The log is the whole history, and the only other copy may be gone before it has been sent.
       boolean wasShelved = state.recoverableEnd() != null;
-state.startEmpty();
-if (wasShelved) {
-// If a crash brought that one back, this member would seem to have lost its state.
-state.finishErasing(() -> {});
-}
+      state.startEmpty();
+      if (wasShelved) {
+        // If a crash brought that one back, this member would seem to have lost its state.
+        state.finishErasing(() -> {});
+      }
       setCopy(Copy.NONE);
       replica.applyCommitted();
     } else if (!state.exists() && copy != Copy.ON_ITS_WAY) {
