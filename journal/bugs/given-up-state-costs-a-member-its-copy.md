@@ -8,6 +8,6 @@
 
 **Fix.** A replica that starts empty in place of a shelved state acknowledges nothing until the erasure is on disk.
 
-**Test.** `regressions/given-up-state-returns-twice.toml`, which depends on one seed's timing. Three stories with one partition did not show it. Probably the store must have saved its manifest just before, so that it rests before the next.
+**Test.** `ReturningStateTest`, which holds back the store's manifest. Slow workers, and crashes at 20 different moments, had not shown it.
 
 **Cost.** One sync of the manifest before such a replica joins.

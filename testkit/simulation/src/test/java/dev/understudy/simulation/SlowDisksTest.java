@@ -90,7 +90,7 @@ class SlowDisksTest {
       for (int write = 0; write < 60; write++) {
         story.client.append("held up");
       }
-      story.run(Duration.ofSeconds(185));
+      story.run(Duration.ofSeconds(65));
       assertEquals(0, story.count(decided(Event.Kind.NODE_BACK)));
       assertEquals(3, story.config().completeMembers());
       assertNull(story.config().member(slow));

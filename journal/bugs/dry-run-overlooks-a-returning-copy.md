@@ -1,0 +1,11 @@
+# A dry run overlooks the copy of a node that has just returned
+
+**Found by** exploration, in 2 of 2,000 seeds, once it judged `recover` by the disks.
+
+**Showed as** "No live node has a usable copy", beside a node that had been back for over a second with 123 entries.
+
+**Cause.** The managers ask only the nodes that they know to hold a copy. A replaced node tells them when it asks for leave to delete it, up to 1.5 s after its return.
+
+**Open.** No fix was tried. An inspection could wait for nodes that have just returned. Accepting the loss inspects again, which in the test is late enough to keep the copy. In a large fleet nodes wait longer before they ask, and that was not run.
+
+**Test.** `ReturningKeeperTest`, marked as expected to fail.
