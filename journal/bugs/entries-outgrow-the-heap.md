@@ -10,7 +10,7 @@
 
 **Not chosen.** To stop reading from the link would hold up heartbeats, and the node would be taken for dead. To have catch-ups heed "saturated" comes too late for what is on its way.
 
-**A second cause.** That mended the catch-up, but the bulk load still ended nodes, with only 110 to 150 MB live. An `Encoder` that held two large rows doubled to 16 MB for its next field. Java 17 does not move large arrays, and found no gap that long. Large buffers now grow by a small share, and no node ended in 6 runs, where 3 of 4 had lost one. Larger heap regions did not help, and the guess that native code was holding off the collector was wrong. Nothing rules out such a lack of gaps altogether.
+**A second cause.** That mended the catch-up, but the bulk load still ended nodes, with only 110 to 150 MB live. An `Encoder` that held two large rows doubled to 16 MB for its next field. Java 17 does not move large arrays, and found no gap that long. A large value now gets a little spare room behind it. Growing by small steps in place of doubling was wrong: a tester showed that a heap state of large values then allocated so much that its writes were dropped (`checks/bugs/upgrades/heap-state-of-large-values-drops-writes`). Larger heap regions did not help, and the guess that native code was holding off the collector was wrong. Nothing rules out such a lack of gaps altogether.
 
 **Tests.** `AdmissionTest`, `EncoderTest` and `ReplicaTest`.
 

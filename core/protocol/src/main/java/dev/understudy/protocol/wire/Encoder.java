@@ -147,11 +147,9 @@ public final class Encoder {
         throw new BufferOverflowException();
       }
       int needed = Math.addExact(length, count);
-      // The collector does not move large arrays, so a heap that is half free may lack a long gap.
+      // After an exact fit, the next small field would double a buffer of megabytes.
       int room =
-          needed < LARGE_BYTES
-              ? Math.max(bytes.length * 2, needed)
-              : Math.addExact(needed, count < LARGE_BYTES ? needed / 4 : needed / 64);
+          Math.max(bytes.length * 2, Math.addExact(needed, count < LARGE_BYTES ? 0 : count / 64));
       bytes = Arrays.copyOf(bytes, room);
     }
   }
