@@ -50,6 +50,8 @@ class OldDamageTest {
     while (newest().equals(oldest) || batches(newest()).size() < 2) {
       writeThrough(host.partition(1).lastIndex() + 1);
     }
+    // Or the power loss might bring back the identity from before the roll, which is whole.
+    host.settle();
     host.drive.flipBit(oldest, 13);
     host.drive.flipBit(oldest, 14);
     host.drive.flipBit(IdentityFile.FILE, 14);
