@@ -4,6 +4,7 @@ import dev.understudy.emulator.Clock;
 import dev.understudy.emulator.Coverage;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
 import dev.understudy.simulation.check.Violation;
@@ -242,7 +243,7 @@ final class Run implements Injector.Listener {
     zero = start + warmup.toNanos();
     faults = new FaultLog(Clock.EPOCH_MILLIS + zero / 1_000_000);
     meter.begin();
-    watchForStorm();
+    keepWatch();
     world.after(whole, meter::end);
     Targets targets = new Targets(scenario, cluster, new SeededRandom(~options.seed));
     Injector injector = new Injector(world, cluster, targets, harms, this);
@@ -271,13 +272,24 @@ final class Run implements Injector.Listener {
     return !mustStop();
   }
 
-  private void watchForStorm() {
+  private void judgeLostRows() {
+    for (String key; (key = load.takeKeyWithLostRows()) != null; ) {
+      Config config = Objects.requireNonNull(watch.checkers.configurations().of(partitionOf(key)));
+      if (!LostRows.areDue(cluster, config)) {
+        watch.verdicts.broken(
+            "P4", config.partition(), "a call on " + key + " was dropped beside a sound replica");
+      }
+    }
+  }
+
+  private void keepWatch() {
+    judgeLostRows();
     long mostEvents = scenario.settings().number("max_events", Long.MAX_VALUE);
     if (world.events() > mostEvents) {
       watch.verdicts.broken(
           "storm", -1, "the processes have kept each other busy for " + mostEvents + " events");
     } else {
-      world.after(STORM_PERIOD, this::watchForStorm);
+      world.after(STORM_PERIOD, this::keepWatch);
     }
   }
 

@@ -4,6 +4,7 @@ import static dev.understudy.simulation.Seen.copyReceived;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -125,6 +126,7 @@ class DamagedRowsTest {
       StoryClient.Pending read = story.client.send("list", HIT, 5);
       String refusal = assertThrows(RuntimeException.class, read::result).toString();
       assertTrue(refusal.contains("no running replica can read"), refusal);
+      assertTrue(LostRows.areDue(story.cluster, story.config()));
       USERS.stream().filter(user -> !user.equals(HIT)).forEach(user -> assertServed(story, user));
       story.client.append("damaged");
 
@@ -133,6 +135,7 @@ class DamagedRowsTest {
       story.awaitWhole(3);
       assertServed(story, HIT);
       assertEquals(List.of("warm", "alone", "damaged"), story.client.bodies());
+      assertFalse(LostRows.areDue(story.cluster, story.config()));
     }
   }
 

@@ -55,6 +55,7 @@ final class Caller {
 
   /** A request without an answer, in a list of all such. */
   private final class Open implements Callback {
+    final String key;
     final Signature method;
     final int commandBytes;
     final int user;
@@ -81,7 +82,8 @@ final class Caller {
 
     Open(Call call, int user, boolean fills, long intended, long start) {
       this.method = call.method;
-      this.commandBytes = call.command.length;
+      this.key = call.key;
+      commandBytes = call.command.length;
       this.user = user;
       this.fills = fills;
       this.intended = intended;
@@ -250,6 +252,9 @@ final class Caller {
     boolean metABadDisk =
         (request.method.write() && Dropped.isForSpace(body)) || Dropped.isForLostRows(body);
     Outcome outcome = metABadDisk ? Outcome.REFUSED : told;
+    if (Dropped.isForLostRows(body)) {
+      load.keysWithLostRows.add(request.key);
+    }
     request.ended = true;
     if (request.older != null) {
       request.older.newer = request.newer;

@@ -27,9 +27,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -44,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Load {
   final Scenario scenario;
+  final Queue<String> keysWithLostRows = new ConcurrentLinkedQueue<>();
   final BoundService service;
   final Workload workload;
   final Part part;
@@ -191,6 +194,11 @@ public final class Load {
   /** Offers the check what the system says of its own order. */
   public void hint(Hints order) {
     hints = order;
+  }
+
+  /** Takes the next key of which a caller has been told that no replica can read its rows. */
+  public @Nullable String takeKeyWithLostRows() {
+    return keysWithLostRows.poll();
   }
 
   /** Tells the check what each write ran with. */
