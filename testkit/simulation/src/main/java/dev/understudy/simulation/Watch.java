@@ -85,7 +85,12 @@ final class Watch {
             new Rules(
                 fleet.partitions(),
                 Math.min(fleet.replicas(), fleet.nodes()),
-                scenario.settings().count("min_copies", 1)),
+                scenario.settings().count("min_copies", 1),
+                (long)
+                    (2e3
+                        * fleet.partitions()
+                        * fleet.ballastBytes()
+                        / Math.min((double) fleet.diskMbPerSecond(), fleet.networkMbit() / 8.0))),
             this::describe,
             world::nanos,
             verdicts);

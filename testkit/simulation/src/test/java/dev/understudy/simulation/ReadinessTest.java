@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
+import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.workload.scenario.Scenario;
@@ -170,6 +171,20 @@ class ReadinessTest {
         story.await(() -> areReady(order.subList(0, order.indexOf(host) + 1)));
       }
       assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void theyDoNotWaitForTheMachineOfARemovedNode() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "fleet.racks", 4, "fleet.partitions", 12)) {
+      story.stop(3, Machine::powerLoss);
+      new StoryOperator(story).finish(new RemoveNode(3));
+      story.run(ofSeconds(5));
+      everyProcess(story).forEach(host -> host.hold(Machine::kill));
+
+      story.start(0);
+
+      story.await(story.cluster.nodes.get(0)::isReady);
     }
   }
 

@@ -268,6 +268,22 @@ class RebuildMemoryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "nobody who answers knows of the nodes that joined later",
+      withExceptions = AssertionError.class)
+  void norDoesOneThatHasMissedThoseNodesToo() {
+    try (Story story = new Story(1, "fleet.nodes", 6)) {
+      Host away = story.cluster.managers.get(2);
+      List<Integer> first = story.config().nodes();
+      recoverOnNewcomers(story, () -> away.hold(Machine::kill));
+      away.release();
+      rebuild(story, 2, first);
+
+      story.assertWaits(ofSeconds(5));
+    }
+  }
+
+  @Test
   void aRebuildFromNodesThatMissedARecoveryServesNothingOld() {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       forgetARecovery(story);
@@ -339,6 +355,14 @@ class RebuildMemoryTest {
    */
   private static List<Integer> forgetARecovery(Story story) {
     List<Integer> first = story.config().nodes();
+    List<Integer> late = recoverOnNewcomers(story, () -> {});
+    rebuild(story, 3, first);
+    story.run(ofSeconds(3));
+    return late;
+  }
+
+  private static List<Integer> recoverOnNewcomers(Story story, Runnable beforeTheyJoin) {
+    List<Integer> first = story.config().nodes();
     List<Integer> late = IntStream.range(0, 6).filter(n -> !first.contains(n)).boxed().toList();
     StoryOperator operator = new StoryOperator(story);
     for (int node : late) {
@@ -348,14 +372,13 @@ class RebuildMemoryTest {
     story.client.append("old history");
     story.run(ofSeconds(3));
     first.forEach(node -> story.stop(node, Machine::powerLoss));
+    beforeTheyJoin.run();
     late.forEach(story::start);
     operator.recover();
     story.awaitWhole(3);
     story.client.append("new history");
     late.forEach(node -> story.stop(node, Machine::powerLoss));
     story.leaveTheModel();
-    rebuild(story, 3, first);
-    story.run(ofSeconds(3));
     return late;
   }
 

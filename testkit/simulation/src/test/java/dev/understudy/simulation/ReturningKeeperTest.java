@@ -8,7 +8,6 @@ import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A node that a partition no longer names returns with the only copy that is left. */
 class ReturningKeeperTest {
@@ -18,14 +17,11 @@ class ReturningKeeperTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the managers have yet to hear of that copy",
-      withExceptions = AssertionError.class)
   void aDryRunNamesItsCopyAtOnce() {
     assertEquals(2, recoverAfter(Duration.ofMillis(100)).lastIndex());
   }
 
-  /** Gives the dry run. A loss, or any other failure, throws what no mark expects. */
+  /** Gives the dry run. */
   private static Recovery recoverAfter(Duration sinceReturn) {
     try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
       story.client.append("kept");
@@ -44,8 +40,6 @@ class ReturningKeeperTest {
       operator.ask(new Recover(0, offer.version()), Recovery.class);
       assertEquals(List.of("kept"), story.client.bodies());
       return offer;
-    } catch (AssertionError other) {
-      throw new IllegalStateException(other);
     }
   }
 }

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A member whose log starts at a base, and the formers that hold what lies before it. The ballast
@@ -178,6 +179,22 @@ class StandInTest {
     try (Story story =
         new Story(1, "fleet.replicas", 2, "fleet.ballast", "4GB", "settings.min_copies", 2)) {
       assertAWriteSurvivesOnTheNewMember(story);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the partition has gone on alone, since the copy takes longer than a write may wait",
+      withExceptions = AssertionError.class)
+  void byDefaultItSurvivesALongCopyToo() {
+    try (Story story = withTwoReplicas(1)) {
+      story.client.append("in the copy");
+      story.wipe(story.backups().get(0));
+      story.client.append("in the log");
+      story.leaveTheModel();
+      story.wipe(story.primary());
+
+      assertEquals(List.of("in the copy", "in the log"), story.client.bodies());
     }
   }
 

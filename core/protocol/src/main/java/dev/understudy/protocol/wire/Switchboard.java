@@ -137,6 +137,11 @@ public final class Switchboard {
     acceptors.put(purpose, incoming -> incoming.become(new Channel<>(this, codec, handlers.get())));
   }
 
+  /** The refusal of a process that has nothing against the dialer. */
+  public static String notServing(Hello.Purpose purpose) {
+    return "this process does not serve " + purpose + " (wrong port?)";
+  }
+
   /** Tells of every dialer that may be who it says, even one of another cluster. */
   public void onGreeting(Consumer<Hello> listener) {
     greetings = listener;
@@ -243,7 +248,7 @@ public final class Switchboard {
         refuse(purpose, hello.objectionToDialer(dialer));
       } else if (acceptor == null) {
         // A node that has yet to register turns its peers away, which is no cause for a warning.
-        greet(connection, purpose, "this process does not serve " + purpose + " (wrong port?)");
+        greet(connection, purpose, notServing(purpose));
         connection.close();
       } else {
         if (purpose.isOpenTo(Rights.CLIENT)) {

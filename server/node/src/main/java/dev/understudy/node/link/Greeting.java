@@ -49,7 +49,8 @@ public final class Greeting implements Channel.Handler<PeerMessage> {
 
   @Override
   public void onClosed(Channel<PeerMessage> channel, Channel.Ending ending, String reason) {
-    if (ending != Channel.Ending.BROKEN) {
+    if (ending == Channel.Ending.REFUSED
+        || reason.equals(Switchboard.notServing(Hello.Purpose.REPLICATION))) {
       onTurnedAway.run();
     }
   }

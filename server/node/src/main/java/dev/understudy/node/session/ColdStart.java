@@ -11,6 +11,7 @@ import dev.understudy.protocol.wire.Switchboard;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 
 /**
  * Finds out whether a node that has met no leader is among the first of a stopped cluster, whose
@@ -29,11 +30,13 @@ final class ColdStart {
 
   private final Environment env;
   private final Switchboard switchboard;
+  private final IntPredicate isInCluster;
   private final SealedFile file;
   private boolean hasMetALeader;
   private boolean noPeerServes;
 
-  ColdStart(Environment env, Switchboard switchboard) {
+  ColdStart(Environment env, Switchboard switchboard, IntPredicate isInCluster) {
+    this.isInCluster = isInCluster;
     this.env = env;
     this.switchboard = switchboard;
     file = new SealedFile(env, FILE, FORMAT);
@@ -62,10 +65,11 @@ final class ColdStart {
   }
 
   /** A silent peer may be serving beyond a cut. */
-  private void ask(List<NodeAddress> peers) {
+  private void ask(List<NodeAddress> known) {
     if (hasMetALeader) {
       return;
     }
+    List<NodeAddress> peers = known.stream().filter(each -> isInCluster.test(each.node())).toList();
     Set<NodeAddress> idle = new HashSet<>();
     List<Channel<PeerMessage>> sent =
         peers.stream()
@@ -76,7 +80,7 @@ final class ColdStart {
         () -> {
           sent.forEach(Channel::close);
           noPeerServes = idle.size() == peers.size();
-          ask(peers);
+          ask(known);
         });
   }
 }

@@ -65,7 +65,7 @@ public final class ManagerSession implements Managers {
     this.identity = identity;
     this.node = node;
     heard = new HeardVersion(env);
-    coldStart = new ColdStart(env, switchboard);
+    coldStart = new ColdStart(env, switchboard, this::mayBeInCluster);
     feed = new ConfigFeed(env, node, heard, coldStart::onPeers);
     group =
         new ManagerGroup(
@@ -134,6 +134,10 @@ public final class ManagerSession implements Managers {
 
   private ReportMessage.Ping ping() {
     return new ReportMessage.Ping(feed.syncedVersion(), heard.get(), identity.loops());
+  }
+
+  private boolean mayBeInCluster(int peer) {
+    return recollection.mayList(peer);
   }
 
   private void askToBeInvited() {

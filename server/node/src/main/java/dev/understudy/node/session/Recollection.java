@@ -5,6 +5,7 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.StoredConfig;
+import dev.understudy.protocol.report.Charter;
 import dev.understudy.protocol.report.RebuildMessage;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
@@ -54,6 +55,12 @@ final class Recollection {
   /** Until then a new boot runs no code, since rebuilt managers might not learn that it had. */
   boolean isStored() {
     return charter.isStored();
+  }
+
+  /** False only if the charter is known, and does not list that node. */
+  boolean mayList(int peer) {
+    Charter known = charter.charter();
+    return known == null || known.lists(peer);
   }
 
   /** Managers of any earlier one are ignored. */

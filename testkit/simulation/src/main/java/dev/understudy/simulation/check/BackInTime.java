@@ -41,6 +41,7 @@ public final class BackInTime {
     long prospectSince = NEVER;
     long owedSince = NEVER;
     long stuckSince = NEVER;
+    long copyingSince = NEVER;
     long untidySince = NEVER;
     EntryId committed = EntryId.START;
     List<Spell> longSpells = List.of();
@@ -95,6 +96,9 @@ public final class BackInTime {
           "it goes on alone beside a second machine, in " + config);
     }
     long failed = Math.max(failedNanos(config, conditions), failedNanos(seen, conditions));
+    if (isCopyingInTime(config, track, prospect, conditions, failed, nanos)) {
+      prospect = Prospect.NONE;
+    }
     if (prospect != track.prospect || failed >= lookedNanos) {
       track.prospectSince = nanos;
     }
@@ -107,6 +111,34 @@ public final class BackInTime {
     track.prospect = prospect;
     track.seen = config;
     judge(config, config.version() != seen.version(), track, conditions, nanos);
+  }
+
+  /** Choosing another learner does not start that time again. */
+  private boolean isCopyingInTime(
+      Config config,
+      Track track,
+      Prospect prospect,
+      Conditions conditions,
+      long failed,
+      long nanos) {
+    if (prospect == Prospect.NONE
+        || failed >= lookedNanos
+        || !primaries.lastCommit(config.partition()).equals(track.committed)) {
+      track.copyingSince = NEVER;
+    }
+    if (prospect == Prospect.NONE
+        || prospects.excusedCopyNanos() == 0
+        || !awaitsACopy(config, conditions)) {
+      return false;
+    }
+    track.copyingSince = Math.min(track.copyingSince, nanos);
+    return nanos - track.copyingSince < prospects.excusedCopyNanos();
+  }
+
+  private boolean awaitsACopy(Config config, Conditions conditions) {
+    int primary = config.primary().node();
+    return prospects.awaitsACopy(
+        config, node -> conditions.works(node) && conditions.areLinked(primary, node));
   }
 
   private void judge(Config config, boolean isNew, Track track, Conditions conditions, long nanos) {
@@ -194,10 +226,7 @@ public final class BackInTime {
       return "the primary's process has been gone";
     } else if (prospect == Prospect.ON_TWO_MACHINES
         && !config.alone()
-        && prospects.awaitsACopy(
-            config,
-            node ->
-                conditions.works(node) && conditions.areLinked(config.primary().node(), node))) {
+        && awaitsACopy(config, conditions)) {
       // Only a write ends that wait, and its own is judged.
       return null;
     }

@@ -111,13 +111,15 @@ public final class Prospects {
                     config.member(node) == null && !copies.of(config.partition(), node).hasState());
   }
 
+  /** How long a write may wait for a learner's copy, on top of P4's limit. */
+  long excusedCopyNanos() {
+    return rules.minCopies() > 1 ? rules.copyNanos() : 0;
+  }
+
   private Prospect withSecondMachine(
       Member leader, Config config, Conditions conditions, IntPredicate reached) {
     if (rules.replicas() == 1) {
       return Prospect.ON_ONE_MACHINE;
-    }
-    if (rules.minCopies() > 1 && awaitsACopy(config, reached)) {
-      return Prospect.NONE;
     }
     boolean isLast = true;
     for (int node : conditions.nodes()) {

@@ -40,7 +40,7 @@ class CheckersTest {
   private final Machine machine = world.add("all");
   private final Verdicts verdicts = new Verdicts(world::nanos);
   private final Checkers checkers =
-      new Checkers(new Rules(1, 3, 1), Entry::toString, world::nanos, verdicts);
+      new Checkers(new Rules(1, 3, 1, 0), Entry::toString, world::nanos, verdicts);
   private final List<Observer> nodes = new ArrayList<>();
   private long forcedAt;
   private long version;
