@@ -208,7 +208,8 @@ public final class Admissions {
         new Lineage(
             all.versions(),
             all.codecs().stream().filter(each -> !areEnabled(each, enabled)).toList(),
-            all.writes().stream().filter(each -> isBeyond(each, enabled)).toList());
+            all.writes().stream().filter(each -> isBeyond(each, enabled)).toList(),
+            all.checked());
     return needed.equals(enabled.lineage()) ? enabledSchema : enabled.withLineage(needed).encode();
   }
 }

@@ -12,46 +12,78 @@ import java.util.stream.Stream;
  * @param versions of that code, as far as it had any
  * @param codecs those of each version that has one which is not enabled. It may have written rows.
  * @param writes those that are not enabled, of each version whose timers or messages may name them
+ * @param checked those versions that came under a release which checks their {@code load}. Others
+ *     may migrate without a mark.
  */
-public record Lineage(List<Long> versions, List<List<StoredType>> codecs, List<Signature> writes) {
-  static final Lineage NONE = new Lineage(List.of(), List.of(), List.of());
+public record Lineage(
+    List<Long> versions,
+    List<List<StoredType>> codecs,
+    List<Signature> writes,
+    List<Long> checked) {
+  static final Lineage NONE = new Lineage(List.of(), List.of(), List.of(), List.of());
 
-  /** Where a version stands among all that have run. */
-  public enum Rank {
-    ONLY,
-    LATEST,
-    SUPERSEDED
+  /** Whether a later version than that one has run. */
+  public boolean isSuperseded(long version) {
+    return versions.contains(version) && versions.get(versions.size() - 1) != version;
   }
 
-  /** Code that is not listed, as that without a version, may follow any other. */
-  public Rank rankOf(long version) {
-    if (versions.equals(List.of(version))) {
-      return Rank.ONLY;
-    }
-    int position = versions.indexOf(version);
-    return position < 0 || position == versions.size() - 1 ? Rank.LATEST : Rank.SUPERSEDED;
+  /** Whether a version may meet another's states, and must show that it loses nothing of them. */
+  public boolean checksLoadsOf(long version) {
+    return version != Versions.UNNAMED
+        && !versions.equals(List.of(version))
+        && !isUnchecked(version);
+  }
+
+  private boolean isUnchecked(long version) {
+    return versions.contains(version) && !checked.contains(version);
   }
 
   /** That of one node's code. */
   static Lineage of(Schema node) {
+    List<Long> own = node.version() == Versions.UNNAMED ? List.of() : List.of(node.version());
     return new Lineage(
-        node.version() == Versions.UNNAMED ? List.of() : List.of(node.version()),
+        own,
         node.usesStore() ? List.of(Schemas.codecsOf(node)) : List.of(),
         node.usesStore() && (node.hasTimers() || node.hasOutbox())
             ? node.methods().stream().filter(Signature::write).toList()
-            : List.of());
+            : List.of(),
+        own);
   }
 
   Lineage and(Lineage other) {
     return new Lineage(
-        union(versions, other.versions), union(codecs, other.codecs), union(writes, other.writes));
+        union(versions, other.versions),
+        union(codecs, other.codecs),
+        union(writes, other.writes),
+        union(checked, other.checked).stream()
+            .filter(each -> !isUnchecked(each) && !other.isUnchecked(each))
+            .toList());
   }
 
   private static <T> List<T> union(List<T> first, List<T> second) {
     return Stream.concat(first.stream(), second.stream()).distinct().toList();
   }
 
-  /** Without the writes, which stand at the schema's end. */
+  boolean hasLastPart() {
+    return !writes.isEmpty() || !checked.isEmpty();
+  }
+
+  /** It stands at the schema's end, where e2c9c0e7 passes over it. */
+  void encodeLastPart(Encoder out) {
+    Signature.encodeAll(writes, out);
+    out.putVar(checked.size());
+    checked.forEach(out::putLong);
+  }
+
+  Lineage withLastPart(Decoder in) {
+    return new Lineage(
+        versions,
+        codecs,
+        in.remaining() > 0 ? Signature.decodeAll(in) : List.of(),
+        Stream.generate(in::getLong).limit(in.remaining() > 0 ? in.getCount() : 0).toList());
+  }
+
+  /** All but the last part. */
   void encode(Encoder out) {
     out.putVar(versions.size());
     versions.forEach(out::putLong);
@@ -63,6 +95,7 @@ public record Lineage(List<Long> versions, List<List<StoredType>> codecs, List<S
     return new Lineage(
         Stream.generate(in::getLong).limit(in.getCount()).toList(),
         Stream.generate(() -> StoredType.decodeAll(in)).limit(in.getCount()).toList(),
+        List.of(),
         List.of());
   }
 }

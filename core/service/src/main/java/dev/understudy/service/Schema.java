@@ -242,11 +242,11 @@ public record Schema(
     if (statesSameOrder || groupsAreKeys || !lineage.equals(Lineage.NONE)) {
       lineage.encode(out.putLong(LINEAGE_FOLLOWS).putBoolean(statesSameOrder));
       // Padding reads as false, and other schemas keep their bytes.
-      if (groupsAreKeys || !lineage.writes().isEmpty()) {
+      if (groupsAreKeys || lineage.hasLastPart()) {
         out.putBoolean(groupsAreKeys);
       }
-      if (!lineage.writes().isEmpty()) {
-        Signature.encodeAll(lineage.writes(), out);
+      if (lineage.hasLastPart()) {
+        lineage.encodeLastPart(out);
       }
       padToWholeLongs(out, start);
     }
@@ -287,9 +287,7 @@ public record Schema(
         statesSameOrder = in.getBoolean();
         lineage = Lineage.decode(in);
         groupsAreKeys = in.remaining() > 0 && in.getBoolean();
-        if (in.remaining() > 0) {
-          lineage = new Lineage(lineage.versions(), lineage.codecs(), Signature.decodeAll(in));
-        }
+        lineage = lineage.withLastPart(in);
         // A later release may add more.
         break;
       } else {

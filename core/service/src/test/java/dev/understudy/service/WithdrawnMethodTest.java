@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -97,5 +98,21 @@ class WithdrawnMethodTest {
 
     assertNotNull(Admissions.doubtOfSavedCalls(withoutNames(2), saved));
     assertNull(Admissions.doubtOfSavedCalls(withoutNames(1), saved));
+  }
+
+  @Test
+  void aVersionThatCameUnderAnEarlierReleaseMayMigrateWithoutAMark() {
+    byte[] released =
+        Schema.decode(withoutNames(1))
+            .withLineage(new Lineage(List.of(1L, 2L), List.of(), List.of(), List.of()))
+            .encode();
+    byte[] upgraded = Admissions.noting(released, List.of(withoutNames(2), withoutNames(3)));
+    byte[] restored =
+        Admissions.inheriting(
+            Admissions.noting(withoutNames(2), List.of(withoutNames(2))), released);
+
+    assertFalse(Schema.decode(upgraded).lineage().checksLoadsOf(2));
+    assertTrue(Schema.decode(upgraded).lineage().checksLoadsOf(3));
+    assertFalse(Schema.decode(restored).lineage().checksLoadsOf(2));
   }
 }

@@ -7,7 +7,6 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.service.Lineage;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
@@ -63,7 +62,8 @@ public final class NodeStates implements NodeState {
   final boolean mayRunLoggedCalls;
 
   private volatile boolean mayHoldLaterRows;
-  private volatile Lineage.Rank ownRank = Lineage.Rank.SUPERSEDED;
+  private volatile boolean isSuperseded;
+  private volatile boolean checksLoads;
   private long enabledVersion = Versions.UNNAMED;
   private volatile int partitionCount;
   private LongSupplier clusterTime = () -> 0;
@@ -185,7 +185,8 @@ public final class NodeStates implements NodeState {
   public void onSchema(byte[] enabledSchema) {
     Schema enabled = Schema.decode(enabledSchema);
     mayHoldLaterRows = !enabled.lineage().codecs().isEmpty();
-    ownRank = enabled.lineage().rankOf(ownVersion);
+    isSuperseded = enabled.lineage().isSuperseded(ownVersion);
+    checksLoads = enabled.lineage().checksLoadsOf(ownVersion);
     if (!usesStore && enabledVersion != enabled.version()) {
       enabledVersion = enabled.version();
       holdbacks.onNewVersion();
@@ -358,8 +359,13 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
-    public Lineage.Rank ownRank() {
-      return ownRank;
+    public boolean isSuperseded() {
+      return isSuperseded;
+    }
+
+    @Override
+    public boolean checksLoads() {
+      return checksLoads;
     }
 
     @Override

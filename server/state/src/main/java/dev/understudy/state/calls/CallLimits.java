@@ -10,10 +10,8 @@ package dev.understudy.state.calls;
  *     whose calls may hoard objects: 64 MiB cuts the collector's pause for one from 480 ms to 70
  *     (journal/call-limits.md).
  * @param backlogBytes it is refused if it sends to a partition for which so much waits in its own
- * @param heapBytes a loop's share of the heap
  */
-public record CallLimits(
-    long timeNanos, long readBytes, long memoryBytes, long backlogBytes, long heapBytes) {
+public record CallLimits(long timeNanos, long readBytes, long memoryBytes, long backlogBytes) {
   private static final long BACKLOG_BYTES = 4 << 20;
   private static final long BEYOND_REACH_BYTES = 1L << 50;
 
@@ -30,18 +28,13 @@ public record CallLimits(
     this(timeNanos, readBytes, memoryBytes, BACKLOG_BYTES);
   }
 
-  public CallLimits(long timeNanos, long readBytes, long memoryBytes, long backlogBytes) {
-    this(timeNanos, readBytes, memoryBytes, backlogBytes, BEYOND_REACH_BYTES);
-  }
-
   /** These limits, lowered if a loop with that much heap could not meet them. */
   public CallLimits within(long heapBytes) {
     return new CallLimits(
         timeNanos,
         Math.min(readBytes, Math.max(LEAST_READ_BYTES, heapBytes / 8)),
         memoryBytes,
-        backlogBytes,
-        heapBytes);
+        backlogBytes);
   }
 
   /**

@@ -5,7 +5,6 @@ import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.Glance;
-import dev.understudy.service.Lineage;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -173,11 +172,7 @@ final class Instance {
       return new HeapMachine(versions, store, CallRows::new);
     }
     return service.hasKeyState()
-        ? new KeyMachine(
-            service,
-            store,
-            CallRows::new,
-            () -> shared.host.events().ownRank() != Lineage.Rank.ONLY)
+        ? new KeyMachine(service, store, CallRows::new, shared.host.events()::checksLoads)
         : service.open(store);
   }
 
@@ -189,7 +184,7 @@ final class Instance {
 
     @Override
     public boolean isSuperseded() {
-      return shared.host.events().ownRank() == Lineage.Rank.SUPERSEDED;
+      return shared.host.events().isSuperseded();
     }
 
     @Override

@@ -74,9 +74,14 @@ public record Host(
       return false;
     }
 
-    /** That of this node's version of a store service. It is asked on any thread. */
-    default Lineage.Rank ownRank() {
-      return Lineage.Rank.LATEST;
+    /** See {@link Lineage#isSuperseded}, for this node's version. It is asked on any thread. */
+    default boolean isSuperseded() {
+      return false;
+    }
+
+    /** The same for {@link Lineage#checksLoadsOf}. */
+    default boolean checksLoads() {
+      return false;
     }
 
     default Holdbacks holdbacks() {

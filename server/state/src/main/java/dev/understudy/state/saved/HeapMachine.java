@@ -23,6 +23,7 @@ public final class HeapMachine implements StateMachine {
   private @Nullable StateMachine instance;
   private @Nullable Schema schema;
   private volatile int stateBytes;
+  private volatile int upgradedValues;
 
   public HeapMachine(Versions versions, Store store, Groups groups) {
     this.versions = versions;
@@ -37,6 +38,11 @@ public final class HeapMachine implements StateMachine {
   /** The size of what was last loaded or saved. Any thread may ask. */
   public int stateBytes() {
     return stateBytes;
+  }
+
+  /** How many values the state holds that is passing to another version. Any thread may ask. */
+  public int upgradedValues() {
+    return upgradedValues;
   }
 
   /**
@@ -56,6 +62,7 @@ public final class HeapMachine implements StateMachine {
       instance = code().open(store);
     } else {
       stateBytes = saved.state().length;
+      upgradedValues = upgrading ? code().description().state().countScalars(saved.state()) : 0;
       Saving.Restored restored =
           Saving.restore(saved.state(), version != saved.version(), () -> code().open(store));
       restored.requireWhole();

@@ -81,11 +81,6 @@ public abstract class Invocation {
     return 0;
   }
 
-  /** The same while the heap is about to run out. */
-  protected long explainedBytesAtLast() {
-    return explainedBytes();
-  }
-
   /** Counts the parts of its work that have ended. Each part has the limits to itself. */
   protected int part() {
     return 0;

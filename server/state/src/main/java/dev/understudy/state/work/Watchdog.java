@@ -37,11 +37,6 @@ final class Watchdog {
   /** A call is stopped once this share of the heap's free room has gone while it ran aside. */
   private static final double GREEDY_SHARE = 0.5;
 
-  /**
-   * The same for one whose state explains what it has allocated, which may be more than the heap.
-   */
-  private static final double LAST_SHARE = 0.75;
-
   /** A call that has allocated less than its part of this is not blamed for that. */
   private static final long INNOCENT_BYTES = 32 << 20;
 
@@ -119,10 +114,8 @@ final class Watchdog {
     }
 
     boolean hasFilled(double heapShare, long innocentBytes) {
-      long blamedBytes = allocatedBytes() - innocentBytes;
-      return (blamedBytes > running.call().explainedBytes() && hasSeenGo(GREEDY_SHARE, heapShare))
-          || (blamedBytes > running.call().explainedBytesAtLast()
-              && hasSeenGo(LAST_SHARE, heapShare));
+      return allocatedBytes() > innocentBytes + running.call().explainedBytes()
+          && hasSeenGo(GREEDY_SHARE, heapShare);
     }
 
     /** Whether that share of the heap's free room has gone since it was set aside. */
