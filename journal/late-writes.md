@@ -27,3 +27,7 @@ Both need feature level 2, at which an expired id no longer closes its key. The 
 ## Cost
 
 Threads that share a connection and a key can get a false refusal for writes that they made during an outage: 16 threads of Lettuce got 14 in 215,601 writes and 12 restarts of the gateway. So can prefetched ids that are used out of order after a reconnect, or at any time with node-redis. So can threads with a fast clock in a connection's first second, and a shuffled backlog on more keys than `KeyDates` has room for. Random ids pass for counted ones on under 1 of 1,000 reconnects with a backlog (`IdRanksTest`).
+
+## What closing a key had covered
+
+An independent reading found that the checker had been loosened with this change. A write that is resent on a new connection can now run behind an expired one that never ran, whose `UNKNOWN` the program has got. e2c9c0e7 refused it, by closing the key to everyone. `AFTER` prevents it. `GatewayUnderFaultsTest.noWriteOnANewConnectionPassesOneThatHasExpired` keeps the earlier rule, and is expected to fail. Not yet tried: closing the key only to ids made before their connection began.

@@ -21,7 +21,9 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The gateway's pipelines between Redis libraries and a whole cluster, under drawn faults. For more
@@ -39,7 +41,22 @@ class GatewayUnderFaultsTest {
         GatewayUnderFaultsTest::run);
   }
 
-  private static void run(long seed) {
+  @Test
+  @ExpectedToFail(
+      value = "only the connection that met the expiry knows of it",
+      withExceptions = PassedAnExpiry.class)
+  void noWriteOnANewConnectionPassesOneThatHasExpired() {
+    for (long seed = 2; seed <= 100; seed += 2) {
+      if (run(seed) > 0) {
+        throw new PassedAnExpiry();
+      }
+    }
+  }
+
+  private static final class PassedAnExpiry extends AssertionError {}
+
+  /** Returns how many writes have passed an expired one. */
+  private static int run(long seed) {
     String idWindow = seed % 2 == 0 ? "5s" : "300s";
     try (Story story =
         new Story(
@@ -52,7 +69,7 @@ class GatewayUnderFaultsTest {
             List.of("store", "key", "heap").get((int) (seed % 3)),
             "settings.id_window",
             idWindow)) {
-      new Episode(story, new SeededRandom(seed)).run();
+      return new Episode(story, new SeededRandom(seed)).run();
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
     }
@@ -80,7 +97,7 @@ class GatewayUnderFaultsTest {
       }
     }
 
-    void run() {
+    int run() {
       for (int i = 0; i < FAULTS; i++) {
         pass(pick(100, 3000, 6000));
         Runnable undo = drawFault();
@@ -91,14 +108,14 @@ class GatewayUnderFaultsTest {
         assertTrue(millis < 60_000, "a command is unanswered, or the gateway still holds room");
         step(false);
       }
+      int passedExpiries = 0;
       for (RedisProgram program : programs) {
-        program
-            .users()
-            .forEach(
-                user ->
-                    OnceAndInOrder.check(
-                        program, user, bodiesOf(user), body -> hasResult(user, body)));
+        for (String user : program.users()) {
+          passedExpiries +=
+              OnceAndInOrder.check(program, user, bodiesOf(user), body -> hasResult(user, body));
+        }
       }
+      return passedExpiries;
     }
 
     private boolean hasResult(String user, String body) {
