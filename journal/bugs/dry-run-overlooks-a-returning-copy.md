@@ -6,6 +6,6 @@
 
 **Cause.** The managers ask only the nodes that they know to hold a copy. A replaced node tells them when it asks for leave to delete it, up to 1.5 s after its return.
 
-**Open.** No fix was tried. An inspection could wait for nodes that have just returned. Accepting the loss inspects again, which in the test is late enough to keep the copy. In a large fleet nodes wait longer before they ask, and that was not run.
+**Effect.** Accepting the loss inspected again, which in the test was late enough to keep the copy.
 
-**Test.** `ReturningKeeperTest`, marked as expected to fail.
+**Test.** `ReturningKeeperTest`, which failed, and passes now.

@@ -2,6 +2,7 @@ package dev.understudy.simulation.explore;
 
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.workload.scenario.Scenario;
+import java.time.Duration;
 
 /**
  * Draws several times the load that a small cluster can carry, from clients with a time-out. Every
@@ -10,6 +11,9 @@ import dev.understudy.workload.scenario.Scenario;
 final class OverloadDraw {
   /** About what three nodes carry, with calls so slow that an overload is quick to emulate. */
   private static final int PEAK = 1500;
+
+  /** For how much longer the timers and messages that an overload has left may slow writes. */
+  private static final int LATER_CALLS_SECONDS = 15;
 
   private OverloadDraw() {}
 
@@ -57,13 +61,18 @@ final class OverloadDraw {
                 millis,
                 dice.pick(1, 20, 2000, 2000));
     Scenario drawn = Scenario.parse(faulty ? toml + fault(dice, millis) : toml);
+    int settledSeconds = faulty ? 10 : 1;
     if (drawn.bursts().get(0).users() == drawn.workload().users() && dice.oneIn(4)) {
-      // Timers and messages keep it busy for longer than the clients do.
-      return ScenarioDraw.withAllFeatures(drawn);
+      drawn =
+          ScenarioDraw.withAllFeatures(drawn)
+              .with(
+                  "workload.duration",
+                  Duration.ofNanos(drawn.workload().durationNanos())
+                      .plusSeconds(LATER_CALLS_SECONDS));
+      settledSeconds += LATER_CALLS_SECONDS;
     }
-    return faulty
-        ? drawn.withLimit("settled_s", 10)
-        : drawn.withLimit("settled_s", 1).withLimit("reconfigurations", 0);
+    drawn = drawn.withLimit("settled_s", settledSeconds);
+    return faulty ? drawn : drawn.withLimit("reconfigurations", 0);
   }
 
   /** One that ends soon. */
