@@ -9,3 +9,5 @@
 **Effect.** Accepting the loss inspected again, which in the test was late enough to keep the copy.
 
 **Test.** `ReturningKeeperTest`, which failed, and passes now.
+
+**Still open.** In seed 2929 a learner with a whole copy is let go 0.4 s before a dry run, and is named again while that runs. It is not asked, and the dry run keeps 43 entries of 64. No fix was tried, and the accepting was not run.
