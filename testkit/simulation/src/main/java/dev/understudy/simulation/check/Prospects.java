@@ -97,13 +97,15 @@ public final class Prospects {
 
   /** Whether all that the primary reaches on other machines are learners without the state. */
   boolean awaitsACopy(Config config, IntPredicate reached) {
+    if (config.primary().equals(Member.NOBODY)) {
+      return false;
+    }
     int primary = config.primary().node();
     int[] others =
         Arrays.stream(config.holderIds())
             .filter(node -> NodeIds.machine(node) != NodeIds.machine(primary) && reached.test(node))
             .toArray();
     return others.length > 0
-        && !config.primary().equals(Member.NOBODY)
         && reached.test(primary)
         && Arrays.stream(others)
             .allMatch(
