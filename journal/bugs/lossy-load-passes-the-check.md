@@ -4,7 +4,7 @@
 
 **Cause.** A key's state lacked the second load that restores an order, and one unsteady field switched the whole check off.
 
-**Fix.** Keys and heaps share that load. `FieldValues` compares the states field by field, also within collections, and only counts the values of an unsteady field.
+**Fix.** Keys and heaps share that load. If a state is unsteady, `FieldValues` still counts what each field holds, also within collections.
 
 The first fix passed its test and did nothing on real processes. It added two default methods to `StateMachine`, and `ReloadingService`, which only a real node uses, passed on neither. One method now gives a `StateCheck` with all such questions.
 

@@ -4,13 +4,13 @@
 
 **Cause.** Only what a write had just saved was compared with what came back. By then the field was gone on both sides.
 
-**Fix.** What is loaded from the rows is saved at once, and must still have each stored value. A heap is checked when its version changes. A key's row names no version, so it is checked once the lineage has more than one. Reads of such a key go on, and its writes are dropped. `@Migrates` turns the check off.
+**Fix.** What is loaded from the rows is saved at once, and no field may then hold fewer items, or fewer values other than zero and empty ones. A heap is checked when its version changes. A key's row names no version, so the latest of several versions checks every row. A step back ends that. Reads of such a key go on, and its writes are dropped. `@Migrates` turns the check off.
 
 A version that came under an earlier release could not have the mark, so the lineage lists those that are checked. Without that, a tester's unchanged service dropped the writes of 80 of 100 keys once only Understudy was upgraded.
 
-A first draft looked only for fields that had become empty. It missed fields within collections, and defaults other than zero. Plain equality would refuse every state that notes when it was saved.
+A first draft looked only for fields that had become empty. It missed fields within collections. The next compared every value, but for numbers that looked like times. A tester's service that noted the time as text then dropped all writes.
 
-**Not covered.** A `long` above 10^9 or an `Instant` whose greatest value has risen is taken for such a time. Values that move between the items of one collection are not noticed.
+**Not covered.** A forgotten field whose default is neither zero nor empty, such as an enum. It looks just like a noted time.
 
 **Test.** `StateGuardsTest`.
 

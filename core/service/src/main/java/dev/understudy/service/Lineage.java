@@ -27,11 +27,15 @@ public record Lineage(
     return versions.contains(version) && versions.get(versions.size() - 1) != version;
   }
 
-  /** Whether a version may meet another's states, and must show that it loses nothing of them. */
+  /**
+   * Whether a version may meet an earlier one's states, and must show that it loses nothing of
+   * them.
+   */
   public boolean checksLoadsOf(long version) {
     return version != Versions.UNNAMED
         && !versions.equals(List.of(version))
-        && !isUnchecked(version);
+        && !isUnchecked(version)
+        && !isSuperseded(version);
   }
 
   private boolean isUnchecked(long version) {

@@ -26,9 +26,8 @@ public final class StateCheck {
   }
 
   /**
-   * Names a field that had a value before which it lacks afterwards, or is null. Two saves of one
-   * instance show which fields change by themselves. Of those, and of a time that has moved on,
-   * only the number of values counts.
+   * Names a field that holds less afterwards than before, or is null. A value that has only changed
+   * may be a noted time. Two saves of one instance show which fields shrink by themselves.
    */
   public @Nullable String lostField(byte[] before, byte[] after, byte[] oneSave, byte[] nextSave) {
     if (codec == null) {

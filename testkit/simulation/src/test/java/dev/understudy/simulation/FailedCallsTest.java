@@ -11,6 +11,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
+import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Dropped;
@@ -45,6 +46,16 @@ class FailedCallsTest {
 
     @Write
     default void invest(@Key String key, int days) {}
+
+    @Write
+    default void remind(@Key String key, String name, byte[] tier) {}
+
+    /** Sends a call that decodes the tier, and appends the digit to the count. */
+    @Write
+    default void dictate(@Key String key, String to, byte[] tier, int digit) {}
+
+    @Write
+    void append(@Key String key, byte[] tier, int digit);
 
     @Read
     long count(@Key String key);
@@ -90,6 +101,12 @@ class FailedCallsTest {
     }
 
     @Override
+    public void append(String key, byte[] tier, int digit) {
+      tiers.decode(tier);
+      add(BigDecimal.valueOf(9 * count(key) + digit), key);
+    }
+
+    @Override
     public long count(String key) {
       byte[] row = store.own("count").get(new byte[0]);
       return row == null ? 0 : Rows.number(row);
@@ -97,9 +114,16 @@ class FailedCallsTest {
   }
 
   static final class Golden extends First {
-    Golden(
-        Store store, Codec<LaterTier> tiers, Outbox<Till> unusedOutbox, Timers<Till> unusedTimers) {
+    private final Outbox<Till> outbox;
+
+    Golden(Store store, Codec<LaterTier> tiers, Outbox<Till> outbox, Timers<Till> unusedTimers) {
       super(tiers, store);
+      this.outbox = outbox;
+    }
+
+    @Override
+    public void dictate(String key, String to, byte[] tier, int digit) {
+      outbox.send(till -> till.append(to, tier, digit));
     }
   }
 
@@ -118,6 +142,16 @@ class FailedCallsTest {
     @Override
     public void forward(String key, String to, List<byte[]> tiers) {
       tiers.forEach(tier -> outbox.send(till -> till.take(to, tier, false)));
+    }
+
+    @Override
+    public void remind(String key, String name, byte[] tier) {
+      timers.set(name, clock.instant().plusSeconds(2), till -> till.take(key, tier, false));
+    }
+
+    @Override
+    public void dictate(String key, String to, byte[] tier, int digit) {
+      outbox.send(till -> till.append(to, tier, digit));
     }
 
     @Override
@@ -228,6 +262,42 @@ class FailedCallsTest {
 
       assertEquals(2L, rig.call("count", "bob"));
       assertTrue(rig.alarms.toString().contains("put off a timer"), rig.alarms.toString());
+    }
+  }
+
+  @Test
+  void timersThatMeetALaterVersionsConstantFireUnderThatVersion() {
+    try (HeapRig rig = new HeapRig(FIRST, SENDING)) {
+      rig.restart((rig.primary() + 1) % 3, Services.bind(Golden.class));
+      rig.call("remind", "ann", "first", GOLD);
+      rig.call("remind", "ann", "second", GOLD);
+      rig.run(7);
+      assertEquals(2, rig.status().laterCalls().putOff());
+      rig.restartAll(Services.bind(Golden.class));
+
+      assertEquals(2L, rig.call("count", "ann"));
+      assertTrue(rig.alarms.toString().contains("put off a timer"), rig.alarms.toString());
+    }
+  }
+
+  @Test
+  void messagesFromBeforeDuringAndAfterAWaitForAVersionKeepTheirOrder() {
+    try (HeapRig rig = new HeapRig(FIRST, SENDING)) {
+      BoundService golden = Services.bind(Golden.class);
+      rig.restart((rig.primary() + 1) % 3, golden);
+      for (int digit = 1; digit <= 3; digit++) {
+        rig.call("dictate", "ann", "bob", digit == 2 ? GOLD : BASIC, digit);
+        rig.run(2);
+      }
+      assertEquals(2, rig.status().laterCalls().putOff());
+      rig.nodes.forEach(Machine::kill);
+      IntStream.range(0, 3).forEach(node -> rig.start(node, golden));
+      for (int digit = 4; digit <= 9; digit++) {
+        rig.call("dictate", "ann", "bob", BASIC, digit);
+        rig.run(1);
+      }
+
+      assertEquals(123_456_789L, rig.call("count", "bob"));
     }
   }
 }

@@ -192,7 +192,7 @@ class StateGuardsTest {
   static class Unstarring extends Keeping {
     @Override
     public void load(Page saved) {
-      saved.notes.forEach(note -> notes.add(new Note(note.text, 1)));
+      saved.notes.forEach(note -> notes.add(new Note(note.text, note.stars % 3)));
     }
   }
 
@@ -244,7 +244,7 @@ class StateGuardsTest {
 
       rig.restartAll(lastOf(KeepingKeys.class, UnstarringKeys.class, MigratingKeys.class));
       rig.call("add", "ann", "d");
-      assertEquals(List.of("abc1", "d1"), rig.call("all", "ann"));
+      assertEquals(List.of("abc0", "d1"), rig.call("all", "ann"));
     }
   }
 

@@ -11,6 +11,7 @@ public final class ClockWatch {
   public static final String JUMP_ALARM = "Most clocks have jumped";
   public static final String SPLIT_ALARM = "The clocks disagree";
 
+  private static final long HARMFUL_SPLIT_MILLIS = 10_000;
   private static final long ALARM_GAP_NANOS = 60_000_000_000L;
 
   private final Links links;
@@ -38,7 +39,7 @@ public final class ClockWatch {
                   JUMP_ALARM,
                   time.jumpedMillis() > 0 ? "ahead" : "back",
                   Math.abs(time.jumpedMillis())));
-    } else if (time.lateMillis() > ClusterTime.HARMFUL_SPLIT_MILLIS) {
+    } else if (time.lateMillis() > HARMFUL_SPLIT_MILLIS) {
       raise(
           "%s by %d ms with no majority, and timers are late by as much. Writes with events may wait. Set the wrong one right."
               .formatted(SPLIT_ALARM, time.lateMillis()));

@@ -14,8 +14,8 @@ public final class ClusterTime {
   /** A longer step of a clock is a jump, and clocks that are further apart disagree. */
   private static final long STEP_MICROS = 1_000_000;
 
-  /** Clocks that are split by more raise an alarm, and date no event. */
-  static final long HARMFUL_SPLIT_MILLIS = 10_000;
+  /** An event may be dated so far ahead. Holding up writes would cost more than that error. */
+  private static final long TOLERATED_SPLIT_MILLIS = 300_000;
 
   /** The monotonic clock may be off by one part in so many. */
   private static final long DRIFT_DIVISOR = 20;
@@ -128,7 +128,7 @@ public final class ClusterTime {
   }
 
   private void noteUndisputed() {
-    undisputedMillis = millisAt(readNanos) - (isAgreed ? 0 : lateMillis()) + HARMFUL_SPLIT_MILLIS;
+    undisputedMillis = millisAt(readNanos) - (isAgreed ? 0 : lateMillis()) + TOLERATED_SPLIT_MILLIS;
   }
 
   /** A later time may yet turn out to have been far ahead. Any thread may ask. */

@@ -48,7 +48,7 @@ final class Saving {
       if (lostField != null) {
         throw new UnreadableState(
             new IllegalStateException(
-                "load and save lose or change stored values of %s. If that is meant, mark the class @Migrates"
+                "load and save lose stored values of %s. If that is meant, mark the class @Migrates"
                     .formatted(lostField)));
       }
     }
