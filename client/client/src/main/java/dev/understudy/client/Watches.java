@@ -4,6 +4,7 @@ import dev.understudy.api.Cursor;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.routes.Routes;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
@@ -79,7 +80,10 @@ public final class Watches {
 
   /** What a reader that begins now at {@link Cursor#OLDEST} may save in its place. */
   public Cursor outset() {
-    return Outset.at(clock.millis(env.nanos()));
+    // Nodes of the first level would take it for a cursor of another history.
+    return switchboard.heardLevel() < Levels.SECOND
+        ? Cursor.OLDEST
+        : Outset.at(clock.millis(env.nanos()));
   }
 
   /** Reads what a key has now. It fails as any read does. */

@@ -11,8 +11,12 @@ import java.util.concurrent.TimeoutException;
  */
 final class Handout<T> extends CompletableFuture<T> {
   private final Receipt receipt;
+  private final boolean isStage;
 
   private static final class Receipt {
+    /** Whether the holder has had the value itself, whatever becomes of its stages. */
+    volatile boolean wasReturned;
+
     volatile boolean wasAskedFor;
     volatile boolean lastLookMissed;
 
@@ -20,12 +24,13 @@ final class Handout<T> extends CompletableFuture<T> {
     volatile boolean wasCutShort;
   }
 
-  private Handout(Receipt receipt) {
+  private Handout(Receipt receipt, boolean isStage) {
+    this.isStage = isStage;
     this.receipt = receipt;
   }
 
   static <T> Handout<T> of(CompletableFuture<T> source) {
-    Handout<T> handout = new Handout<>(new Receipt());
+    Handout<T> handout = new Handout<>(new Receipt(), false);
     var unused = source.handle(handout::settle);
     return handout;
   }
@@ -41,9 +46,10 @@ final class Handout<T> extends CompletableFuture<T> {
    */
   boolean wasTaken(boolean wasUsed) {
     return hasSucceeded()
-        && (wasUsed || receipt.wasAskedFor)
-        && !receipt.lastLookMissed
-        && !receipt.wasCutShort;
+        && (receipt.wasReturned
+            || ((wasUsed || receipt.wasAskedFor)
+                && !receipt.lastLookMissed
+                && !receipt.wasCutShort));
   }
 
   /** A future of the same value. */
@@ -122,10 +128,17 @@ final class Handout<T> extends CompletableFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return taken(new Handout<>(receipt));
+    return askedFor(new Handout<>(receipt, true));
   }
 
-  private <V> V taken(V value) {
+  private T taken(T value) {
+    if (!isStage && !receipt.wasCutShort) {
+      receipt.wasReturned = true;
+    }
+    return askedFor(value);
+  }
+
+  private <V> V askedFor(V value) {
     receipt.wasAskedFor = true;
     receipt.lastLookMissed = false;
     return value;
