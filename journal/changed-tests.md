@@ -460,3 +460,47 @@ All of these went with the tests of the RocksDB store, though they say nothing a
 ### The rebuild's rule for an empty voucher
 
 It [could lose a write](bugs/rebuild-beside-an-empty-learner.md), which is fixed. Of three stories in which only a voucher's proof shows that all disks were restored, one served without the write, and waited with the rule undone.
+
+## Since e2c9c0e7
+
+A model that wrote none of these changes read them, through 84238d03. The verdicts are its reading, except where a run is named.
+
+### Looser, and wrong
+
+| Change | Why | Since then |
+|---|---|---|
+| `OnceAndInOrder` and `ChainTest` let a write on a new connection pass an expired one | It hid a regression. With the old rule, 2 of the gateway's 20 seeds failed. | **Not fixed.** The old rule is a marked test and a known issue. |
+| `StateGuardsTest`'s lossy `load` zeroes a value, where it reset it to 1 | With the earlier one two tests failed, as stored values are overwritten. | **Not fixed.** `checks/bugs/upgrades/upgrade-that-resets-values-erases-them` shows it. |
+| A call that is dropped for lost rows counts as refused | Nothing asked whether a sound replica was left. | `LostRows` asks. |
+| With `min_copies = 2`, P4 was not owed during a copy | A copy that never ended passed. | It has a time limit. |
+| Drawn overloads with all features had no limits | Their seeds used to have them. | They are back, with 15 s more to settle. |
+| Two tests of calls that wait for a version lost their `Store` case | Its bad byte now rightly fails a call, but no test took over its timers. | `FailedCallsTest` has both. |
+| `RecoverTest`'s damaged source may serve, where it had to wait | It passed with `damaged-source-starts-empty` planted. | **Still unguarded.** |
+| None, but `TakeoverTest` stopped noticing `wait-begins-anew` | It passed with that planted. | **Still unguarded.** |
+
+### Looser, and right
+
+| Change | Why |
+|---|---|
+| `SecondFaultTest` allows 2,100 ms, not 900 | The old limit demanded the shortcut that [lost writes](bugs/last-member-skipped-its-backlog.md). It is a recorded cost. |
+| An idle partition may wait for a learner's copy | Each request still has its 15 s. |
+| `OnceAndInOrder` accepts `LATE`, and `CallingTest` sends its ids in order | The refusal is new. It needs a cause, and the write must not be stored. |
+| `IdRanksTest` needs more ids to show a counter | Fewer caused false refusals. |
+| `InitLeftOnTest` starts nodes together, `RebuildTroublesTest` wipes a removed one, `OutdatedKnowledgeTest` accepts its clocks | The old steps are now refused on purpose, which other tests demand. |
+| `ArchiveCheck` and the readers of events excuse what a recovery gave up, or what came after the workload | On the whole they judge more, as a recovery used to excuse everything. |
+| `given-up-state-returns` removes two guards | There are two now. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| Recoveries, messages, timers, alarms, halts and refusals for space in the checkers | **Stricter.** Excuses are by entry, partition or disk, and rows are compared. A recovery that revives a given-up history is still not explored. |
+| `TimersTest`'s lone partition, `OwnServiceTest`, `HelloTest`, `LineageTest`, `KeyJobTest`, `CodecTest`, `ClusterTest` | **As strict.** Each demands the new behaviour in place of the old. |
+| Two flipped bits for one, more ballast, and a write that makes a stand-in | **As strict.** They reach the same state as before. |
+| Drawn scenarios come from files | **As strict.** All 26 were compared with what e2c9c0e7 draws, and are equal. |
+| `OpenSeedsTest`, `SlowMachineTest`, the audit | **Stricter.** They run more seeds or episodes, and a mark excuses only its own symptom. |
+| `SlowDisksTest` looks after 65 s, not 185 | Stricter on the replacement, and shorter on retries. It passed with 185 s too. |
+| Three scripts of `recover` no longer want the stand-in among the backups, and three of clocks are staged anew | **As strict.** No verdict was loosened. |
+| `CompilerPriorityTest`, and the log's witnesses | Deleted with what they tested. |
+
+Of 23 planted bugs that had moved or whose stories were near a change, 20 failed their guards. Two are above, and the story of `segment-skipped-for-salt` has been mended. Tests that were only added were mostly not read.
