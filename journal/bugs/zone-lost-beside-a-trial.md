@@ -10,6 +10,8 @@
 
 **Wrong guesses.** With a second learner beside it, the primary still chose the slow one in 2 of 12 seeds. Counting such a node as merely doubtful changed nothing. That rule waits for a survey to show a prompt node, which took longer than the stall.
 
-**Test.** The same, unchanged. Of 12 seeds, 8 waited over a second without the fix. With it, the longest wait in 20 seeds is 650 ms.
+**Test.** The same. Of 12 seeds, 8 waited over a second without the fix. With it, the longest wait in 20 seeds is 650 ms.
+
+Since then a last member [waits for a copy](last-member-skipped-its-backlog.md), here for 2.5 s. The test allows those partitions 3 s for that, and demands that each has a sound learner within a second.
 
 **Cost.** Up to one more copy for each partition of the node on trial.

@@ -8,7 +8,9 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -23,6 +25,9 @@ final class BusyFleet implements AutoCloseable {
 
   /** Whether the stream flows. */
   boolean loaded = true;
+
+  /** By user, the part of a write's wait that does not count. */
+  private final Map<String, Long> owedNanos = new HashMap<>();
 
   private final String[] users;
   private final TreeMap<Long, Long> openSinceNanos = new TreeMap<>();
@@ -61,7 +66,8 @@ final class BusyFleet implements AutoCloseable {
   long longestWaitMillis(long seconds) {
     longestNanos = 0;
     story.run(Duration.ofSeconds(seconds));
-    long oldestNanos = openSinceNanos.values().stream().findFirst().orElse(story.world.nanos());
+    long oldestNanos =
+        openSinceNanos.values().stream().min(Long::compare).orElse(story.world.nanos());
     return Math.max(longestNanos, story.world.nanos() - oldestNanos) / 1_000_000;
   }
 
@@ -78,6 +84,13 @@ final class BusyFleet implements AutoCloseable {
         .filter(node -> node % 3 == zone)
         .mapToObj(story::node)
         .forEach(Machine::isolate);
+  }
+
+  /** Lets the partitions that are short of a member now wait so much longer. */
+  void allowShortOnes(Duration wait) {
+    Arrays.stream(users)
+        .filter(user -> story.config(user).completeMembers() < 3)
+        .forEach(user -> owedNanos.put(user, wait.toNanos()));
   }
 
   long led(int node) {
@@ -112,7 +125,7 @@ final class BusyFleet implements AutoCloseable {
     }
     String user = users[story.client.env.random().nextInt(users.length)];
     long write = writes++;
-    openSinceNanos.put(write, story.world.nanos());
+    openSinceNanos.put(write, story.world.nanos() + owedNanos.getOrDefault(user, 0L));
     story.client.client.write(
         user,
         story.inbox.contract().method("append").encode(user, "hello"),

@@ -6,7 +6,9 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -82,13 +84,21 @@ class SlowMachineTest {
 
   @ParameterizedTest
   @ValueSource(ints = {5, 11})
-  void aZoneThatIsLostBesideItCostsUnderASecond(int secondsLater) {
+  void aZoneThatIsLostBesideItCostsUnderASecondBeyondAnyCopy(int secondsLater) {
     try (BusyFleet fleet = new BusyFleet(1, 9)) {
       fleet.story.node(0).scaleProcessorTime(500);
       fleet.story.await(() -> fleet.held(0) == 0);
+      // They will have one member left, and then wait for a second copy (rule 1).
+      fleet.allowShortOnes(ofSeconds(3));
       fleet.story.run(ofSeconds(secondsLater));
 
       fleet.loseZone(1);
+      assertWaitsUnder(1000, fleet, 1);
+      for (Config config : fleet.configs()) {
+        long sound =
+            Arrays.stream(config.holderIds()).filter(node -> node != 0 && node % 3 != 1).count();
+        assertTrue(sound >= 2, "it depends on the slow node: " + config);
+      }
       assertWaitsUnder(1000, fleet, 4);
     }
   }

@@ -46,6 +46,9 @@ final class Catalog {
   private List<Completion> waiting = new ArrayList<>();
   private boolean changed;
 
+  /** Counts the states that are gone, and that a crash would still bring back. */
+  private int unsavedErasures;
+
   private boolean saving;
   private long restUntilNanos;
   private @Nullable Timer rest;
@@ -77,7 +80,7 @@ final class Catalog {
       // The states that lost to a later one stay until no manifest lists them.
       manifest.states().forEach(state -> hold(state.runs()));
       onceDurable.add(() -> manifest.states().forEach(state -> release(state.runs())));
-      onChanged();
+      onErased();
     }
     List.copyOf(files.values()).forEach(this::deleteIfUnused);
   }
@@ -122,7 +125,22 @@ final class Catalog {
     if (old != null) {
       old.runs().forEach(run -> run.file.erasedBytes += run.bytes());
       retire(old);
-      onChanged();
+      onErased();
+    }
+  }
+
+  private void onErased() {
+    unsavedErasures++;
+    onceDurable.add(() -> unsavedErasures--);
+    onChanged();
+  }
+
+  /** A manifest takes three syncs, so nobody waits for one that only has flushes and merges. */
+  void syncErasures(Completion done) {
+    if (unsavedErasures > 0) {
+      sync(done);
+    } else {
+      done.onComplete(null);
     }
   }
 

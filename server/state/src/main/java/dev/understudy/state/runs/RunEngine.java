@@ -152,7 +152,7 @@ public final class RunEngine implements Engine {
 
   @Override
   public void syncErasures(Completion done) {
-    host.env().atEndOfTurn(() -> catalog.sync(done));
+    host.env().atEndOfTurn(() -> catalog.syncErasures(done));
   }
 
   @Override
