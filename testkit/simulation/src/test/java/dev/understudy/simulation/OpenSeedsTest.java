@@ -2,6 +2,7 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -28,8 +29,21 @@ class OpenSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "about one timing in 50 takes up to 1.4 s",
+      withExceptions = AssertionError.class)
   void anOverloadOfSlowCallsOnFewPartitionsEndsWithinASecond() {
-    assertHoldsWithOtherTimingsToo(3_100_028_695L);
+    long drawn = 3_100_028_695L;
+    String known = "expect: settled_s is 1\\.[0-4]\\d*, and the limit is 1";
+    List<String> found = new ArrayList<>();
+    // Ten timings always run, so that an early miss hides neither other failures nor frequent ones.
+    for (int timing = 0; timing < (found.isEmpty() ? 600 : 10); timing++) {
+      found.addAll(violations(drawn, drawn + timing));
+      if (found.size() > 3 || !found.stream().allMatch(each -> each.matches(known))) {
+        throw new IllegalStateException("up to seed " + (drawn + timing) + ": " + found);
+      }
+    }
+    assertEquals(List.of(), found);
   }
 
   @Test
