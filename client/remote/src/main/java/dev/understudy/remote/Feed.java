@@ -34,11 +34,7 @@ public final class Feed<E> implements AutoCloseable {
   }
 
   /**
-   * <<<<<<< HEAD Waits for events, through any outage. It returns the same batch again if the last
-   * wait for it, or for a stage that depends on it, timed out. That stage may still have run. If a
-   * future fails or is cancelled, so is every later one, since events would otherwise be left out.
-   * ======= The cursor may be from a successor with more partitions, to which the client has yet to
-   * move.
+   * The cursor may be from a successor with more partitions, to which the client has yet to move.
    */
   private static void requireFits(FeedCursor cursor, RemoteEvents<?> events) {
     Connection cluster = events.cluster;
@@ -52,9 +48,9 @@ public final class Feed<E> implements AutoCloseable {
   }
 
   /**
-   * Waits for events, through any outage. It returns the same batch again if the last wait for it
-   * timed out. If a future fails or is cancelled, so is every later one, since events would
-   * otherwise be left out. >>>>>>> 6269ce83 (Have the managers remember a cluster's role)
+   * Waits for events, through any outage. It returns the same batch again if the last wait for it,
+   * or for a stage that depends on it, timed out. That stage may still have run. If a future fails
+   * or is cancelled, so is every later one, since events would otherwise be left out.
    */
   public synchronized CompletableFuture<Batch<E>> next() {
     if (open == null || open.handout.wasTaken(open.wasRead)) {

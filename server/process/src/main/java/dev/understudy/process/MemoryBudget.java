@@ -100,7 +100,8 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
         log.tailBytes(),
         log.replayBytes(),
         log.limitBytes(),
-        Math.min(log.cacheBytes(), heapBytes / loops / LOG_CACHE_SHARE));
+        Math.min(log.cacheBytes(), heapBytes / loops / LOG_CACHE_SHARE),
+        log.ageNanos());
   }
 
   /** The JVM allows as much outside the heap as in it, and connections may need half of that. */

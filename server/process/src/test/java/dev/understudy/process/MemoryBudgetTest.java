@@ -32,6 +32,12 @@ class MemoryBudgetTest {
   }
 
   @Test
+  void theLogKeepsItsAge() {
+    LogSettings brief = new LogSettings(1 << 20, MIB, MIB, MIB, MIB, 1);
+    assertEquals(brief, new MemoryBudget(1024 * MIB, 512 * MIB, 1, 1).fit(brief));
+  }
+
+  @Test
   void aJdkWithoutMaxRamStatesNoLimit() {
     HotSpotDiagnosticMXBean jvm =
         ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
