@@ -23,6 +23,7 @@ import dev.understudy.simulation.trace.Step;
 import dev.understudy.state.runs.StoreFiles;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -174,6 +175,42 @@ class RecoverTest {
       } catch (ServiceException failed) {
         assertTrue(failed.detail().contains(Dropped.LOST_ROWS), failed.detail());
       }
+    }
+  }
+
+  /** Unlike a bad block of the disk store, this costs the whole state. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void aSourceWhoseCheckpointIsFoundDamagedAtTheLastMomentDoesNotStartEmpty(long seed) {
+    try (Story story = Story.withSmallLog(seed, "memory", "2KB")) {
+      IntStream.range(0, 50).forEach(i -> story.client.append("x".repeat(500)));
+      story.run(ofSeconds(2));
+      List<Integer> members = List.of(story.primary(), story.backups().get(1));
+      int source = leaveBehind(story);
+      members.forEach(story::wipe);
+      members.forEach(story::start);
+      Drive drive = story.node(source).drive();
+      Map<String, Long> packs = drive.list();
+      packs.keySet().removeIf(name -> !name.startsWith("checkpoints"));
+      story.cluster.nodes.get(source).mayHalt = true;
+      packs.forEach((name, length) -> drive.failSector(name, length - 100));
+      story.start(source);
+      StoryOperator operator = new StoryOperator(story);
+      Recover accept = dryRun(story, operator, source);
+
+      // The load is tried twice a second, so the next try falls between the answer and the order.
+      story.run(Duration.ofMillis(250));
+      drive.heal();
+      packs.keySet().retainAll(drive.list().keySet());
+      packs.forEach(
+          (name, length) -> {
+            drive.flipBit(name, length - 100);
+            drive.flipBit(name, length - 99);
+          });
+      assertTrue(operator.ask(accept, Recovery.class).done());
+      assertEquals(
+          1, story.count(logged(Level.ALARM, "The state of partition").on(story.node(source))));
+      story.assertWaits(ofSeconds(20));
     }
   }
 
