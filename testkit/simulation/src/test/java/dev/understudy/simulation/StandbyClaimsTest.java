@@ -21,6 +21,7 @@ import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition.Seal;
 import dev.understudy.state.machine.Visit;
 import dev.understudy.state.reach.Primaries;
 import dev.understudy.state.standby.Stakes;
@@ -33,6 +34,7 @@ import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 
 /** A standby holds what it says, and a switch to it ends. */
@@ -106,6 +108,39 @@ class StandbyClaimsTest {
       regions.finish(TwoRegions.enlist(unfit, regions.source, false));
       assertTrue(regions.attempt(TwoRegions.switchOver(regions.source, unfit)).contains("service"));
       assertEquals(1L, call(regions, regions.clientOf(regions.source), "note", 0, "list", 1L));
+    }
+  }
+
+  @Test
+  void aSwitchKeepsTheWritesOfAPartitionThatARivalHasReopened() {
+    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+      regions.finish(regions.enlist(false));
+      Client client = regions.clientOf(regions.source);
+      List<String> outcome = regions.start(regions.switchOver());
+      regions.await("the first final seal", () -> regions.count("a partition is sealed") == 3);
+      regions.operator.pause();
+      Runnable heal =
+          regions.world.cut(
+              regions.source.machines,
+              regions.standby.cluster.nodes.stream().map(node -> node.loops.get(0)).toList());
+      Seal reopen = new Seal(Seal.Kind.REOPEN, 0, "");
+      List<Station> reopened = new ArrayList<>();
+      regions
+          .source
+          .canvass(regions.source.add("rival").start())
+          .once(unused -> reopen, reopened::addAll, Assertions::fail);
+      regions.await("the rival gives up", () -> !reopened.isEmpty());
+      assertEquals(1L, call(regions, client, "note", keyIn(1), "list", 7L));
+      regions.run(ofSeconds(4));
+      assertTrue(regions.count("a partition is told its cluster's role") > 0);
+      regions.operator.resume();
+      regions.await("the command ends", () -> !outcome.isEmpty());
+      heal.run();
+      if (!outcome.get(0).isEmpty()) {
+        regions.finish(regions.switchOver());
+      }
+      assertEquals(
+          List.of(7L), call(regions, regions.clientOf(regions.standby), "list", keyIn(1), "list"));
     }
   }
 

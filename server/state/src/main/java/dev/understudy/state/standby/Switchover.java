@@ -310,17 +310,26 @@ public final class Switchover {
         failed);
   }
 
+  /**
+   * A final seal may also come from the source's role, after the partition was reopened and took
+   * writes. Its attempt is then a later one than the standby has caught up with.
+   */
   private void forwardAll(List<Station> closed) {
     source.once(
         seals(Seal.Kind.FORWARD, closed, successor),
         after -> {
-          if (after.stream().map(Station::successor).allMatch(this::isOurs)) {
+          if (after.stream().map(Station::successor).allMatch(this::isOurs)
+              && attemptsIn(after).equals(attemptsIn(closed))) {
             open();
           } else {
             failed.accept(REOPENED);
           }
         },
         failed);
+  }
+
+  private static List<Long> attemptsIn(List<Station> found) {
+    return found.stream().map(each -> Seal.attemptAt(each.restoration())).toList();
   }
 
   private void open() {
