@@ -5,4 +5,11 @@ package dev.understudy.protocol;
  *
  * @param blocksPartition whether it leads, and knows of no member that could
  */
-public record StoppedReplica(int partition, boolean blocksPartition, String reason) {}
+public record StoppedReplica(int partition, boolean blocksPartition, String reason) {
+  /** Begins the reason if a store has failed a read. The released format has no field for that. */
+  public static final String FAILED_READ = "a read for ";
+
+  public boolean hasFailedARead() {
+    return reason.startsWith(FAILED_READ);
+  }
+}

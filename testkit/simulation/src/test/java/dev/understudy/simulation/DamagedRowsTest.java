@@ -139,6 +139,33 @@ class DamagedRowsTest {
     }
   }
 
+  @Test
+  void aNodeThatCannotReadItsStoreIsNotGivenTheLeadAgain() {
+    try (Story story = Story.withSmallLog(1, "disk", "2KB", "fleet.partitions", 3)) {
+      USERS.forEach(user -> story.client.send("append", user, bodyOf(user)).result());
+      appendMany(story, 100);
+      story.run(ofSeconds(70));
+      NODES.forEach(node -> story.stop(node, Machine::kill));
+      NODES.forEach(story::start);
+      appendMany(story, 20);
+      story.run(ofSeconds(60));
+      harmed(story, story.primary()).failReads(StoreFiles::isOfRuns);
+      long before = sumOfTerms(story);
+
+      for (int round = 0; round < 40; round++) {
+        USERS.forEach(user -> assertServed(story, user));
+        story.run(ofSeconds(1));
+      }
+
+      long handovers = sumOfTerms(story) - before;
+      assertTrue(handovers > 0 && handovers < 20, handovers + " handovers");
+    }
+  }
+
+  private static long sumOfTerms(Story story) {
+    return USERS.stream().map(story::config).distinct().mapToLong(each -> each.term()).sum();
+  }
+
   private static Story storyWithNoSoundCopy() {
     Story story = storyWithColdRows();
     spoil(story, 1, HIT, false);

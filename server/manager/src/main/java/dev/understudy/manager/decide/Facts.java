@@ -216,6 +216,7 @@ final class Facts {
     best = prefer(best, this::takesConnections);
     best = prefer(best, each -> !cuts.isDoubted(each.node(), draft.members()));
     best = prefer(best, each -> canRun(draft, each.node()));
+    best = prefer(best, each -> !fleet.isStoreDoubted(view(each)));
     best = prefer(best, each -> !fleet.strains().isRelieved(view(each)));
     int[] nodes = new int[best.size()];
     for (int i = 0; i < nodes.length; i++) {

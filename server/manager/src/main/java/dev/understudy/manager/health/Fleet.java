@@ -317,6 +317,11 @@ public final class Fleet {
         && agenda.now() - view.heardNanos <= reportIntervalNanos() + MUTE_NANOS;
   }
 
+  /** Whether it has lately said that it cannot read some rows of its store. */
+  public boolean isStoreDoubted(NodeView view) {
+    return agenda.now() < view.storeDoubtedUntilNanos;
+  }
+
   /** Whether it has been up and in touch for long enough to be part of a voluntary change. */
   public boolean isSteady(NodeView view) {
     return view.record.isAccepting()
@@ -324,6 +329,7 @@ public final class Fleet {
         && agenda.now() - Math.max(view.changedNanos, view.steadyNanos) >= STEADY_NANOS
         && (view.accusedNanos == 0 || agenda.now() - view.accusedNanos >= SECOND_NANOS)
         && (view.report == null || view.report.syncNanos() < STEADY_SYNC_NANOS)
+        && !isStoreDoubted(view)
         && !closedPorts.includes(view.node())
         && !probation.isRecent(view.node(), 2);
   }

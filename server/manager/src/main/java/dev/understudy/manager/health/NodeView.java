@@ -53,6 +53,7 @@ public final class NodeView {
   @Nullable PartitionList waitingPartitions;
   ReportMessage.@Nullable Report report;
   long reportedNanos;
+  long storeDoubtedUntilNanos = Long.MIN_VALUE;
   long countedNanos;
   long countedRequests;
   long requestsPerSecond;

@@ -13,6 +13,9 @@ public final class Vitals {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long LEAST_COUNTED_NANOS = SECOND_NANOS / 5;
 
+  /** A fresh copy on a failing disk looks whole until it is read. */
+  private static final long STORE_DOUBT_NANOS = 60 * SECOND_NANOS;
+
   private final Fleet fleet;
   private final Suspicions suspicions;
   private final Agenda agenda;
@@ -85,6 +88,9 @@ public final class Vitals {
       }
     }
     for (StoppedReplica stopped : report.stopped()) {
+      if (stopped.hasFailedARead()) {
+        view.storeDoubtedUntilNanos = now + STORE_DOUBT_NANOS;
+      }
       if (before == null
           || before.stopped().stream().noneMatch(each -> each.partition() == stopped.partition())) {
         agenda.note(

@@ -2,6 +2,7 @@ package dev.understudy.state.runs;
 
 import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Environment;
+import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.Stop;
 import java.util.ArrayList;
@@ -74,7 +75,7 @@ final class Health {
 
   /** Takes who read, as in "a merge". */
   void onFailed(String reader, DiskStore.Failure failure) {
-    String reason = "a read for " + reader + " failed: " + failure.getMessage();
+    String reason = StoppedReplica.FAILED_READ + reader + " failed: " + failure.getMessage();
     if (!(failure instanceof BadRead read)) {
       state.onDamaged(reason);
     } else if (!read.run.isFlawed && state.uses(read.run)) {
