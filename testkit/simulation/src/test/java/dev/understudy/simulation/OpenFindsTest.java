@@ -1,0 +1,46 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import dev.understudy.workload.scenario.Scenario;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * Explored scenarios that fail with one timing in ten or more. Each accepts only its own failure.
+ */
+class OpenFindsTest {
+  private static final class Shown extends AssertionError {}
+
+  @Test
+  @ExpectedToFail(value = "that learner is never asked", withExceptions = Shown.class)
+  void aDryRunSeesALearnerThatWasJustLetGo() {
+    search("learner-let-go-before-a-dry-run", 2929, "although live disks hold");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is not known", withExceptions = Shown.class)
+  void anOverloadWithAllFeaturesMovesNoRole() {
+    search("overload-with-all-features", 1795, "reconfigurations is");
+  }
+
+  @Test
+  @ExpectedToFail(value = "the cause is not known", withExceptions = Shown.class)
+  void aPrimaryCommitsInTimeAfterManyFaults() {
+    search("no-commit-after-many-faults", 3169, "P4 in partition");
+  }
+
+  private static void search(String name, long firstSeed, String failure) {
+    Scenario scenario = Scenario.read(Path.of("src/test/resources/open", name + ".toml"));
+    for (long seed = firstSeed; seed < firstSeed + 150; seed++) {
+      List<?> violations =
+          new Simulation(scenario, Subject.inbox(), seed).run().report().violations();
+      violations.forEach(each -> assertTrue(each.toString().contains(failure), each::toString));
+      if (!violations.isEmpty()) {
+        throw new Shown();
+      }
+    }
+  }
+}
