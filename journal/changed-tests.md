@@ -463,7 +463,7 @@ It [could lose a write](bugs/rebuild-beside-an-empty-learner.md), which is fixed
 
 ## Since e2c9c0e7
 
-A model that wrote none of these changes read them, through 84238d03. The verdicts are its reading, except where a run is named.
+A model that wrote none of these changes read them, through 84238d03, and another read the later ones, through d64ca409. The verdicts are their reading, except where a run is named.
 
 ### Looser, and wrong
 
@@ -475,8 +475,8 @@ A model that wrote none of these changes read them, through 84238d03. The verdic
 | With `min_copies = 2`, P4 was not owed during a copy | A copy that never ended passed. | It has a time limit. |
 | Drawn overloads with all features had no limits | Their seeds used to have them. | They are back, with 15 s more to settle. |
 | Two tests of calls that wait for a version lost their `Store` case | Its bad byte now rightly fails a call, but no test took over its timers. | `FailedCallsTest` has both. |
-| `RecoverTest`'s damaged source may serve, where it had to wait | It passed with `damaged-source-starts-empty` planted. | **Still unguarded.** |
-| None, but `TakeoverTest` stopped noticing `wait-begins-anew` | It passed with that planted. | **Still unguarded.** |
+| `RecoverTest`'s damaged source may serve, where it had to wait | It passed with `damaged-source-starts-empty` planted. | A new story is its guard (last table). |
+| None, but `TakeoverTest` stopped noticing `wait-begins-anew` | It passed with that planted. | **Partly guarded** (last table). |
 
 ### Looser, and right
 
@@ -490,7 +490,7 @@ A model that wrote none of these changes read them, through 84238d03. The verdic
 | `ArchiveCheck` and the readers of events excuse what a recovery gave up, or what came after the workload | On the whole they judge more, as a recovery used to excuse everything. |
 | `given-up-state-returns` removes two guards | There are two now. |
 
-### As strict, or stricter
+### As strict or stricter, and later changes
 
 | Change | Verdict |
 |---|---|
@@ -498,9 +498,15 @@ A model that wrote none of these changes read them, through 84238d03. The verdic
 | `TimersTest`'s lone partition, `OwnServiceTest`, `HelloTest`, `LineageTest`, `KeyJobTest`, `CodecTest`, `ClusterTest` | **As strict.** Each demands the new behaviour in place of the old. |
 | Two flipped bits for one, more ballast, and a write that makes a stand-in | **As strict.** They reach the same state as before. |
 | Drawn scenarios come from files | **As strict.** All 26 were compared with what e2c9c0e7 draws, and are equal. |
-| `OpenSeedsTest`, `SlowMachineTest`, the audit | **Stricter.** They run more seeds or episodes, and a mark excuses only its own symptom. |
+| `OpenSeedsTest`, `SlowMachineTest`, the audit | **Stricter.** They run more seeds or episodes, and a mark excuses only its own symptom. Two of their tests were loosened later (below). |
 | `SlowDisksTest` looks after 65 s, not 185 | Stricter on the replacement, and shorter on retries. It passed with 185 s too. |
 | Three scripts of `recover` no longer want the stand-in among the backups, and three of clocks are staged anew | **As strict.** No verdict was loosened. |
 | `CompilerPriorityTest`, and the log's witnesses | Deleted with what they tested. |
+| Later: in `SlowMachineTest`'s lost zone, `BusyFleet` allows the slow node's partitions 4 s, not 1 | **Looser, and right.** The wait for a copy is a [recorded cost](bugs/last-member-skipped-its-backlog.md). The others keep 1 s, and each partition must now have two sound holders within 1 s. The 3 s are flat: they also go to a partition that is whole again before the loss, or whose copy ends sooner. |
+| Later: `OpenSeedsTest`'s overload is marked as expected to fail | **Looser, and not fixed.** The test was right, and [no fix was tried](bugs/overload-ends-a-little-late.md). It is a known issue, and the mark is narrow: limit, workload and the first ten seeds stay, and 1.5 s, four misses in ten or any other violation still fail. |
+| Later: `damaged-source-starts-empty` is guarded by a new story of `RecoverTest` | **Stricter.** The planted bug is the same, the source must wait, and the old story stays. |
+| Later: `wait-begins-anew` also removes the wait that the managers hand back | **Looser.** It is fair, as two ways now carry the wait, but its guard still misses the loss of the node's own memory alone. |
+| Later: the planted `stand-in-on-trial`, and new tests in `StandbyClaimsTest` and `MemoryBudgetTest` | **Stricter.** They only add. |
+| Later: 13 more scripts are in `checks/bugs/open` | **Open bugs.** No existing script changed, and each is a known issue. `cramped-disk-refuses-deletes` is a regression, and the promise that it quotes was weakened, which is no fix. |
 
 Of 23 planted bugs that had moved or whose stories were near a change, 20 failed their guards. Two are above, and the story of `segment-skipped-for-salt` has been mended. Tests that were only added were mostly not read.
