@@ -32,6 +32,12 @@ class OpenFindsTest {
     search("no-commit-after-many-faults", 3169, "P4 in partition");
   }
 
+  @Test
+  @ExpectedToFail(value = "the product or its checker is wrong", withExceptions = Shown.class)
+  void messagesKeepTheirOrderAfterARecoveryThatLostWrites() {
+    search("messages-after-a-lossy-recovery", 9_600_002_965L, ", ran where ");
+  }
+
   private static void search(String name, long firstSeed, String failure) {
     Scenario scenario = Scenario.read(Path.of("src/test/resources/open", name + ".toml"));
     for (long seed = firstSeed; seed < firstSeed + 150; seed++) {
