@@ -8,6 +8,6 @@
 
 **Fix.** A whole partition whose members share a zone awaits an intact former in a zone that it lacks, for the usual time, and then swaps it for one of those members (`Repairs`).
 
-**Not done.** `status` still does not count partitions whose replicas share a zone.
+**Not done.** A later run on busy cores, in which the leader changed, still kept only 249. `status` still does not count partitions whose replicas share a zone.
 
 **Test.** `ZonesTest.aLostZoneKeepsItsReplicasThoughStandInsHaveMadeThePartitionsWhole`.
