@@ -27,11 +27,7 @@ final class StandbyCommands {
         "It needs as many partitions, or a multiple, and refuses calls until it is promoted."
       })
   static final class Follow extends BackupCommands.Transfer {
-    @Option(
-        names = "--of",
-        required = true,
-        paramLabel = "ADDRESS",
-        description = "The cluster to follow.")
+    @Option(names = "--of", paramLabel = "ADDRESS", description = "The cluster to follow.")
     private String source = "";
 
     @Option(
@@ -40,6 +36,11 @@ final class StandbyCommands {
             "Drop the writes that the source has lost, as after `recover`, and follow it again.")
     private boolean acceptsLoss;
 
+    @Option(
+        names = "--none",
+        description = "Instead: this cluster has no standby, so none may follow it or stop it.")
+    private boolean hasNone;
+
     @Option(names = "--json", description = "Print the outcome as JSON.")
     private boolean json;
 
@@ -47,6 +48,22 @@ final class StandbyCommands {
 
     @Override
     public Integer call() throws IOException {
+      if (hasNone ? !source.isEmpty() || acceptsLoss : source.isEmpty()) {
+        throw new IllegalArgumentException("give either --of, or --none alone");
+      }
+      return hasNone ? dismiss() : follow();
+    }
+
+    private int dismiss() {
+      try (Partitions cluster = connect()) {
+        new Regions(cluster).dismissStandbys();
+        System.out.println(
+            json ? Json.line(Map.of("done", true)) : "No standby can follow or stop this cluster.");
+        return 0;
+      }
+    }
+
+    private int follow() throws IOException {
       try (Partitions standby = connect();
           Partitions followed = connectTo(source)) {
         new Regions(standby)

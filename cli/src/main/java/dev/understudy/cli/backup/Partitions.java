@@ -8,9 +8,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.OperatorMessage;
-import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.remote.CallFailedException;
 import dev.understudy.remote.Connection;
@@ -29,13 +27,12 @@ import dev.understudy.state.machine.RestoreStep.Standing;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.reach.Primaries;
+import dev.understudy.state.reach.Whereabouts;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -45,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /** An operator's way to a cluster's partitions. Its calls block, and any thread may make them. */
 public final class Partitions implements AutoCloseable {
+  private static final long ROUTE_PATIENCE_SECONDS = 10;
+
   final long cluster;
   public final int count;
   public final int nodes;
@@ -62,8 +61,6 @@ public final class Partitions implements AutoCloseable {
 
   private final Operations operations;
   final RealEnvironment env;
-  private final Map<Integer, Address> addresses = new ConcurrentHashMap<>();
-  private final Map<Integer, Route> routes = new ConcurrentHashMap<>();
 
   // These belong to the loop.
   final Primaries primaries;
@@ -219,25 +216,12 @@ public final class Partitions implements AutoCloseable {
 
   /** Without an answer from the managers, it is the route that was known before. */
   public Route route(int partition, boolean askAgain) {
-    Route known = routes.get(partition);
-    if (known != null && !askAgain) {
-      return known;
-    }
-    try {
-      PartitionStatus status =
-          operations.ask(new OperatorMessage.AskPartition(partition), PartitionStatus.class);
-      if (askAgain || addresses.isEmpty() || !addresses.keySet().containsAll(status.backups())) {
-        operations.nodes().forEach(node -> addresses.put(node.node(), node.address()));
-      }
-      Route route =
-          new Route(
-              status.primary() == NodeIds.NONE ? null : addresses.get(status.primary()),
-              status.backups().stream().map(addresses::get).filter(Objects::nonNull).toList());
-      routes.put(partition, route);
-      return route;
-    } catch (Failure noLeader) {
-      return known == null ? new Route(null, List.of()) : known;
-    }
+    Whereabouts whereabouts = primaries.whereabouts;
+    CompletableFuture<List<Address>> found = new CompletableFuture<>();
+    env.execute(() -> whereabouts.lookUp(partition, askAgain, found::complete));
+    found.completeOnTimeout(List.of(), ROUTE_PATIENCE_SECONDS, TimeUnit.SECONDS).join();
+    return env.call(() -> new Route(whereabouts.primary(partition), whereabouts.backups(partition)))
+        .join();
   }
 
   Failure stalled(int partition, String detail) {

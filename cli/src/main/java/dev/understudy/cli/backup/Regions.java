@@ -130,7 +130,8 @@ public final class Regions {
     Stakes stakes =
         Stakes.of(
             cluster.await(
-                (then, failed) -> canvass.once(unused -> new AskStation(true), then, failed)));
+                (then, failed) -> canvass.once(unused -> new AskStation(true), then, failed)),
+            cluster.await(canvass::askRole));
     stakes.schemas().forEach(this::requireService);
     return stakes;
   }
@@ -189,6 +190,17 @@ public final class Regions {
     }
     cluster.<Role>await(
         (then, failed) -> canvass.changeRole(new RoleChange(RoleChange.Kind.OPEN), then, failed));
+  }
+
+  /** From now on, no standby may follow the cluster or stop it, until one is enlisted again. */
+  public void dismissStandbys() {
+    Role after =
+        cluster.await(
+            (then, failed) ->
+                canvass.changeRole(new RoleChange(RoleChange.Kind.GUARD), then, failed));
+    if (!after.isGuarded()) {
+      throw new Failure("that needs feature level 2: finish the upgrade first");
+    }
   }
 
   /** For the source. */

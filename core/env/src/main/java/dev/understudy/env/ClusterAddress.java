@@ -3,6 +3,7 @@ package dev.understudy.env;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A cluster's managers and its id, as {@code ID@HOST:PORT,...}. It is a list, so that the id goes
@@ -55,6 +56,19 @@ public final class ClusterAddress extends AbstractList<Address> {
       throw new IllegalArgumentException("the address lacks its cluster's id");
     }
     return cluster;
+  }
+
+  /**
+   * The address with those managers. As many earlier ones stay, since whoever names them may be
+   * behind.
+   */
+  public static String including(String address, List<Address> heard) {
+    List<Address> known = Address.parseAll(address);
+    if (known.containsAll(heard)) {
+      return address;
+    }
+    Stream<Address> all = Stream.concat(heard.stream(), known.stream()).distinct();
+    return new ClusterAddress(idIn(address), all.limit(2L * heard.size()).toList()).toString();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.understudy.protocol;
 
+import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * emptied.
  *
  * @param version orders a cluster's roles. It is 0 until its managers have recorded one.
- * @param isGuarded whether it is known never to have had a standby, so that no node may stop it
+ * @param isGuarded whether it is known to have no standby, so that no node may stop it
  * @param source the cluster that it follows, until all of it has been opened
  * @param inherited those that the source had yet to stop when it was enlisted
  * @param ownAddress where earlier clusters are to send callers, once it has been promoted
@@ -43,6 +44,12 @@ public record Role(
           address, partitions, Stream.concat(heirs.stream(), Stream.of(heir)).toList());
     }
 
+    Elder withManagersOf(String heard) {
+      return ClusterAddress.idIn(heard) == ClusterAddress.idIn(address)
+          ? new Elder(ClusterAddress.including(address, Address.parseAll(heard)), partitions, heirs)
+          : this;
+    }
+
     boolean isAmong(List<Elder> others) {
       return others.stream()
           .anyMatch(other -> ClusterAddress.idIn(other.address) == ClusterAddress.idIn(address));
@@ -51,6 +58,15 @@ public record Role(
 
   public boolean isKnown() {
     return version != 0;
+  }
+
+  /** Where the cluster with that address was last known to be. */
+  public String latestAddressOf(String address) {
+    return Stream.concat(Stream.ofNullable(source), unstopped.stream())
+        .map(Elder::address)
+        .filter(each -> ClusterAddress.idIn(each) == ClusterAddress.idIn(address))
+        .findFirst()
+        .orElse(address);
   }
 
   public Role orIfLater(@Nullable Role other) {

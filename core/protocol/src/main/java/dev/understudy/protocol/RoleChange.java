@@ -2,7 +2,9 @@ package dev.understudy.protocol;
 
 import dev.understudy.env.ClusterAddress;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What an operator has decided about a cluster's {@link Role}, or a node has seen of it. Each may
@@ -28,7 +30,11 @@ public record RoleChange(Kind kind, String address, List<Role.Elder> elders) {
     /** Every partition of the elders has stopped. */
     STOPPED,
     /** The cluster at that address has taken over. */
-    HAND_OVER
+    HAND_OVER,
+    /** Its source now has the managers of that address. */
+    SOURCE_MOVED,
+    /** It has no standby, and none that it had may stop it. */
+    GUARD
   }
 
   public RoleChange(Kind kind) {
@@ -39,7 +45,10 @@ public record RoleChange(Kind kind, String address, List<Role.Elder> elders) {
   public boolean isWellFormed() {
     try {
       elders.forEach(each -> ClusterAddress.idIn(each.address()));
-      if (kind == Kind.FORCE || kind == Kind.SUCCEED || kind == Kind.HAND_OVER) {
+      if (kind == Kind.FORCE
+          || kind == Kind.SUCCEED
+          || kind == Kind.HAND_OVER
+          || kind == Kind.SOURCE_MOVED) {
         ClusterAddress.idIn(address);
       }
       return kind != Kind.FOLLOW || !elders.isEmpty();
@@ -57,7 +66,8 @@ public record RoleChange(Kind kind, String address, List<Role.Elder> elders) {
           case FOLLOW, FORCE -> !role.isKnown();
           case STOPPED -> elders.stream().anyMatch(each -> each.isAmong(role.unstopped()));
           case HAND_OVER -> !role.isGuarded() && role.successor().isEmpty();
-          case NONE, ADMIT, SUCCEED, OPEN -> false;
+          case SOURCE_MOVED -> !Objects.equals(sourceAfter(role), role.source());
+          case NONE, ADMIT, SUCCEED, OPEN, GUARD -> false;
         };
   }
 
@@ -66,8 +76,8 @@ public record RoleChange(Kind kind, String address, List<Role.Elder> elders) {
     boolean opens = kind == Kind.SUCCEED || kind == Kind.OPEN;
     return new Role(
         version,
-        before.isGuarded() && kind != Kind.ADMIT,
-        follows ? elders.get(0) : opens ? null : before.source(),
+        kind == Kind.GUARD || (before.isGuarded() && kind != Kind.ADMIT),
+        sourceAfter(before),
         follows
             ? elders.subList(1, elders.size())
             : opens || kind == Kind.FORCE ? List.of() : before.inherited(),
@@ -76,12 +86,22 @@ public record RoleChange(Kind kind, String address, List<Role.Elder> elders) {
         kind == Kind.HAND_OVER && before.successor().isEmpty() ? address : before.successor());
   }
 
+  private Role.@Nullable Elder sourceAfter(Role before) {
+    Role.Elder source = before.source();
+    return switch (kind) {
+      case FOLLOW -> elders.get(0);
+      case SUCCEED, OPEN -> null;
+      case SOURCE_MOVED -> source == null ? null : source.withManagersOf(address);
+      case NONE, ADMIT, FORCE, STOPPED, HAND_OVER, GUARD -> source;
+    };
+  }
+
   private List<Role.Elder> unstoppedAfter(Role before) {
     return switch (kind) {
       case FORCE -> union(union(before.unstopped(), before.inherited()), elders);
       case SUCCEED -> union(before.unstopped(), elders);
       case STOPPED -> without(before.unstopped(), elders).toList();
-      case NONE, ADMIT, FOLLOW, OPEN, HAND_OVER -> before.unstopped();
+      case NONE, ADMIT, FOLLOW, OPEN, HAND_OVER, SOURCE_MOVED, GUARD -> before.unstopped();
     };
   }
 

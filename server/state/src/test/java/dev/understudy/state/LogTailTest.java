@@ -48,7 +48,7 @@ class LogTailTest implements LogTail.Listener {
           public void onMessage(Channel<LogMessage> from, LogMessage ask) {
             questions++;
             if (answers) {
-              from.send(new LogMessage.Found(ask.tag(), 0, List.of(), new byte[0], 0));
+              from.send(new LogMessage.Found(ask.tag(), 0, List.of(), new byte[0], 0, ""));
             }
           }
 

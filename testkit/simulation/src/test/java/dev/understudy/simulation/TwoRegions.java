@@ -16,6 +16,7 @@ import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.Operator;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Role;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.service.BoundService;
@@ -287,7 +288,10 @@ final class TwoRegions implements Monitor, AutoCloseable {
   }
 
   Stakes stakes() {
-    return Stakes.of(stations(standby));
+    List<Role> roles = new ArrayList<>();
+    start((env, done, failed) -> standby.canvass(env).askRole(roles::add, failed));
+    await("the managers tell the role", () -> !roles.isEmpty());
+    return Stakes.of(stations(standby), roles.get(0));
   }
 
   /** Ends the last command, and starts this. The list gets its failure, or an empty string. */

@@ -14,6 +14,7 @@ import dev.understudy.service.Schemas;
 import dev.understudy.service.Service;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.ids.Mode;
+import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Station;
@@ -83,6 +84,28 @@ public final class LogCalls {
                 status == Status.OK
                     ? RestoreStep.Standing.CODEC.fromBytes(body).position().index()
                     : -1));
+  }
+
+  /** Adds to an answer the cluster that has taken the partition over, if one has. */
+  void withSuccessor(int partition, LogMessage answer, Consumer<LogMessage> then) {
+    if (!(answer instanceof LogMessage.Found found)
+        || parts.state().modes().get(partition) != Mode.SEALED) {
+      then.accept(answer);
+      return;
+    }
+    replicas.run(
+        partition,
+        new AskStation(false),
+        false,
+        (status, body) ->
+            parts
+                .env()
+                .atEndOfTurn(
+                    () ->
+                        then.accept(
+                            status == Status.OK
+                                ? found.succeededBy(Station.CODEC.fromBytes(body).successor())
+                                : new LogMessage.NotNow(found.tag()))));
   }
 
   void yieldTo(LogMessage.Succeeded news, Consumer<LogMessage> then) {
@@ -185,6 +208,6 @@ public final class LogCalls {
     Config config = replicas.configOf(ask.partition());
     long coveredTerm =
         isAllEnabled && config != null && config.primary().equals(logs.self()) ? config.term() : 0;
-    return new LogMessage.Found(ask.tag(), committed, runs, schema, coveredTerm);
+    return new LogMessage.Found(ask.tag(), committed, runs, schema, coveredTerm, "");
   }
 }

@@ -1,6 +1,7 @@
 package dev.understudy.node.readers;
 
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.state.archive.LogMessage;
@@ -11,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
   private @Nullable Channel<LogMessage> channel;
   private byte[] sentSchema = {};
   private int buildLevel;
+  private boolean isStandby;
   private int gathering;
   private boolean isStarting;
 
@@ -54,13 +57,17 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
   public void onOpen(Channel<LogMessage> opened, Hello hello) {
     channel = opened;
     buildLevel = hello.levels().built();
+    isStandby = !hello.sender().equals(Member.NOBODY);
     opened.sendPieces();
   }
 
   @Override
   public void onMessage(Channel<LogMessage> from, LogMessage message) {
     calls.olderReaders.onHeard(buildLevel);
-    if (message instanceof LogMessage.Follow follow) {
+    if (isStandby && calls.parts.state().role().isGuarded()) {
+      // It could not stop this cluster, so it must not seem ready to take over.
+      send(new LogMessage.NotNow(message.tag()));
+    } else if (message instanceof LogMessage.Follow follow) {
       onFollow(follow);
     } else if (message instanceof LogMessage.Poll) {
       onPoll(message.tag());
@@ -157,10 +164,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
   private void gather(Followed each, LogMessage.Follow question, long readIndex) {
     LogMessage.Ask ask =
         new LogMessage.Ask(question.tag(), question.partition(), question.after(), true);
-    calls.read(
-        ask,
-        readIndex,
-        FOLLOWED_BYTES,
+    Consumer<LogMessage> gathered =
         answer -> {
           if (question.equals(each.question)) {
             each.question = null;
@@ -169,7 +173,15 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
           send(answer);
           gathering--;
           gatherMore();
-        });
+        };
+    calls.read(
+        ask,
+        readIndex,
+        FOLLOWED_BYTES,
+        // A reader finds any later seal among the entries.
+        each.wasFound
+            ? gathered
+            : answer -> calls.withSuccessor(ask.partition(), answer, gathered));
   }
 
   private void send(LogMessage answer) {

@@ -63,7 +63,7 @@ final class Mirror {
           storedSchema = station.schema();
           schema = storedSchema;
           if (stored != null) {
-            source = all.sourceAt(stored.source());
+            source = all.sourceAt(all.parts.state().role().latestAddressOf(stored.source()));
             onReached(stored.throughMillis() == 0 ? stored.sinceMillis() : stored.throughMillis());
           }
           begin(station.mode());
@@ -114,6 +114,10 @@ final class Mirror {
   void onHandedTo(String rival) {
     stopTask.run();
     pursuit = null;
+    noteRival(rival);
+  }
+
+  void noteRival(String rival) {
     all.onHandedTo(partition, rival);
   }
 
@@ -146,7 +150,12 @@ final class Mirror {
   }
 
   @Nullable String sourceAddress() {
-    return stored == null ? null : stored.source();
+    return source == null ? null : source.address;
+  }
+
+  boolean hasSourceMoved() {
+    return source != null
+        && !all.parts.state().role().latestAddressOf(source.address).equals(source.address);
   }
 
   PartitionState state() {

@@ -30,6 +30,7 @@ public final class Mirrors {
   private long reviewNanos;
   private long quietUntilNanos;
   private long heldBytes;
+  private long roleVersion;
 
   /** Why a partition is not following the log. */
   enum Trouble {
@@ -69,12 +70,15 @@ public final class Mirrors {
     Map<Integer, Mode> modes = parts.state().modes();
     reviewNanos = nowNanos + Math.max(REVIEW_NANOS, REVIEW_NANOS_PER_PARTITION * modes.size());
     closeUnusedSources();
+    boolean hasNewRole = roleVersion != parts.state().role().version();
+    roleVersion = parts.state().role().version();
     led.values()
         .removeIf(
             each -> {
               long term = termToWorkIn(each.mirror.partition, modes.get(each.mirror.partition));
               if (term != each.mirror.term
-                  || modes.get(each.mirror.partition) != each.mirror.mode) {
+                  || modes.get(each.mirror.partition) != each.mirror.mode
+                  || (hasNewRole && each.mirror.hasSourceMoved())) {
                 each.mirror.stop();
               }
               return term == 0;
@@ -148,6 +152,11 @@ public final class Mirrors {
 
   Source sourceAt(String address) {
     return sources.computeIfAbsent(address, absent -> new Source(parts, address));
+  }
+
+  /** Where the sources' own nodes say that they are. */
+  List<String> heardAddresses() {
+    return sources.values().stream().map(Source::heardAddress).filter(Objects::nonNull).toList();
   }
 
   void onReached(int partition, long millis) {

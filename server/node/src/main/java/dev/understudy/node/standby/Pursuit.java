@@ -33,6 +33,10 @@ final class Pursuit implements LogTail.Listener {
   private long throughMillis;
   private long waitingBytes;
   private long mostEntries = Long.MAX_VALUE;
+
+  /** Callers write elsewhere, so the end of the parent's log shows no time. */
+  private boolean isLeftBehind;
+
   private boolean wasLocated;
   private boolean needsCopy;
   private boolean isBusy;
@@ -76,7 +80,13 @@ final class Pursuit implements LogTail.Listener {
   @Override
   public void onCaughtUp(int partition, PollTime time) {
     long wallMillis = time.earlierMillis();
-    if (received.equals(mirror.stored().position())) {
+    if (isLeftBehind) {
+      if (received.equals(mirror.stored().position())) {
+        // Only an earlier release passes the seal, and that has gone on storing later times.
+        throughMillis = Math.min(throughMillis, mirror.stored().sinceMillis());
+      }
+      return;
+    } else if (received.equals(mirror.stored().position())) {
       throughMillis = wallMillis;
       mirror.onReached(wallMillis);
       return;
@@ -84,6 +94,14 @@ final class Pursuit implements LogTail.Listener {
       claims.removeLast();
     }
     claims.add(new Claim(received.index(), wallMillis));
+  }
+
+  @Override
+  public void onSucceeded(int partition, String successor) {
+    if (mirror.isRival(successor)) {
+      isLeftBehind = true;
+      mirror.noteRival(successor);
+    }
   }
 
   @Override
@@ -121,6 +139,7 @@ final class Pursuit implements LogTail.Listener {
   private boolean isTimeWorthStoring() {
     long gainMillis = throughMillis - mirror.stored().throughMillis();
     return gainMillis > IDLE_STEP_MILLIS
+        || (gainMillis < 0 && isLeftBehind)
         || (gainMillis > 0
             && (mirror.stored().mayLose() || mirror.wallMillis() - throughMillis > SILENCE_MILLIS));
   }

@@ -65,6 +65,9 @@ public final class RoleDuties {
     }
     if (role.successor().isEmpty() && parts.switchboard().level() >= Levels.SECOND) {
       lookForNews();
+      mirrors
+          .heardAddresses()
+          .forEach(heard -> tell(new RoleChange(RoleChange.Kind.SOURCE_MOVED, heard, List.of())));
     }
     if (role.source() != null || !role.successor().isEmpty()) {
       List.copyOf(parts.log().partitions()).forEach(this::review);
@@ -133,9 +136,11 @@ public final class RoleDuties {
     if (!station.successor().isEmpty()) {
       tell(new RoleChange(RoleChange.Kind.HAND_OVER, station.successor(), List.of()));
     } else if (mirrored != null && station.mode() == Mode.STANDBY) {
-      tell(new RoleChange(RoleChange.Kind.FOLLOW, "", List.of(mirrored.elder())));
+      tell(new RoleChange(RoleChange.Kind.FOLLOW, "", List.of(mirrored.elderIn(role))));
     } else if (mirrored != null && station.mode() == Mode.SUCCEEDING) {
-      tell(new RoleChange(RoleChange.Kind.FORCE, mirrored.ownAddress(), List.of(mirrored.elder())));
+      tell(
+          new RoleChange(
+              RoleChange.Kind.FORCE, mirrored.ownAddress(), List.of(mirrored.elderIn(role))));
     }
   }
 

@@ -12,18 +12,21 @@ import dev.understudy.state.reach.Whereabouts;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** A node's way to the cluster that its partitions follow. They all share its connections. */
 final class Source {
   /** The lag reaches this and two round trips. A shorter pause makes more and smaller steps. */
   private static final long POLL_PAUSE_NANOS = 100_000_000;
 
+  final String address;
   final Whereabouts whereabouts;
   final LogTail tail;
   final Downloads downloads;
   private final LogLinks links;
 
   Source(NodeParts parts, String address) {
+    this.address = address;
     Environment env = parts.env();
     Switchboard switchboard =
         new Switchboard(env, ClusterAddress.idIn(address), parts.log().self());
@@ -31,6 +34,14 @@ final class Source {
     links = new LogLinks(env, switchboard, parts.clock()::wallMillis);
     tail = new LogTail(env, links, POLL_PAUSE_NANOS);
     downloads = new Downloads(env, switchboard, whereabouts, parts.state().space());
+  }
+
+  /** Null until one of its nodes has named its managers. */
+  @Nullable String heardAddress() {
+    List<Address> managers = whereabouts.heardManagers();
+    return managers.isEmpty()
+        ? null
+        : new ClusterAddress(ClusterAddress.idIn(address), managers).toString();
   }
 
   /** One attempt, whose answer is NotNow if there was none. */

@@ -48,11 +48,23 @@ public sealed interface LogMessage {
    * @param schema the enabled one with the answering node's codecs, which covers them. On the wire
    *     it is empty if it is that of the last answer.
    * @param coveredTerm the schema also covers all that will ever be logged through this term
+   * @param successor for a {@link Follow}, the cluster that has taken over for good, or empty.
+   *     Earlier releases name none.
    */
-  record Found(long tag, long committedIndex, List<Entries> runs, byte[] schema, long coveredTerm)
+  record Found(
+      long tag,
+      long committedIndex,
+      List<Entries> runs,
+      byte[] schema,
+      long coveredTerm,
+      String successor)
       implements LogMessage {
     public Found withSchema(byte[] other) {
-      return new Found(tag, committedIndex, runs, other, coveredTerm);
+      return new Found(tag, committedIndex, runs, other, coveredTerm, successor);
+    }
+
+    public Found succeededBy(String address) {
+      return new Found(tag, committedIndex, runs, schema, coveredTerm, address);
     }
 
     @Override

@@ -50,6 +50,9 @@ public final class LogTail {
     /** Every write that was acknowledged before that time has been given. */
     void onCaughtUp(int partition, PollTime time);
 
+    /** The partition has been handed over, perhaps by an entry before those that are given. */
+    default void onSucceeded(int partition, String successor) {}
+
     /** Nothing more of that partition will come. */
     void onBroken(int partition, Break cause);
   }
@@ -316,6 +319,9 @@ public final class LogTail {
         listener.onEntries(partition, run, cover == null ? found.schema() : cover.getValue());
       }
       covers.headMap(at.term()).clear();
+      if (!found.successor().isEmpty() && !isStopped) {
+        listener.onSucceeded(partition, found.successor());
+      }
       if (fromPrimary && (goalIndex == Long.MAX_VALUE || at.index() >= found.committedIndex())) {
         goalIndex = found.committedIndex();
         goalTime = asked;

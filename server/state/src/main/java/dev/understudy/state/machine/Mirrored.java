@@ -74,8 +74,9 @@ public record Mirrored(
     return phase == Phase.COPYING && !position.equals(Position.EMPTY);
   }
 
-  public Role.Elder elder() {
-    return new Role.Elder(source, sourcePartitions);
+  /** Its source, where the role has it. */
+  public Role.Elder elderIn(Role role) {
+    return new Role.Elder(role.latestAddressOf(source), sourcePartitions);
   }
 
   public Mirrored then(Phase next, Position reached, long reachedMillis) {

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Where the members of a cluster's partitions are, by the account of its managers. */
 public final class Whereabouts implements Directory.Listener {
@@ -24,22 +25,41 @@ public final class Whereabouts implements Directory.Listener {
   private final Directory directory;
   private final Map<Integer, List<Consumer<List<Address>>>> waiting = new HashMap<>();
   private final List<Runnable> awaitingPages = new ArrayList<>();
+  private final Environment env;
+  private final Switchboard switchboard;
+  private @Nullable ManagerSurvey survey;
+  private List<Address> heardManagers = List.of();
   private boolean hasPages;
 
   public Whereabouts(Environment env, Switchboard switchboard, List<Address> managers) {
+    this.env = env;
+    this.switchboard = switchboard;
     directory = new Directory(env, switchboard, managers, routes, this);
     directory.wantOverview();
   }
 
   /** The members as last heard, the primary first. There are none while it has no primary. */
   public List<Address> known(int partition) {
-    Route route = hasPages ? routes.route(partition) : null;
-    return route == null || routes.address(route.primary()) == null
+    Address primary = primary(partition);
+    return primary == null
         ? List.of()
-        : Stream.concat(Stream.of(route.primary()), route.backups().stream())
-            .map(routes::address)
-            .filter(Objects::nonNull)
-            .toList();
+        : Stream.concat(Stream.of(primary), backups(partition).stream()).toList();
+  }
+
+  public @Nullable Address primary(int partition) {
+    Route route = route(partition);
+    return route == null ? null : routes.address(route.primary());
+  }
+
+  public List<Address> backups(int partition) {
+    Route route = route(partition);
+    return route == null
+        ? List.of()
+        : route.backups().stream().map(routes::address).filter(Objects::nonNull).toList();
+  }
+
+  private @Nullable Route route(int partition) {
+    return hasPages ? routes.route(partition) : null;
   }
 
   /** Runs a task once every route has been heard of, which may be at once, or never. */
@@ -68,8 +88,21 @@ public final class Whereabouts implements Directory.Listener {
     }
   }
 
+  /** What a node has last said of the managers. It is empty until one has. */
+  public List<Address> heardManagers() {
+    return heardManagers;
+  }
+
+  void onManagers(List<Address> heard) {
+    heardManagers = heard;
+    directory.learnManagers(heard);
+  }
+
   public void close() {
     directory.close();
+    if (survey != null) {
+      survey.close();
+    }
   }
 
   @Override
@@ -77,6 +110,7 @@ public final class Whereabouts implements Directory.Listener {
     if (routes.partitions() == 0) {
       routes.setPartitions(overview.partitions());
       IntStream.range(0, RoutePage.count(overview.partitions())).forEach(directory::wantPage);
+      survey = new ManagerSurvey(env, switchboard, this, overview.partitions());
     }
   }
 

@@ -6,6 +6,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.RoleChange;
+import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
@@ -27,7 +28,7 @@ public final class Canvass {
 
   public final int partitions;
   final long cluster;
-  private final Environment env;
+  final Environment env;
   private final Primaries primaries;
   private final Managers managers;
 
@@ -78,6 +79,10 @@ public final class Canvass {
       return open;
     }
 
+    boolean isOver() {
+      return isOver;
+    }
+
     public void fail(String reason) {
       if (!isOver) {
         isOver = true;
@@ -106,6 +111,19 @@ public final class Canvass {
         then.accept(List.of(stations));
       }
     }
+  }
+
+  public void askRole(Consumer<Role> then, Consumer<String> failed) {
+    changeRole(new RoleChange(RoleChange.Kind.NONE), then, failed);
+  }
+
+  /** Gives what the nodes have reported. Without a leader, that is nothing. */
+  void askStandby(Consumer<Standby> then) {
+    managers.ask(
+        new OperatorMessage.AskStatus(),
+        reply ->
+            then.accept(
+                reply instanceof OperatorMessage.Status status ? status.standby() : Standby.NONE));
   }
 
   /** Gives the role after the change. Managers below the second feature level keep none. */

@@ -3,10 +3,12 @@ package dev.understudy.state.standby;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.RoleChange;
+import dev.understudy.protocol.Standby;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Mirrored;
+import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.Transition;
 import java.util.ArrayList;
@@ -18,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes an empty cluster follow another. It can be run again at any point. */
 public final class Enlistment {
   private static final AskStation ASK = new AskStation(false);
+  private static final long WATCH_NANOS = 5_000_000_000L;
 
   private final Canvass source;
   private final Canvass standby;
@@ -72,18 +75,49 @@ public final class Enlistment {
   }
 
   private void awaitAll() {
+    source.once(unused -> ASK, this::await, reason -> failed.accept("in the source, " + reason));
+  }
+
+  /** That a partition has caught up once does not show that it still follows. */
+  private void await(List<Station> ofSource) {
+    int factor = standby.partitions / source.partitions;
     catchingUp =
         standby.until(
             unused -> ASK,
-            (partition, station) -> !follows(station) || hasCaughtUp(station),
+            (partition, station) ->
+                !follows(station)
+                    || hasCaughtUp(station, ofSource.get(partition / factor).position()),
             found -> ifAllFit(found, "That has changed just now.", done),
             failed);
+    watch(catchingUp);
   }
 
-  private static boolean hasCaughtUp(Station station) {
+  /** Ends a wait for partitions that will never catch up. */
+  private void watch(Canvass.Round round) {
+    standby.env.schedule(
+        WATCH_NANOS,
+        () -> {
+          if (!round.isOver()) {
+            standby.askStandby(reported -> onReported(round, reported));
+          }
+        });
+  }
+
+  private void onReported(Canvass.Round round, Standby reported) {
+    if ((reported.forked() > 0 && !enlist.acceptsLoss()) || !reported.rival().isEmpty()) {
+      round.fail(String.join(". ", reported.warnings()));
+    } else {
+      watch(round);
+    }
+  }
+
+  private static boolean hasCaughtUp(Station station, Position goal) {
     Mirrored mirrored = Objects.requireNonNull(station.mirrored());
+    Position at = mirrored.position();
     // A consent to a loss ends once it has been used, or was found to be needless.
-    return mirrored.isUsable() && !mirrored.mayLose();
+    return mirrored.isUsable()
+        && !mirrored.mayLose()
+        && (at.term() == goal.term() ? at.index() >= goal.index() : at.term() > goal.term());
   }
 
   private boolean follows(Station station) {

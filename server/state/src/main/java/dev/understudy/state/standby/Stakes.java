@@ -1,5 +1,6 @@
 package dev.understudy.state.standby;
 
+import dev.understudy.protocol.Role;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.Station;
@@ -35,6 +36,11 @@ public record Stakes(
 
   /** Throws {@link IllegalArgumentException} unless the cluster is or was a standby. */
   public static Stakes of(List<Station> stations) {
+    return of(stations, Role.UNKNOWN);
+  }
+
+  /** The same, with the source where that role has it. */
+  public static Stakes of(List<Station> stations, Role role) {
     Mirrored first =
         stations.stream().map(Station::mirrored).filter(Objects::nonNull).findFirst().orElse(null);
     boolean anyFollows = stations.stream().anyMatch(each -> each.mode() == Mode.STANDBY);
@@ -65,7 +71,7 @@ public record Stakes(
     long deliveredMillis = deliveredMillis(stations);
 
     return new Stakes(
-        Objects.requireNonNull(first).source(),
+        role.latestAddressOf(Objects.requireNonNull(first).source()),
         first.sourcePartitions(),
         closed,
         throughMillis,

@@ -66,8 +66,7 @@ public final class Switchover {
 
   /** It gives up if the standby has not caught up within the patience. */
   public void start(Duration patience) {
-    source.changeRole(
-        new RoleChange(RoleChange.Kind.NONE),
+    source.askRole(
         role -> {
           roleOfSource = role;
           catchUp(env.nanos() + patience.toNanos());
@@ -85,8 +84,7 @@ public final class Switchover {
    */
   public static void conclude(
       Canvass standby, String successor, Runnable done, Consumer<String> failed) {
-    standby.changeRole(
-        new RoleChange(RoleChange.Kind.NONE),
+    standby.askRole(
         role ->
             standby.changeRole(
                 new RoleChange(RoleChange.Kind.SUCCEED, successor, role.inherited()),
@@ -113,22 +111,26 @@ public final class Switchover {
             conclude(standby, successor, () -> then.accept(after), failed);
           }
         };
-    standby.once(
-        unused -> ASK,
-        found ->
-            standby.changeRole(
-                new RoleChange(
-                    RoleChange.Kind.FORCE,
-                    successor,
-                    found.stream()
-                        .map(Station::mirrored)
-                        .filter(Objects::nonNull)
-                        .map(Mirrored::elder)
-                        .limit(1)
-                        .toList()),
-                role -> promoteUsable(standby, successor, leftClosed, opened, failed),
+    standby.askRole(
+        before ->
+            standby.once(
+                unused -> ASK,
+                found ->
+                    standby.changeRole(
+                        new RoleChange(RoleChange.Kind.FORCE, successor, sourceIn(found, before)),
+                        role -> promoteUsable(standby, successor, leftClosed, opened, failed),
+                        failed),
                 failed),
         failed);
+  }
+
+  private static List<Role.Elder> sourceIn(List<Station> found, Role role) {
+    return found.stream()
+        .map(Station::mirrored)
+        .filter(Objects::nonNull)
+        .map(each -> each.elderIn(role))
+        .limit(1)
+        .toList();
   }
 
   private static void promoteUsable(
