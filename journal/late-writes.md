@@ -6,7 +6,7 @@ Redis libraries do not resend in order, and a server cannot see a write that has
 
 **`AFTER` gives exact order.** The partition runs a write only if it remembers its predecessor. That needs no clock and nothing from the library.
 
-Both need feature level 2, at which an expired id no longer closes its key. The condition follows a `Place` only under a flag of its own, so a request without one keeps its released bytes (`PlaceTest`).
+Both need feature level 2, at which an expired id closes its key only to resent writes. The condition follows a `Place` only under a flag of its own, so a request without one keeps its released bytes (`PlaceTest`).
 
 ## What failed
 
@@ -28,6 +28,6 @@ Both need feature level 2, at which an expired id no longer closes its key. The 
 
 Threads that share a connection and a key can get a false refusal for writes that they made during an outage: 16 threads of Lettuce got 14 in 215,601 writes and 12 restarts of the gateway. So can prefetched ids that are used out of order after a reconnect, or at any time with node-redis. So can threads with a fast clock in a connection's first second, and a shuffled backlog on more keys than `KeyDates` has room for. Random ids pass for counted ones on under 1 of 1,000 reconnects with a backlog (`IdRanksTest`).
 
-## What closing a key had covered
+## Behind an expired write
 
-An independent reading found that the checker had been loosened with this change. A write that is resent on a new connection can now run behind an expired one that never ran, whose `UNKNOWN` the program has got. e2c9c0e7 refused it, by closing the key to everyone. `AFTER` prevents it. `GatewayUnderFaultsTest.noWriteOnANewConnectionPassesOneThatHasExpired` keeps the earlier rule, and is expected to fail. Not yet tried: closing the key only to ids made before their connection began.
+Only the partition sees both an expired write and the rest of its pipeline on a new connection. So it still closes the key, but only to ids that the gateway marks as made before their connection began ([the bug](bugs/resent-write-passes-an-expired-one.md)).

@@ -6,6 +6,6 @@
 
 **Fix.** Stages report their time-outs to the `Handout`. `anyOf` makes no stage that could, so there a batch counts as taken once its events have been read.
 
-**Cost.** In doubt a batch comes twice: after a stage that had an effect and timed out, or if a user of `anyOf` asks for the next before it looks at the last. A stage that is itself awaited through `anyOf` still counts as having taken it.
+**Cost.** In doubt a batch comes twice: after a stage that had an effect and timed out, or if a user of `anyOf` asks for the next before it looks at the last.
 
 **Test.** `CallersTest.norIsOneThatWasAwaitedThroughAStage`, and `callers/feed-drops-batches-behind-a-stage`.

@@ -156,6 +156,19 @@ class CallersTest {
   }
 
   @Test
+  void aFeedThatIsGivenTheCursorGoesByNothingElse() throws Exception {
+    try (Feed<String> feed = events.feed(FeedCursor.OLDEST)) {
+      board.blocking().post("ann", List.of("first"));
+      Feed.Batch<String> first = feed.next(FeedCursor.OLDEST).join();
+      board.blocking().post("ann", List.of("second"));
+
+      assertEquals(first, feed.next(FeedCursor.OLDEST).join());
+      assertEquals("second", feed.next(first.cursor()).join().events().get(0).value());
+      assertThrows(IllegalArgumentException.class, () -> feed.next(FeedCursor.OLDEST).join());
+    }
+  }
+
+  @Test
   void aFeedGoesOnAtTheOldAddressAfterASwitchToMorePartitions() throws Exception {
     int before = events.feedNow().get().partitions().size();
     OneNode standby = new OneNode(scratch, "standby");

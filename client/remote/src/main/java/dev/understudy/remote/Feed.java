@@ -19,6 +19,9 @@ public final class Feed<E> implements AutoCloseable {
   private final FeedReader reader;
   private @Nullable Delivery open;
 
+  /** What the open batch follows. */
+  private FeedCursor position;
+
   /**
    * At least one event, until a feed that does not wait has ended.
    *
@@ -28,6 +31,7 @@ public final class Feed<E> implements AutoCloseable {
 
   Feed(RemoteEvents<E> events, FeedCursor after, boolean waits) {
     this.events = events;
+    position = after;
     Connection cluster = events.cluster;
     requireFits(after, events);
     reader = cluster.onLoop(() -> new FeedReader(cluster.client().watches(), after, waits));
@@ -48,12 +52,32 @@ public final class Feed<E> implements AutoCloseable {
   }
 
   /**
-   * Waits for events, through any outage. It returns the same batch again if the last wait for it,
-   * or for a stage that depends on it, timed out. That stage may still have run. If a future fails
-   * or is cancelled, so is every later one, since events would otherwise be left out.
+   * Waits for the events behind a cursor, through any outage. It gives the same batch until it is
+   * called with that batch's cursor, so no way of waiting can lose one. If a future fails or is
+   * cancelled, so is every later one.
+   *
+   * @param dealtWith the cursor of the last batch that has been dealt with, or at first the feed's
+   */
+  public synchronized CompletableFuture<Batch<E>> next(FeedCursor dealtWith) {
+    boolean movesOn = open != null && open.endsAt(dealtWith);
+    if (!movesOn && !dealtWith.equals(position)) {
+      throw new IllegalArgumentException(
+          "the cursor is of neither of this feed's last two batches");
+    }
+    return handOut(movesOn);
+  }
+
+  /**
+   * As {@link #next(FeedCursor)} behind the last batch that has reached the program: a wait has
+   * returned it, or a callback has got it or its events were read while no wait had timed out.
    */
   public synchronized CompletableFuture<Batch<E>> next() {
-    if (open == null || open.handout.wasTaken(open.wasRead)) {
+    return handOut(open != null && open.handout.wasTaken(open.wasRead));
+  }
+
+  private CompletableFuture<Batch<E>> handOut(boolean movesOn) {
+    if (open == null || movesOn) {
+      position = open == null ? position : open.future.join().cursor();
       Delivery next = new Delivery();
       open = next;
       events.cluster.startFor(next.future, () -> reader.next(next));
@@ -73,6 +97,12 @@ public final class Feed<E> implements AutoCloseable {
     private final CompletableFuture<Batch<E>> future = new CompletableFuture<>();
     private Handout<Batch<E>> handout = Handout.of(future);
     private volatile boolean wasRead;
+
+    boolean endsAt(FeedCursor cursor) {
+      return future.isDone()
+          && !future.isCompletedExceptionally()
+          && future.join().cursor().equals(cursor);
+    }
 
     private List<Event<E>> notingReads(List<Event<E>> decoded) {
       return new AbstractList<>() {

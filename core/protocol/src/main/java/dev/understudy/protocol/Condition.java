@@ -12,10 +12,13 @@ import org.jspecify.annotations.Nullable;
  * @param isLate whether its place has passed. It then does not run, and that becomes its id's
  *     result, so that no other copy runs either.
  * @param restIsLate whether the later writes of its chain that an expiry makes late say so
+ * @param mayBeResent whether its library may have held it on an earlier connection. It is then late
+ *     if a write on its key has expired since it was made.
  * @param after the write that must have run before it, in the same partition
  */
-public record Condition(boolean isLate, boolean restIsLate, @Nullable Predecessor after) {
-  public static final Condition NONE = new Condition(false, false, null);
+public record Condition(
+    boolean isLate, boolean restIsLate, boolean mayBeResent, @Nullable Predecessor after) {
+  public static final Condition NONE = new Condition(false, false, false, null);
 
   private static final byte[] EARLY = {1};
 
@@ -34,11 +37,11 @@ public record Condition(boolean isLate, boolean restIsLate, @Nullable Predecesso
 
   /** The same behind an expired write of its chain, which may have made it late. */
   public Condition behindExpiry(boolean becameLate) {
-    return new Condition(isLate || becameLate, true, after);
+    return new Condition(isLate || becameLate, true, mayBeResent, after);
   }
 
   void encode(Encoder out) {
-    out.putBoolean(isLate).putBoolean(restIsLate).putBoolean(after != null);
+    out.putBoolean(isLate).putBoolean(restIsLate).putBoolean(mayBeResent).putBoolean(after != null);
     if (after != null) {
       out.putLong(after.client).putVar(after.sequence).putLong(after.issuedMillis);
     }
@@ -46,6 +49,7 @@ public record Condition(boolean isLate, boolean restIsLate, @Nullable Predecesso
 
   static Condition decode(Decoder in) {
     return new Condition(
+        in.getBoolean(),
         in.getBoolean(),
         in.getBoolean(),
         in.getBoolean() ? new Predecessor(in.getLong(), in.getVar(), in.getLong()) : null);

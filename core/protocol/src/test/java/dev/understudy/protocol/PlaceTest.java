@@ -25,7 +25,12 @@ class PlaceTest {
   void aConditionArrivesWhole() {
     Place place =
         new Place(
-            8, 9, 10, true, false, new Condition(true, false, new Condition.Predecessor(1, 2, 3)));
+            8,
+            9,
+            10,
+            true,
+            false,
+            new Condition(true, false, true, new Condition.Predecessor(1, 2, 3)));
     var read = (CallMessage.WriteRequest) CallMessage.CODEC.fromBytes(requestAt(place));
     assertEquals(place, read.write().place());
   }

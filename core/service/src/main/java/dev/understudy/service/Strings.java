@@ -11,7 +11,7 @@ import java.nio.charset.StandardCharsets;
  * The bytes of any Java string. They are UTF-8, in which half a surrogate pair takes the three
  * bytes that a character with its number would. The JDK would write '?' for it.
  */
-final class Strings {
+public final class Strings {
   private static final char REPLACEMENT = 0xFFFD;
   private static final long EACH_BYTE = 0x0101010101010101L;
   private static final VarHandle LONG =
@@ -20,11 +20,14 @@ final class Strings {
   private Strings() {}
 
   static void write(String text, Encoder out) {
+    out.putBytes(bytesOf(text));
+  }
+
+  public static byte[] bytesOf(String text) {
     byte[] usual = text.getBytes(StandardCharsets.UTF_8);
     int half = hasQuestionMark(usual) ? nextHalf(text, 0) : -1;
     if (half < 0) {
-      out.putBytes(usual);
-      return;
+      return usual;
     }
     Encoder bytes = new Encoder(text.length() + 2);
     int from = 0;
@@ -35,7 +38,7 @@ final class Strings {
       from = half + 1;
     }
     putWhole(text.substring(from), bytes);
-    out.putBytes(bytes.toBytes());
+    return bytes.toBytes();
   }
 
   /** Looks at eight bytes at a time, where a search for halves takes each character by itself. */

@@ -8,6 +8,7 @@ import dev.understudy.gateway.pipeline.Reply.Status;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.ResultParts;
 import dev.understudy.service.Shape;
+import dev.understudy.service.Strings;
 import dev.understudy.service.events.StoredEvent;
 import io.netty.buffer.ByteBuf;
 import java.nio.charset.StandardCharsets;
@@ -92,8 +93,7 @@ final class Replies extends ResultParts {
             onValue(value);
           });
     } else {
-      onBytes(
-          reply instanceof byte[] raw ? raw : reply.toString().getBytes(StandardCharsets.UTF_8));
+      onBytes(reply instanceof byte[] raw ? raw : Strings.bytesOf(reply.toString()));
     }
   }
 

@@ -4,6 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
 
@@ -24,5 +27,12 @@ class RepliesTest extends GatewayFixture {
     assertEquals(":1799406390123148291", client.ask("SERIALS.LAST k"));
     client.ask("CLIENT SETINFO LIB-NAME ioredis");
     assertEquals("1799406390123148291", client.ask("SERIALS.LAST k"));
+  }
+
+  @Test
+  void halfASurrogatePairKeepsItsThreeBytes() {
+    ByteBuf out = Unpooled.buffer();
+    Replies.write("a" + (char) 0xD83D, false, 100, out);
+    assertEquals("24340d0a61eda0bd0d0a", ByteBufUtil.hexDump(out));
   }
 }

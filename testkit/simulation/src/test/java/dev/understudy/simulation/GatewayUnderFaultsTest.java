@@ -21,9 +21,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.DynamicTest;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The gateway's pipelines between Redis libraries and a whole cluster, under drawn faults. For more
@@ -41,22 +39,7 @@ class GatewayUnderFaultsTest {
         GatewayUnderFaultsTest::run);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "only the connection that met the expiry knows of it",
-      withExceptions = PassedAnExpiry.class)
-  void noWriteOnANewConnectionPassesOneThatHasExpired() {
-    for (long seed = 2; seed <= 100; seed += 2) {
-      if (run(seed) > 0) {
-        throw new PassedAnExpiry();
-      }
-    }
-  }
-
-  private static final class PassedAnExpiry extends AssertionError {}
-
-  /** Returns how many writes have passed an expired one. */
-  private static int run(long seed) {
+  private static void run(long seed) {
     String idWindow = seed % 2 == 0 ? "5s" : "300s";
     try (Story story =
         new Story(
@@ -69,7 +52,7 @@ class GatewayUnderFaultsTest {
             List.of("store", "key", "heap").get((int) (seed % 3)),
             "settings.id_window",
             idWindow)) {
-      return new Episode(story, new SeededRandom(seed)).run();
+      new Episode(story, new SeededRandom(seed)).run();
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
     }
@@ -97,7 +80,7 @@ class GatewayUnderFaultsTest {
       }
     }
 
-    int run() {
+    void run() {
       for (int i = 0; i < FAULTS; i++) {
         pass(pick(100, 3000, 6000));
         Runnable undo = drawFault();
@@ -108,14 +91,11 @@ class GatewayUnderFaultsTest {
         assertTrue(millis < 60_000, "a command is unanswered, or the gateway still holds room");
         step(false);
       }
-      int passedExpiries = 0;
       for (RedisProgram program : programs) {
         for (String user : program.users()) {
-          passedExpiries +=
-              OnceAndInOrder.check(program, user, bodiesOf(user), body -> hasResult(user, body));
+          OnceAndInOrder.check(program, user, bodiesOf(user), body -> hasResult(user, body));
         }
       }
-      return passedExpiries;
     }
 
     private boolean hasResult(String user, String body) {

@@ -100,6 +100,23 @@ class WriteOrderTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "key", "heap"})
+  void theRestOfAnExpiredWritesPipelineIsLateOnANewConnectionToo(String state) {
+    try (GatewayStory the =
+        new GatewayStory("settings.id_window", "5s", "settings.inbox_state", state)) {
+      String old = expiredId(the);
+      Conversation bystander = the.connect();
+      String behind = the.newId();
+      String unrelated = the.newId();
+      assertEquals("UNKNOWN", the.ask(the.connect(), append(old)));
+
+      the.story.stop(the.story.config("bob").primary().node(), Machine::kill);
+      assertEquals("LATE 3", the.ask(the.connect(), append(behind), append(the.newId())));
+      assertEquals("4", the.ask(bystander, append(unrelated)));
+    }
+  }
+
   @Test
   void noWritePassesAnExpiredOneWhoseErrorIsUntold() {
     try (GatewayStory the = new GatewayStory("settings.id_window", "5s")) {

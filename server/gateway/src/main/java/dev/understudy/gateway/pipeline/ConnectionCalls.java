@@ -247,10 +247,14 @@ final class ConnectionCalls {
       }
       if (invocation.after() == null) {
         return new Condition(
-            overtaken || order.isBehindExpiry(invocation.key(), id.issuedMillis()), false, null);
+            overtaken || order.isBehindExpiry(invocation.key(), id.issuedMillis()),
+            false,
+            order.mayBeResent(id.issuedMillis()),
+            null);
       }
       RequestId after = invocation.after().id();
       return new Condition(
+          false,
           false,
           false,
           after == null

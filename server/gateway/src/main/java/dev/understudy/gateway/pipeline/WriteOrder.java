@@ -73,7 +73,7 @@ final class WriteOrder {
     return issuedMillis - aheadMillis < beganMillis;
   }
 
-  private boolean mayBeResent(long issuedMillis) {
+  boolean mayBeResent(long issuedMillis) {
     // Resent ids are older than they seem, so they show only a part of a clock's lead.
     long unseenLeadMillis =
         aheadMillis > PLAINLY_AHEAD_MILLIS ? CLOCK_ERROR_MILLIS - aheadMillis : 0;

@@ -13,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileAttribute;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** JSON as the commands write it, with a record's components in snake case. */
@@ -23,11 +24,16 @@ public final class Json {
           .registerModule(
               new SimpleModule().addSerializer(Address.class, ToStringSerializer.instance));
 
+  /** A pattern takes a whole pair as one character, which is no surrogate. */
+  private static final Pattern HALF_A_PAIR = Pattern.compile("\\p{Cs}");
+
   private Json() {}
 
   public static String line(@Nullable Object value) {
     try {
-      return MAPPER.writeValueAsString(value);
+      return HALF_A_PAIR
+          .matcher(MAPPER.writeValueAsString(value))
+          .replaceAll(half -> "\\\\u%04X".formatted((int) half.group().charAt(0)));
     } catch (JsonProcessingException failure) {
       throw new UncheckedIOException(failure);
     }

@@ -45,7 +45,7 @@ final class Conditions {
     };
   }
 
-  private static Effect late() {
+  static Effect late() {
     return new Effect(Effect.Kind.RAN, LateWrite.result());
   }
 

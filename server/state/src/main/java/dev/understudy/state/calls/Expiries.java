@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps what was sent behind an expired write from taking effect, on one primary. The sender is
  * told of that failure, and the rest of its pipeline may then come at any time, through any
- * gateway. So the partition closes the key to the ids that have been made so far. That serves only
- * the first feature level, at which a sender cannot mark its writes as late.
+ * gateway. So the partition closes the key to the ids that have been made so far. From the second
+ * feature level on, that holds only for writes that may be resent, so it shuts no other client out.
  */
 final class Expiries {
   /** By how much the clock that dates a sender's ids may be ahead. */
@@ -36,7 +37,7 @@ final class Expiries {
     Place place = write.place();
     boolean hasGivenId = write.confirmedBelow() == 0;
     if (place == null
-        || place.condition() != null
+        || (place.condition() != null && place.reads())
         || !hasGivenId
         || (known != null && known.kind() != Effect.Kind.EXPIRED)) {
       return known;
@@ -45,9 +46,14 @@ final class Expiries {
     if (known == null && write.issuedMillis() > through) {
       return null;
     }
-    long latestMade = wallMillis + CLOCK_ERROR_MILLIS;
+    Condition condition = place.condition();
+    if (known == null && condition != null) {
+      return condition.mayBeResent() ? Conditions.late() : null;
+    }
+    // A margin would keep out every client that connects anew for each write.
+    long latestMade = wallMillis + (condition == null ? CLOCK_ERROR_MILLIS : 0);
     // After the clocks were put back, this has the client date new ids beyond the closing.
-    long horizon = through > latestMade ? through : 0;
+    long horizon = through > wallMillis + CLOCK_ERROR_MILLIS ? through : 0;
     // Were a refused write to close the key again, a steady sender would never get through.
     if (known != null) {
       through = Math.max(through, latestMade);

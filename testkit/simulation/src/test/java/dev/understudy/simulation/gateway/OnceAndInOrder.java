@@ -19,7 +19,6 @@ public final class OnceAndInOrder {
   private long latestDateMillis;
   private boolean hasHadExpiry;
   private boolean wasLastLost;
-  private int passedExpiries;
 
   /** A command behind which no write may have taken effect. */
   private @Nullable Sent failed;
@@ -37,9 +36,8 @@ public final class OnceAndInOrder {
    * Throws at the first violation. The bodies are the user's whole inbox, oldest first.
    *
    * @param hasResult whether the partition has committed a result for the write of a body
-   * @return how many writes took effect on a new connection behind one that was lost to an expiry
    */
-  public static int check(
+  public static void check(
       RedisProgram program, String user, List<String> bodies, Predicate<String> hasResult) {
     OnceAndInOrder checker = new OnceAndInOrder(bodies);
     boolean resends = program.library != RedisProgram.Library.SENDS_ONCE;
@@ -59,7 +57,6 @@ public final class OnceAndInOrder {
         checker.onWrite(command, checker.ids.get(command.body), hasResult);
       }
     }
-    return checker.passedExpiries;
   }
 
   private void onRead(Sent read) {
@@ -104,10 +101,10 @@ public final class OnceAndInOrder {
     require(failed == null, write, "took effect behind " + failed);
     require(id > latestId, write, "passed an earlier command");
     // The failure cannot have been found before it was sent.
-    if (expired != null && write.madeStep <= expired.firstSentStep) {
-      require(write.socket != expired.socket, write, "took effect behind " + expired);
-      passedExpiries++;
-    }
+    require(
+        expired == null || write.madeStep > expired.firstSentStep,
+        write,
+        "took effect behind " + expired);
     expired = null;
     latestId = id;
   }
