@@ -26,7 +26,7 @@ Both need feature level 2, at which an expired id closes its key only to resent 
 
 ## Cost
 
-Threads that share a connection and a key can get a false refusal for writes that they made during an outage: 16 threads of Lettuce got 14 in 215,601 writes and 12 restarts of the gateway. So can prefetched ids that are used out of order after a reconnect, or at any time with node-redis. So can threads with a fast clock in a connection's first second, and a shuffled backlog on more keys than `KeyDates` has room for. Random ids pass for counted ones on under 1 of 1,000 reconnects with a backlog (`IdRanksTest`).
+Threads that share a connection and a key can get a false refusal for writes that they made during an outage: 16 threads of Lettuce got 14 in 215,601 writes and 12 restarts of the gateway. So can prefetched ids that are used out of order after a reconnect, or at any time with node-redis. So can threads with a fast clock in a connection's first second, and a shuffled backlog on more keys than the whole gateway [has room for](bugs/backlog-on-many-keys-is-late.md). Random ids pass for counted ones on under 1 of 1,000 reconnects with a backlog (`IdRanksTest`).
 
 ## Behind an expired write
 

@@ -4,6 +4,6 @@
 
 **Options.** Slewing towards a jumped time would still make long timers early. Letting `Clock` follow jumps while timers do not sets timers by one time and fires them by another.
 
-**Assumed.** Nodes that start with no running peer trust most of their wall clocks, and one that starts alone trusts its own. Steps of up to a second are followed.
+**Assumed.** Nodes that start with no running peer trust most of their wall clocks, and one that starts alone trusts its own [if the leading manager's agrees](bugs/last-node-trusts-its-clock.md). Steps of up to a second are followed.
 
 **Cost.** Four fields in a heartbeat, and two messages of level 2. After a right jump the time is wrong until `accept-clocks`, and ids that callers date by their own clocks may be refused meanwhile.

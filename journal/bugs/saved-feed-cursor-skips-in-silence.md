@@ -8,6 +8,6 @@
 
 `EventRows.START` would have been simpler, but is too old in every partition that has ever removed an event.
 
-**Cost.** A saved outset can be called too old without a loss: by a node of the last release, and after `@KeepFor` was lengthened.
+**Cost.** A saved outset can be called too old without a loss: by a node of the last release, and [after `@KeepFor` has changed](outset-judged-by-a-new-keep-for.md).
 
 **Test.** `WatchesTest.anEarlyCursorBecomesTooOldForThePartitionsThatHadNotAnswered`, `aFeedThatIsCutOffFromItsStartIsToldOfWhatExpired`, and `flows/saved-feed-cursor-skips-in-silence`.

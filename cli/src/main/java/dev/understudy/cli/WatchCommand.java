@@ -102,6 +102,9 @@ final class WatchCommand implements Callable<Integer> {
     RemoteEvents<byte[]> events = cluster.encodedEvents();
     Cursor cursor = after.equals("now") ? events.now(followed).join() : Cursor.parse(after);
     save(cursor.equals(Cursor.OLDEST) ? cluster.outset() : cursor);
+    if (cursorFile != null && cursor.millis() == 0) {
+      cursor = exactIfQuiet(events, followed, cursor);
+    }
     while (count > 0) {
       List<Event<byte[]>> page =
           (noWait
@@ -117,6 +120,25 @@ final class WatchCommand implements Callable<Integer> {
       cursor = page.get(page.size() - 1).cursor();
       save(cursor);
     }
+  }
+
+  /**
+   * A key's own latest cursor never grows old, whatever becomes of the time that events are kept.
+   */
+  private Cursor exactIfQuiet(RemoteEvents<byte[]> events, String followed, Cursor early)
+      throws IOException {
+    Cursor latest;
+    try {
+      latest = events.now(followed).join();
+      if (!events.read(followed, early, 1).join().isEmpty()) {
+        return early;
+      }
+    } catch (CompletionException failed) {
+      // The wait that follows outlasts an outage, and reports a cursor that does not hold.
+      return early;
+    }
+    save(latest);
+    return latest;
   }
 
   private void followAll(Connection cluster, Printer printer) throws IOException {

@@ -202,7 +202,8 @@ public final class PageRequest implements Watches.Request {
     if (pushed.previous().equals(after) && !events.isEmpty()) {
       events = events.size() > limit ? events.subList(0, limit) : events;
       answer(new EventPage(EventPage.Verdict.HOLDS, events, pushed.latest()));
-    } else if (after == null || pushed.latest().isAfter(after)) {
+    } else if (after == null || after.serial() == 0 || pushed.latest().isAfter(after)) {
+      // Only the partition knows whether an event with an earlier date may be from after a time.
       Objects.requireNonNull(topic).partition.queries.addKnown(this);
     }
   }

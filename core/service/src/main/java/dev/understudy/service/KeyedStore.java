@@ -23,17 +23,17 @@ public interface KeyedStore extends Store, SystemRows {
     return false;
   }
 
-  /** Sends the running write back if that time may yet turn out to be far ahead. */
-  default void requireUndisputed(long wallMillis) {}
+  /** That time of a write, or the earlier one while the clocks are split. */
+  default long undisputedMillis(long wallMillis) {
+    return wallMillis;
+  }
 
   /** Adds an event of the running call's key, given the time and the seed of that write. */
   default void emit(byte[] event, long keepMillis, long wallMillis, long seed) {
-    // A partition's cursors never go back, so all later events would bear that time.
-    requireUndisputed(wallMillis);
     EventWriter writer = new EventWriter(this);
     // The time holds for all of the partition's events, which a later version may need for longer.
     long millis = isSuperseded() ? Math.max(keepMillis, writer.keepMillisOfHeld()) : keepMillis;
-    writer.emit(key(), event, millis, wallMillis, seed);
+    writer.emit(key(), event, millis, wallMillis, undisputedMillis(wallMillis), seed);
   }
 
   @Override

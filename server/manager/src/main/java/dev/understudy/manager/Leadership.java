@@ -77,7 +77,9 @@ final class Leadership implements NodeLinks.Listener {
     fleet = new Fleet(state, agenda, links::of, raft.term());
     fleet.judgeOnlyWhile(raft::hearsMajority);
     judges = Judges.of(fleet);
-    pusher = new Pusher(state, agenda, fleet, raft.cluster(), raft.term(), this::charter);
+    pusher =
+        new Pusher(
+            state, agenda, fleet, raft.cluster(), raft.term(), this::charter, env::wallMillis);
     planner = new Planner(state, agenda, judges, raft::propose, options.policy(), pusher);
     planner.expectCommitsToTake(raft.syncNanos());
     departures = new Departures(state, agenda, fleet);
@@ -356,6 +358,7 @@ final class Leadership implements NodeLinks.Listener {
                     debts.of(view, report),
                     fleet.views().size(),
                     links.managers(),
-                    state.level())));
+                    state.level(),
+                    env.wallMillis())));
   }
 }

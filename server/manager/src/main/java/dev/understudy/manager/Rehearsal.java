@@ -55,7 +55,7 @@ final class Rehearsal implements ClusterState.Listener {
     layOut(schema);
     agenda = new Agenda(env);
     judges = Judges.of(new Fleet(state, agenda, life -> null, 1));
-    pusher = new Pusher(state, agenda, judges.fleet(), 1, 1, state::charter);
+    pusher = new Pusher(state, agenda, judges.fleet(), 1, 1, state::charter, () -> 1);
     planner = new Planner(state, agenda, judges, this::commit, Policy.DEFAULTS, pusher);
   }
 
@@ -102,9 +102,21 @@ final class Rehearsal implements ClusterState.Listener {
             new ReportMessage.Probe(1),
             new ReportMessage.Configs(configs),
             new ReportMessage.Synced(
-                1, 1, index, 0, false, PARTITIONS, addresses, new byte[0], List.of(), 1, null, 1),
+                1,
+                1,
+                index,
+                0,
+                false,
+                PARTITIONS,
+                addresses,
+                new byte[0],
+                List.of(),
+                1,
+                null,
+                1,
+                1),
             new ReportMessage.Ack(index),
-            new ReportMessage.Reported(1, 1, 1, 1, Debt.NONE, NODES, addresses, 1));
+            new ReportMessage.Reported(1, 1, 1, 1, Debt.NONE, NODES, addresses, 1, 1));
     for (int node = 0; node < EXCHANGES; node++) {
       Encoder out = new Encoder(256);
       messages.forEach(message -> ReportMessage.CODEC.encode(message, out));

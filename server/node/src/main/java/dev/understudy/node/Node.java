@@ -34,6 +34,7 @@ import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
@@ -353,11 +354,22 @@ public final class Node {
     }
 
     @Override
+    public void onManagerClock(long wallMillis) {
+      parts.clock().onManagerClock(wallMillis);
+    }
+
+    @Override
     public void onRegistered(
         long version, int partitionCount, List<Long> provenBoots, List<Config> configs) {
       partitions = partitionCount;
+      // A node of the first level would remove an event by its date alone.
       state.onRegistered(
-          partitions, parts.clock()::wallMillis, parts.clock().cluster::undisputedMillis);
+          partitions,
+          parts.clock()::wallMillis,
+          millis ->
+              parts.switchboard().level() < Levels.SECOND
+                  ? millis
+                  : parts.clock().undisputedMillis(millis));
       parts.clock().onTick(options.timing().tickNanos());
       replicas = new Replicas(parts, budget, bootNanos, version, provenBoots, this::onRouteChanged);
       Schema own = service.description();
@@ -377,7 +389,7 @@ public final class Node {
       mirrors = new Mirrors(parts, replicas, own, partitions);
       duties = new RoleDuties(mirrors);
       if (own.hasEvents()) {
-        Watchers.accept(parts, replicas);
+        Watchers.accept(parts, replicas, budget.watchBytes());
       }
       if (service instanceof Versions versions) {
         versions.onAdmitted();

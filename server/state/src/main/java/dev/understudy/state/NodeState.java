@@ -7,6 +7,7 @@ import dev.understudy.state.work.Ailment;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public interface NodeState {
   void onSchema(byte[] enabledSchema);
 
   /** Hears how many partitions the cluster has, and how to tell its time, before any call runs. */
-  void onRegistered(int partitions, LongSupplier wallMillis, LongSupplier undisputedMillis);
+  void onRegistered(int partitions, LongSupplier wallMillis, LongUnaryOperator undisputedMillis);
 
   /** For how long request ids are to be remembered in the terms that this node leads. */
   int idWindowMillis();

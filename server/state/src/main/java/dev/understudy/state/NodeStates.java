@@ -32,6 +32,7 @@ import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Opens a node's applied state, and ties its engine to the log and to full copies. */
@@ -67,7 +68,7 @@ public final class NodeStates implements NodeState {
   private long enabledVersion = Versions.UNNAMED;
   private volatile int partitionCount;
   private LongSupplier clusterTime = () -> 0;
-  private volatile LongSupplier undisputedTime = () -> Long.MAX_VALUE;
+  private volatile LongUnaryOperator undisputedTime = LongUnaryOperator.identity();
 
   /**
    * Finds the durable states and makes them agree with the log, without loading any.
@@ -199,7 +200,8 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
-  public void onRegistered(int partitions, LongSupplier wallMillis, LongSupplier undisputedMillis) {
+  public void onRegistered(
+      int partitions, LongSupplier wallMillis, LongUnaryOperator undisputedMillis) {
     undisputedTime = undisputedMillis;
     partitionCount = partitions;
     clusterTime = wallMillis;
@@ -349,8 +351,8 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
-    public long undisputedMillis() {
-      return undisputedTime.getAsLong();
+    public long undisputedMillis(long wallMillis) {
+      return undisputedTime.applyAsLong(wallMillis);
     }
 
     @Override

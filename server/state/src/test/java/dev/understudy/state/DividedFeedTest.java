@@ -29,7 +29,7 @@ class DividedFeedTest {
   void aReadPassesOverOnlySoManyAndTheNextGoesOn() {
     for (int at = 0; at <= 50_000; at++) {
       byte[] key = (at < 50_000 ? "other" : "own").getBytes(StandardCharsets.UTF_8);
-      new EventWriter(rows).emit(key, new byte[1], 1000, 1 + at, 0);
+      new EventWriter(rows).emit(key, new byte[1], 1000, 1 + at, 1 + at, 0);
     }
     EventPage page = read(Cursor.OLDEST);
     assertNotNull(page.unfinishedAt());

@@ -31,7 +31,7 @@ class OutsetTest {
   @Test
   void aLongerTimeMakesNoneTooOld() {
     emit("alice", SECOND, DAY);
-    new EventWriter(rows).expire(DAY + 2 * SECOND);
+    new EventWriter(rows).expire(DAY + 2 * SECOND, DAY + 2 * SECOND);
     emit("bob", DAY, DAY + 9 * SECOND);
 
     assertEquals(List.of(Verdict.HOLDS, Verdict.HOLDS), verdictsOn(Outset.at(DAY + 5 * SECOND)));
@@ -41,7 +41,7 @@ class OutsetTest {
   void aShorterTimeHidesNoGap() {
     emit("alice", DAY, DAY);
     emit("bob", SECOND, DAY + 9 * SECOND);
-    new EventWriter(rows).expire(DAY + 9 * SECOND);
+    new EventWriter(rows).expire(DAY + 9 * SECOND, DAY + 9 * SECOND);
 
     assertEquals(
         List.of(Verdict.TOO_OLD, Verdict.TOO_OLD), verdictsOn(Outset.at(DAY + 5 * SECOND)));
@@ -49,7 +49,7 @@ class OutsetTest {
 
   private void emit(String key, long keepMillis, long atMillis) {
     new EventWriter(rows)
-        .emit(key.getBytes(StandardCharsets.UTF_8), new byte[1], keepMillis, atMillis, 0);
+        .emit(key.getBytes(StandardCharsets.UTF_8), new byte[1], keepMillis, atMillis, atMillis, 0);
   }
 
   private List<Verdict> verdictsOn(Cursor outset) {

@@ -352,7 +352,7 @@ final class Run implements Injector.Listener {
     List<LongConsumer> ends = new ArrayList<>();
     String text = describe(fault);
     unfired.remove(fault);
-    watch.hasClockJumps |= fault.kind() == Fault.Kind.CLOCK_JUMP;
+    watch.onFault(fault, hit.stream().filter(host -> !cluster.clients.contains(host)).toList());
     faults.add(world.nanos() - zero, fault.kind() + " " + names(hit));
     for (Host host : hit) {
       watch.line(world.nanos(), host.name, -1, "FAULT " + text);

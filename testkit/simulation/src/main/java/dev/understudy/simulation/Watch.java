@@ -22,8 +22,10 @@ import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.simulation.trace.Sighting;
 import dev.understudy.simulation.trace.Timeline;
 import dev.understudy.simulation.trace.Trace;
+import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fleet;
 import dev.understudy.workload.scenario.Scenario;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -105,6 +107,15 @@ final class Watch {
             scenario.settings().flag("misbehaving", false),
             new CallWatch(service, Tuning.state(scenario.settings()).calls().timeNanos()),
             checkers::survives);
+  }
+
+  void onFault(Fault fault, List<Host> servers) {
+    if (fault.kind() == Fault.Kind.CLOCK_DRIFT) {
+      checkers.time().onDrift(fault.ppm());
+    } else if (fault.kind() == Fault.Kind.CLOCK_JUMP) {
+      hasClockJumps = true;
+      servers.forEach(host -> checkers.time().onJump(host.name, fault.byNanos() / 1_000_000));
+    }
   }
 
   Service service(Machine machine) {

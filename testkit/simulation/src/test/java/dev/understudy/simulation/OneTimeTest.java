@@ -4,15 +4,20 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Cursor;
+import dev.understudy.api.Events;
+import dev.understudy.api.KeepFor;
+import dev.understudy.api.Store;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.service.events.EventPage;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -29,8 +34,7 @@ class OneTimeTest {
   /** By how much a write's time is ahead of the true one. */
   private static double errorMillis(HeapRig rig) {
     long written = (Long) rig.call("cancel", "ann", "none");
-    return (double)
-        (written - dev.understudy.emulator.Clock.EPOCH_MILLIS - rig.world.nanos() / 1_000_000);
+    return (double) (written - trueMillis(rig));
   }
 
   private static void jumpAll(HeapRig rig, int days) {
@@ -121,6 +125,30 @@ class OneTimeTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  void theLastNodeDoesNotTrustTheClockThatItRestartsWith(int days) {
+    try (HeapRig rig = new HeapRig(BELL, BELL)) {
+      rig.call("cancel", "ann", "none");
+      rig.nodes.get(1).kill();
+      rig.nodes.get(2).kill();
+      rig.call("set", "ann", "before", DAY_MILLIS);
+      rig.nodes.get(0).kill();
+      rig.nodes.get(0).clock().jump(Duration.ofDays(days));
+      rig.start(0, BELL);
+      rig.run(5);
+      rig.call("set", "ann", "meanwhile", DAY_MILLIS);
+
+      rig.nodes.get(0).clock().jump(Duration.ofDays(-days));
+      rig.run(5);
+      rig.call("set", "ann", "soon", 1000L);
+      rig.run(2);
+      assertEquals(1, rings(rig));
+      assertEquals(0, errorMillis(rig), 100);
+      assertTrue(rig.alarms.toString().contains("The clocks disagree"), rig.alarms.toString());
+    }
+  }
+
   @Test
   void aHeartbeatJustAfterAJumpDoesNotVouchForIt() {
     try (HeapRig rig = new HeapRig(BELL, BELL, 6, 3)) {
@@ -165,7 +193,7 @@ class OneTimeTest {
   @ValueSource(ints = {-2, 2})
   void settingTheWrongOneOfTwoClocksRightEndsTheirDispute(int days) {
     try (HeapRig rig = new HeapRig(BELL, BELL)) {
-      startTwoThatDisagree(rig, BELL, days);
+      startTwoThatDisagree(rig, BELL, Duration.ofDays(days));
       rig.nodes.get(0).clock().jump(Duration.ofDays(-days));
       rig.run(1);
       rig.call("set", "ann", "soon", 1000L);
@@ -175,29 +203,54 @@ class OneTimeTest {
     }
   }
 
-  private static void startTwoThatDisagree(HeapRig rig, BoundService service, int days) {
+  private static void startTwoThatDisagree(HeapRig rig, BoundService service, Duration error) {
     rig.nodes.forEach(Machine::kill);
-    rig.nodes.get(0).clock().jump(Duration.ofDays(days));
+    rig.nodes.get(0).clock().jump(error);
     rig.start(0, service);
     rig.start(1, service);
     rig.run(8);
   }
 
-  @Test
-  void noEventIsDatedByATimeThatIsInDispute() {
-    BoundService room = Services.bind(StoredCallsAndEventsTest.Lasting.class);
+  record Minute(Store store, @KeepFor(value = 60, unit = TimeUnit.SECONDS) Events<String> events)
+      implements StoredCallsAndEventsTest.Room {
+    @Override
+    public void post(String key) {
+      events.emit("hi");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-172_800, -100, 100, 172_800})
+  void anEventOfSplitClocksNeitherWaitsNorIsDatedAheadNorSkippedNorRemovedEarly(int seconds) {
+    BoundService room = Services.bind(Minute.class);
     try (HeapRig rig = new HeapRig(room, room)) {
-      startTwoThatDisagree(rig, room, 2);
+      rig.call("post", "other");
+      startTwoThatDisagree(rig, room, Duration.ofSeconds(seconds));
+      Cursor before = new Cursor(trueMillis(rig) - 2000, 0);
+      Follower waiting = follow(rig, before);
       var posted = rig.send("post", "hall");
       rig.run(3);
-      rig.restart(2, room);
-      rig.await(posted);
-      Follower reader =
-          new Follower(rig.connect(rig.world.add("reader").start()), "hall", Cursor.OLDEST);
-      rig.run(1);
+      assertTrue(posted.isDone());
+      assertEquals(1, waiting.cursors.size());
+      assertTrue(waiting.cursors.get(0).millis() < trueMillis(rig));
 
-      assertTrue(
-          reader.cursors.get(0).millis() < dev.understudy.emulator.Clock.EPOCH_MILLIS + DAY_MILLIS);
+      rig.restart(2, room);
+      rig.run(40);
+      assertEquals(waiting.cursors, follow(rig, before).cursors);
+      assertEquals(List.of(), follow(rig, new Cursor(trueMillis(rig), 0)).cursors);
+      rig.run(60);
+      assertEquals(EventPage.Verdict.TOO_OLD, follow(rig, before).verdict);
     }
+  }
+
+  private static Follower follow(HeapRig rig, Cursor after) {
+    String name = "reader" + rig.world.nanos();
+    Follower reader = new Follower(rig.connect(rig.world.add(name).start()), "hall", after);
+    rig.run(1);
+    return reader;
+  }
+
+  private static long trueMillis(HeapRig rig) {
+    return dev.understudy.emulator.Clock.EPOCH_MILLIS + rig.world.nanos() / 1_000_000;
   }
 }

@@ -8,9 +8,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.api.Cursor;
 import dev.understudy.client.FeedCursor;
 import dev.understudy.client.FeedReader;
+import dev.understudy.client.Watches;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Services;
+import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventPage.Verdict;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.events.WatchMessage;
@@ -71,6 +75,40 @@ class WatchesTest {
       story.run(ofSeconds(5));
       assertEquals(messages, story.count(Seen.sent(WatchMessage.class)));
     }
+  }
+
+  @Test
+  void watchesAreBoundedByTheHeapAndGiveTheirRoomBack() {
+    BoundService room = Services.bind(StoredCallsAndEventsTest.Lasting.class);
+    try (HeapRig rig = new HeapRig(room, room)) {
+      rig.state = rig.state.withCalls(rig.state.calls().within(160 << 20));
+      rig.restartAll(room);
+      Machine greedy = rig.world.add("greedy");
+      assertEquals(24_000, refusedOf(350_000, rig, greedy), 3000);
+      greedy.kill();
+      rig.run(2);
+      assertEquals(0, refusedOf(10_000, rig, rig.world.add("modest")));
+    }
+  }
+
+  private static int refusedOf(int keys, HeapRig rig, Machine reader) {
+    int[] refused = {0};
+    Watches watches = rig.connect(reader.start()).watches();
+    Watches.Reader counter =
+        new Watches.Reader() {
+          @Override
+          public void onPage(EventPage page) {}
+
+          @Override
+          public void onFailed(String reason) {
+            refused[0]++;
+          }
+        };
+    for (int key = 0; key < keys; key++) {
+      watches.await("k" + key, Cursor.OLDEST, 1, counter);
+    }
+    rig.run(5);
+    return refused[0];
   }
 
   @Test

@@ -150,6 +150,7 @@ public sealed interface ReportMessage {
    * @param provenBoots see {@link dev.understudy.protocol.Standing#of}; only in a whole delta
    * @param level the enabled feature level
    * @param minCopies that of the plan, or 0 from an earlier release
+   * @param wallMillis the leader's clock, or 0 from an earlier release
    */
   record Synced(
       long raftTerm,
@@ -163,7 +164,8 @@ public sealed interface ReportMessage {
       List<Long> provenBoots,
       int level,
       @Nullable Role role,
-      int minCopies)
+      int minCopies,
+      long wallMillis)
       implements FromLeader {
     @Override
     public String toString() {
@@ -226,7 +228,8 @@ public sealed interface ReportMessage {
       Debt debt,
       int fleetSize,
       List<NodeAddress> managers,
-      int level)
+      int level,
+      long wallMillis)
       implements FromLeader {}
 
   /** All of the node's complaints. They go to every manager, and lapse unless they are repeated. */

@@ -40,7 +40,7 @@ public final class Switchboard {
   private long quietUntilNanos;
   private long cluster;
   private Member self;
-  private int level = Levels.FIRST;
+  private volatile int level = Levels.FIRST;
   private int heardLevel = Levels.FIRST;
   private boolean obeysManagers;
 

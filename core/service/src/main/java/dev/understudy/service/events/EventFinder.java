@@ -44,13 +44,21 @@ public final class EventFinder {
     List<EventPage> pages = new ArrayList<>();
     for (EventQuery.Part part : query.parts()) {
       if (finder.bytes < ENOUGH_BYTES) {
+        Cursor after = part.after();
+        if (after != null && after.serial() == 0 && after.millis() > 0) {
+          after = Doubt.placeOf(finder.head().doubts(), after);
+        }
         pages.add(
             part.key() == null
-                ? finder.ofFeed(part.after(), part.limit())
-                : finder.ofKey(part.key(), part.after(), part.limit()));
+                ? finder.ofFeed(after, part.limit())
+                : finder.ofKey(part.key(), after, part.limit()));
       }
     }
     return pages;
+  }
+
+  private FeedHead head() {
+    return FeedHead.of(groups.system(EventRows.feed()).get(HEAD));
   }
 
   private EventPage ofKey(String key, @Nullable Cursor after, int limit) {
@@ -82,8 +90,7 @@ public final class EventFinder {
     if (after.equals(previous) || after.equals(Cursor.OLDEST)) {
       return Verdict.HOLDS;
     } else if (Outset.isOne(after)) {
-      long keepMillis = FeedHead.of(groups.system(EventRows.feed()).get(HEAD)).keepMillis();
-      return previous.equals(EventRows.START) || Outset.cameTooLateFor(after, previous, keepMillis)
+      return previous.equals(EventRows.START) || Outset.cameTooLateFor(after, previous, head())
           ? Verdict.HOLDS
           : Verdict.TOO_OLD;
     } else if (previous.isAfter(after)) {
@@ -94,7 +101,7 @@ public final class EventFinder {
 
   private EventPage ofFeed(@Nullable Cursor after, int limit) {
     Rows feed = groups.system(EventRows.feed());
-    FeedHead head = FeedHead.of(feed.get(HEAD));
+    FeedHead head = head();
     Verdict verdict =
         after == null || feed.get(EventRows.nameOf(after)) != null
             ? Verdict.HOLDS

@@ -7,6 +7,7 @@ import dev.understudy.service.DueIndex;
 import dev.understudy.service.SystemGroups;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +37,23 @@ public final class EventRows {
    *
    * @param expired the last event that has been removed
    * @param dueMillis that of its item in the due index, or never while it has no events
+   * @param keepSinceMillis when {@code keepMillis} last changed, or 0 if that is not known
+   * @param removedMillis when the last event was removed, or 0 if that is not known
    */
-  record FeedHead(Cursor latest, Cursor expired, long keepMillis, long dueMillis) {
+  record FeedHead(
+      Cursor latest,
+      Cursor expired,
+      long keepMillis,
+      long dueMillis,
+      long keepSinceMillis,
+      long removedMillis,
+      List<Doubt> doubts) {
     static final Codec<FeedHead> CODEC = Records.growing(FeedHead.class);
 
     static FeedHead of(byte @Nullable [] row) {
-      return row == null ? new FeedHead(START, START, 0, DueIndex.NEVER) : CODEC.fromBytes(row);
+      return row == null
+          ? new FeedHead(START, START, 0, DueIndex.NEVER, 0, 0, List.of())
+          : CODEC.fromBytes(row);
     }
   }
 

@@ -32,24 +32,46 @@ public final class EventWriter {
     feed = groups.system(EventRows.feed());
   }
 
-  /** Takes the key in UTF-8, and the time and the seed of the write. */
-  public void emit(byte[] key, byte[] value, long keepMillis, long wallMillis, long seed) {
+  /**
+   * Takes the key in UTF-8, and the time and the seed of the write.
+   *
+   * @param dateMillis that time, or the earlier one while the clocks are split
+   */
+  public void emit(
+      byte[] key, byte[] value, long keepMillis, long wallMillis, long dateMillis, long seed) {
     requireFits(key, value);
     Rows own = groups.system(EventRows.groupOf(key));
     Cursor previous = EventRows.latestIn(own.get(HEAD));
     FeedHead head = FeedHead.of(feed.get(HEAD));
-    Cursor cursor = cursorAfter(head.latest(), wallMillis, seed);
+    long lastMillis = head.latest().millis();
+    List<Doubt> doubts = Doubt.asOf(head.doubts(), wallMillis);
+    boolean isInDoubt = Math.max(dateMillis, lastMillis) < wallMillis;
+    // A doubt begins with a date of its own, so that it covers no earlier event.
+    long leastMillis = isInDoubt && !Doubt.isAbout(doubts, lastMillis) ? lastMillis + 1 : 0;
+    Cursor cursor = cursorAfter(head.latest(), Math.max(leastMillis, dateMillis), seed);
+    doubts = isInDoubt ? Doubt.with(doubts, lastMillis, cursor.millis(), wallMillis) : doubts;
     byte[] name = EventRows.nameOf(cursor);
     own.put(name, EventRows.rowOf(previous, value));
     own.put(HEAD, name);
     feed.put(name, key);
     long dueMillis = head.dueMillis();
     if (dueMillis == DueIndex.NEVER) {
-      dueMillis = dueMillisOf(cursor, keepMillis);
+      dueMillis = dueMillisOf(cursor.millis(), keepMillis);
     } else if (keepMillis < head.keepMillis()) {
       dueMillis = Math.max(0, wallMillis);
     }
-    setHead(new FeedHead(cursor, head.expired(), keepMillis, dueMillis));
+    dueMillis =
+        isInDoubt ? Math.min(dueMillis, Math.max(0, dateMillis) + LONGEST_GRACE_MILLIS) : dueMillis;
+    long sinceMillis = keepMillis == head.keepMillis() ? head.keepSinceMillis() : wallMillis;
+    setHead(
+        new FeedHead(
+            cursor,
+            head.expired(),
+            keepMillis,
+            dueMillis,
+            sinceMillis,
+            head.removedMillis(),
+            doubts));
     if (dueMillis != head.dueMillis()) {
       moveDue(head.dueMillis(), dueMillis);
     }
@@ -80,13 +102,18 @@ public final class EventWriter {
         : new Cursor(latest.millis(), (latest.serial() / MARKS + 1) * MARKS + mark);
   }
 
-  private static long dueMillisOf(Cursor oldest, long keepMillis) {
-    return oldest.millis() + keepMillis + Math.min(LONGEST_GRACE_MILLIS, keepMillis / 4) + 1;
+  private static long dueMillisOf(long oldestMillis, long keepMillis) {
+    return oldestMillis + keepMillis + Math.min(LONGEST_GRACE_MILLIS, keepMillis / 4) + 1;
   }
 
-  /** Removes the first of the events whose time is over by then. */
-  public void expire(long nowMillis) {
+  /**
+   * Removes the first of the events whose time is over by then.
+   *
+   * @param wallMillis the time of this write, which is the later one while the clocks are split
+   */
+  public void expire(long nowMillis, long wallMillis) {
     FeedHead head = FeedHead.of(feed.get(HEAD));
+    List<Doubt> doubts = Doubt.asOf(head.doubts(), wallMillis);
     record Old(byte[] name, byte[] key) {}
     List<Old> old = new ArrayList<>();
     long[] dueMillis = {DueIndex.NEVER};
@@ -94,18 +121,31 @@ public final class EventWriter {
         EventRows.nameAfter(head.expired()),
         EventRows.END,
         (name, key) -> {
-          Cursor cursor = EventRows.cursorIn(name);
-          if (old.size() < MOST_EXPIRED && cursor.millis() + head.keepMillis() < nowMillis) {
+          long emittedMillis = Doubt.latestMillis(doubts, EventRows.cursorIn(name));
+          if (old.size() < MOST_EXPIRED && emittedMillis + head.keepMillis() < nowMillis) {
             return old.add(new Old(name, key));
           }
-          dueMillis[0] = dueMillisOf(cursor, head.keepMillis());
+          dueMillis[0] = dueMillisOf(emittedMillis, head.keepMillis());
           return false;
         });
     old.forEach(each -> groups.system(EventRows.groupOf(each.key)).delete(each.name));
     old.forEach(each -> feed.delete(each.name));
     Cursor expired =
         old.isEmpty() ? head.expired() : EventRows.cursorIn(old.get(old.size() - 1).name);
-    setHead(new FeedHead(head.latest(), expired, head.keepMillis(), dueMillis[0]));
+    if (doubts.stream().anyMatch(doubt -> doubt.untilMillis() > nowMillis)) {
+      // The sooner a write meets the time that wins, the less late those events go.
+      dueMillis[0] = Math.min(dueMillis[0], nowMillis + LONGEST_GRACE_MILLIS);
+    }
+    long removedMillis = old.isEmpty() ? head.removedMillis() : wallMillis;
+    setHead(
+        new FeedHead(
+            head.latest(),
+            expired,
+            head.keepMillis(),
+            dueMillis[0],
+            head.keepSinceMillis(),
+            removedMillis,
+            doubts));
     // Even to the same time, since a primary looks again only for an item that is put.
     moveDue(head.dueMillis(), dueMillis[0]);
   }

@@ -18,8 +18,11 @@ public final class Outset {
     return cursor.millis() == 0 && cursor.isAfter(EventRows.START);
   }
 
-  /** Whether an event's time was over when the reader began, so that it was never owed. */
-  static boolean cameTooLateFor(Cursor outset, Cursor event, long keepMillis) {
-    return event.millis() < outset.serial() - keepMillis;
+  /** Whether a removed event is known to have been gone or overdue when the reader began. */
+  static boolean cameTooLateFor(Cursor outset, Cursor event, EventRows.FeedHead head) {
+    long beganMillis = outset.serial();
+    return (head.removedMillis() != 0 && head.removedMillis() < beganMillis)
+        || (head.keepSinceMillis() < beganMillis
+            && Doubt.latestMillis(head.doubts(), event) + head.keepMillis() < beganMillis);
   }
 }

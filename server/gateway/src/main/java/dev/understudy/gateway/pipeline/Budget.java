@@ -19,7 +19,7 @@ public final class Budget {
   final Pool results;
 
   /** What connections remember of their keys' order. */
-  final Pool dates;
+  final KeyDates.Room dates;
 
   /** The connections that have taken from {@link #results}. */
   final Set<ResultHolder> resultHolders = new LinkedHashSet<>();
@@ -38,7 +38,7 @@ public final class Budget {
   Budget(long bytesEach) {
     commands = new Pool(bytesEach);
     results = new Pool(bytesEach);
-    dates = new Pool(bytesEach / 2);
+    dates = new KeyDates.Room(bytesEach / 2);
   }
 
   /**

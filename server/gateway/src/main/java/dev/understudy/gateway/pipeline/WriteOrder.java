@@ -39,7 +39,7 @@ final class WriteOrder {
   /** By how much the sender's clock has been seen to be ahead. */
   private long aheadMillis;
 
-  WriteOrder(LongSupplier clusterMillis, Budget.Pool room) {
+  WriteOrder(LongSupplier clusterMillis, KeyDates.Room room) {
     this.clusterMillis = clusterMillis;
     written = new KeyDates(room);
     toldOfExpiry = new KeyDates(room);

@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +46,7 @@ public final class Pusher implements Planner.Replies {
   private final Fleet fleet;
   private final long cluster;
   private final long raftTerm;
+  private final LongSupplier wallMillis;
   private final Supplier<Charter> charter;
   private final NodeMap<Outbox> outboxes = new NodeMap<>();
   private final Set<Integer> queue = new LinkedHashSet<>();
@@ -64,7 +66,9 @@ public final class Pusher implements Planner.Replies {
       Fleet fleet,
       long cluster,
       long raftTerm,
-      Supplier<Charter> charter) {
+      Supplier<Charter> charter,
+      LongSupplier wallMillis) {
+    this.wallMillis = wallMillis;
     this.charter = charter;
     this.state = state;
     this.agenda = agenda;
@@ -325,7 +329,8 @@ public final class Pusher implements Planner.Replies {
             fromVersion == 0 ? view.record().provenBoots() : List.of(),
             state.level(),
             state.role(),
-            state.plan().minCopies()));
+            state.plan().minCopies(),
+            wallMillis.getAsLong()));
   }
 
   private Outbox outbox(int node) {

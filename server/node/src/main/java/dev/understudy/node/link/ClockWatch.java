@@ -41,7 +41,7 @@ public final class ClockWatch {
                   Math.abs(time.jumpedMillis())));
     } else if (time.lateMillis() > HARMFUL_SPLIT_MILLIS) {
       raise(
-          "%s by %d ms with no majority, and timers are late by as much. Writes with events may wait. Set the wrong one right."
+          "%s by %d ms with no majority, and timers are late by as much. Set the wrong one right."
               .formatted(SPLIT_ALARM, time.lateMillis()));
     }
   }

@@ -14,9 +14,6 @@ public final class ClusterTime {
   /** A longer step of a clock is a jump, and clocks that are further apart disagree. */
   private static final long STEP_MICROS = 1_000_000;
 
-  /** An event may be dated so far ahead. Holding up writes would cost more than that error. */
-  private static final long TOLERATED_SPLIT_MILLIS = 300_000;
-
   /** The monotonic clock may be off by one part in so many. */
   private static final long DRIFT_DIVISOR = 20;
 
@@ -36,9 +33,15 @@ public final class ClusterTime {
   private long lateMicros;
   private boolean isAgreed;
   private boolean hasHeardAPeer;
+  private boolean awaitsAPeer = true;
+  private boolean hasManagersAssent;
+
+  /** The leading manager's clock, while it contradicts this one and no peer has been heard. */
+  private List<ClockReading> dissent = List.of();
+
   private boolean areMostCorrected;
   private boolean isAlone = true;
-  private volatile long undisputedMillis;
+  private volatile long undisputedMicros;
 
   ClusterTime(ClockReading wall, long nowNanos) {
     this.wall = wall;
@@ -46,7 +49,7 @@ public final class ClusterTime {
     readNanos = nowNanos;
     offsetMicros = wallMicros;
     reachedMicros = wallMicros;
-    noteUndisputed();
+    undisputedMicros = wallMicros;
   }
 
   void onWallClock(ClockReading next, long nowNanos) {
@@ -57,7 +60,6 @@ public final class ClusterTime {
     wall = next;
     wallMicros += stepMicros;
     readNanos = nowNanos;
-    noteUndisputed();
   }
 
   /**
@@ -66,6 +68,7 @@ public final class ClusterTime {
    * @param awaitsMore whether another is about to be heard, which may know the time
    */
   void onPeers(List<ClockReading> heard, boolean awaitsMore) {
+    awaitsAPeer = awaitsMore;
     hasHeardAPeer |= !heard.isEmpty();
     List<ClockReading> agreed = heard.stream().filter(ClockReading::isAgreed).toList();
     List<ClockReading> voters = agreed.isEmpty() ? heard : agreed;
@@ -76,10 +79,28 @@ public final class ClusterTime {
       keepUpWith(agreed);
     } else if (!agreed.isEmpty()) {
       startFrom(agreed.stream().map(ClockReading::keptTime).toList(), true);
-    } else if (!heard.isEmpty() || !hasHeardAPeer) {
+    } else if (!heard.isEmpty()) {
       forgiveJumpTowards(heard);
-      startFrom(withOwn(heard), !heard.isEmpty() && !awaitsMore);
+      startFrom(withOwn(heard), !awaitsMore);
+    } else if (!hasHeardAPeer) {
+      startAlone();
     }
+  }
+
+  /** It may share a machine and a clock with a node, so it counts only where no peer does. */
+  void onManager(ClockReading clock) {
+    if (!hasHeardAPeer && !hasManagersAssent) {
+      forgiveJumpTowards(List.of(clock));
+      hasManagersAssent = isNearWallClock(clock);
+      dissent = hasManagersAssent ? List.of() : List.of(clock);
+      startAlone();
+    }
+  }
+
+  private void startAlone() {
+    // A fast manager must not date the writes of every node that is about to hear its peers.
+    boolean isAhead = dissent.stream().anyMatch(clock -> clock.leastMicros() > wallMicros);
+    startFrom(withOwn(isAhead && awaitsAPeer ? List.of() : dissent), false);
   }
 
   private void keepUpWith(List<ClockReading> peers) {
@@ -124,16 +145,13 @@ public final class ClusterTime {
     offsetMicros = micros;
     reachedMicros = Math.min(micros, middle.earlier.leastMicros());
     lateMicros = Math.max(0, micros - middle.earlier.mostMicros());
-    noteUndisputed();
+    undisputedMicros = micros - (isAgreed ? 0 : lateMicros);
   }
 
-  private void noteUndisputed() {
-    undisputedMillis = millisAt(readNanos) - (isAgreed ? 0 : lateMillis()) + TOLERATED_SPLIT_MILLIS;
-  }
-
-  /** A later time may yet turn out to have been far ahead. Any thread may ask. */
-  public long undisputedMillis() {
-    return undisputedMillis;
+  /** The write may have been dated before a dispute ended. Any thread may ask. */
+  long undisputedMillisAt(long nanos, long wallMillis) {
+    long micros = nanos / 1000 + undisputedMicros;
+    return 1000 * wallMillis - micros > STEP_MICROS ? Math.floorDiv(micros, 1000) : wallMillis;
   }
 
   private List<ClockReading> withOwn(List<ClockReading> peers) {
@@ -159,6 +177,7 @@ public final class ClusterTime {
       if (isAlone) {
         offsetMicros = wallMicros;
         reachedMicros = wallMicros;
+        undisputedMicros = wallMicros;
       }
     }
   }

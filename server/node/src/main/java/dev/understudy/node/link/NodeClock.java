@@ -55,6 +55,19 @@ public final class NodeClock {
     return cluster.reachedMillisAt(turnNanos());
   }
 
+  /** That time of a write, or the earlier one while the clocks are split. It is for a worker. */
+  public long undisputedMillis(long wallMillis) {
+    return cluster.undisputedMillisAt(env.workerNanos(), wallMillis);
+  }
+
+  /** Takes what the leading manager's clock showed a moment ago, or 0. */
+  public void onManagerClock(long wallMillis) {
+    if (wallMillis != 0) {
+      long now = env.nanos();
+      cluster.onManager(ClockReading.between(wallMillis, now, now));
+    }
+  }
+
   /** Notes a tick that was due after that interval. */
   public void onTick(long intervalNanos) {
     long now = env.nanos();

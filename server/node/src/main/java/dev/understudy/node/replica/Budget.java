@@ -33,6 +33,11 @@ public record Budget(long shareBytes) {
     return 4 * shareBytes;
   }
 
+  /** For what clients watch. */
+  public long watchBytes() {
+    return 4 * shareBytes;
+  }
+
   /** For each of the three parts of {@link Admission}. */
   long requestBytes() {
     return Math.min(MOST_REQUEST_BYTES, shareBytes);

@@ -323,6 +323,7 @@ public final class ManagerSession implements Managers {
       link.send(new ReportMessage.Ack(0));
       return;
     }
+    node.onManagerClock(synced.wallMillis());
     feed.onDelta(link, synced, configs);
     if (!registered || !configs.isEmpty()) {
       reporter.reportChange(SETTLE_NANOS + (registered ? group.lullNanos() : 0));
@@ -373,6 +374,7 @@ public final class ManagerSession implements Managers {
       boolean newLeader =
           message instanceof ReportMessage.FromLeader word && group.onLeader(link, word.raftTerm());
       if (message instanceof ReportMessage.Reported answer) {
+        node.onManagerClock(answer.wallMillis());
         reporter.onReported(answer);
         tellSteps(link);
         heard.onReported(answer.raftTerm(), answer.version());

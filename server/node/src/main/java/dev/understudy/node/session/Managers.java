@@ -151,6 +151,9 @@ public interface Managers {
     /** The schema that every node can run. Called before {@link #onRegistered}, and on a change. */
     void onSchema(byte[] enabledSchema);
 
+    /** What the leader's clock showed a moment ago, or 0 if it does not say. */
+    default void onManagerClock(long wallMillis) {}
+
     /** The feature level that the managers have enabled. */
     default void onLevel(int enabled) {}
 

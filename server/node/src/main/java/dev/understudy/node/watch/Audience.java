@@ -30,7 +30,7 @@ final class Audience implements SystemWork {
   private static final int MOST_PUSHED_BYTES = 16 << 10;
 
   final int partition;
-  final Set<Watcher> members = new LinkedHashSet<>();
+  private final Set<Watcher> members = new LinkedHashSet<>();
 
   private final Watchers all;
   private final Lead lead;
@@ -56,6 +56,14 @@ final class Audience implements SystemWork {
     return lead.isServing();
   }
 
+  void join(Watcher watcher) {
+    all.freeBytes -= members.add(watcher) ? Watchers.BYTES_A_MEMBER : 0;
+  }
+
+  void leave(Watcher watcher) {
+    all.freeBytes += members.remove(watcher) ? Watchers.BYTES_A_MEMBER : 0;
+  }
+
   void add(long topic, Watcher watcher) {
     count(1);
     if (firsts.putIfAbsent(topic, watcher) != null) {
@@ -65,6 +73,8 @@ final class Audience implements SystemWork {
 
   void remove(long topic, Watcher watcher) {
     count(-1);
+    shrink(firsts);
+    shrink(others);
     List<Watcher> more = others.get(topic);
     if (more == null) {
       firsts.remove(topic);
@@ -78,9 +88,16 @@ final class Audience implements SystemWork {
     }
   }
 
+  /** A table would otherwise keep the room that is counted as free. */
+  private static void shrink(Long2ObjectHashMap<?> table) {
+    if (table.capacity() / 8 > table.size() + 8) {
+      table.compact();
+    }
+  }
+
   private void count(int change) {
     watches += change;
-    all.watches += change;
+    all.freeBytes -= (long) change * Watchers.BYTES_A_WATCH;
   }
 
   void doubtUnlessSoleAt(long nanos, long nowNanos) {
@@ -175,7 +192,7 @@ final class Audience implements SystemWork {
     count(-watches);
     uncommitted.clear();
     members.forEach(watcher -> watcher.onTermEnded(this));
-    members.clear();
+    List.copyOf(members).forEach(this::leave);
     firsts.clear();
     others.clear();
   }

@@ -48,7 +48,7 @@ final class Watcher implements Channel.Handler<WatchMessage> {
   }
 
   private Answer take(WatchMessage.Watch watch) {
-    if (all.watches + watch.topics().size() > Watchers.MOST_WATCHES) {
+    if ((long) watch.topics().size() * Watchers.BYTES_A_WATCH > all.freeBytes) {
       return Answer.FULL;
     }
     Audience audience = all.audiences.get(watch.partition());
@@ -56,7 +56,7 @@ final class Watcher implements Channel.Handler<WatchMessage> {
       return Answer.NOT_SERVING;
     }
     LongHashSet own = topics.computeIfAbsent(audience, absent -> new LongHashSet());
-    audience.members.add(this);
+    audience.join(this);
     for (long topic : watch.topics()) {
       if (own.add(topic)) {
         audience.add(topic, this);
@@ -78,7 +78,7 @@ final class Watcher implements Channel.Handler<WatchMessage> {
     }
     if (own.isEmpty()) {
       topics.remove(audience);
-      audience.members.remove(this);
+      audience.leave(this);
     }
   }
 
@@ -125,7 +125,7 @@ final class Watcher implements Channel.Handler<WatchMessage> {
     topics.forEach(
         (audience, own) -> {
           own.forEachLong(topic -> audience.remove(topic, this));
-          audience.members.remove(this);
+          audience.leave(this);
         });
     topics.clear();
   }

@@ -15,23 +15,26 @@ import java.util.Set;
 
 /** The clients that watch one loop's partitions. Without any it does nothing. */
 public final class Watchers {
-  /** Each takes some 60 bytes. */
-  public static final int MOST_WATCHES = 2_000_000;
+  static final int BYTES_A_WATCH = 64;
+
+  /** For each partition in which a client watches anything. */
+  static final int BYTES_A_MEMBER = 256;
 
   final Environment env;
   final Set<Watcher> connected = new LinkedHashSet<>();
   final Map<Integer, Audience> audiences = new LinkedHashMap<>();
-  int watches;
+  long freeBytes;
 
   private boolean isPulsing;
 
-  private Watchers(Environment env) {
+  private Watchers(Environment env, long roomBytes) {
+    freeBytes = roomBytes;
     this.env = env;
   }
 
   /** It must come before any partition is assigned. */
-  public static void accept(NodeParts parts, Replicas replicas) {
-    Watchers all = new Watchers(parts.env());
+  public static void accept(NodeParts parts, Replicas replicas, long roomBytes) {
+    Watchers all = new Watchers(parts.env(), roomBytes);
     replicas.addWork(all::onTermBegun);
     parts
         .switchboard()

@@ -188,10 +188,8 @@ final class Instance {
     }
 
     @Override
-    public void requireUndisputed(long wallMillis) {
-      if (wallMillis > shared.host.events().undisputedMillis()) {
-        throw call().failWith(new StoreCall.Crowded("has an event that the clocks cannot date"));
-      }
+    public long undisputedMillis(long wallMillis) {
+      return shared.host.events().undisputedMillis(wallMillis);
     }
 
     /** A read that is in a chain has been logged. */

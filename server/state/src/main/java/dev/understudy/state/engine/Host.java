@@ -88,9 +88,9 @@ public record Host(
       return new Holdbacks();
     }
 
-    /** The latest time that split clocks do not put in doubt. It is asked on any thread. */
-    default long undisputedMillis() {
-      return Long.MAX_VALUE;
+    /** That time of a write, or the earlier one while the clocks are split. Any thread may ask. */
+    default long undisputedMillis(long wallMillis) {
+      return wallMillis;
     }
 
     /** The cluster's time, for a read. It is for the loop. */

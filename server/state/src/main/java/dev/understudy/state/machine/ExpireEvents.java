@@ -7,7 +7,7 @@ import dev.understudy.service.events.EventWriter;
 public record ExpireEvents(long nowMillis) implements SystemCommand {
   /** The clock may have gone back between the listing and the entry. */
   public byte[] runOn(SystemRows rows, long loggedMillis) {
-    new EventWriter(rows).expire(Math.min(nowMillis, loggedMillis));
+    new EventWriter(rows).expire(Math.min(nowMillis, loggedMillis), loggedMillis);
     return new byte[0];
   }
 }

@@ -28,7 +28,7 @@ public final class GuardedStore implements KeyedStore {
 
     boolean isSuperseded();
 
-    void requireUndisputed(long wallMillis);
+    long undisputedMillis(long wallMillis);
 
     void send(byte[] to, byte[] call);
   }
@@ -85,8 +85,8 @@ public final class GuardedStore implements KeyedStore {
   }
 
   @Override
-  public void requireUndisputed(long wallMillis) {
-    running().requireUndisputed(wallMillis);
+  public long undisputedMillis(long wallMillis) {
+    return running().undisputedMillis(wallMillis);
   }
 
   @Override

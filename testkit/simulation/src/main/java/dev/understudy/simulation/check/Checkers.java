@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class Checkers {
   private final Configurations configurations;
   private final Disks disks = new Disks();
+  private final TrueTime time = new TrueTime();
   private final Copies copies;
   private final Acknowledgements acknowledgements;
   private final SavedEverywhere saved;
@@ -85,6 +86,10 @@ public final class Checkers {
     return configurations;
   }
 
+  public TrueTime time() {
+    return time;
+  }
+
   public Disks disks() {
     return disks;
   }
@@ -123,7 +128,7 @@ public final class Checkers {
 
   /** To be called before anything is applied, if the service may set timers. */
   public TimersOnce expectTimers() {
-    timers = new TimersOnce(configurations.partitions(), describe, verdicts);
+    timers = new TimersOnce(configurations.partitions(), describe, time, verdicts);
     return timers;
   }
 
@@ -134,7 +139,7 @@ public final class Checkers {
    */
   public EventsInOrder expectEvents(
       BiFunction<Entry, List<StoredEvent>, @Nullable String> objection) {
-    events = new EventsInOrder(configurations.partitions(), objection, verdicts);
+    events = new EventsInOrder(configurations.partitions(), objection, time, verdicts);
     return events;
   }
 
@@ -288,10 +293,10 @@ public final class Checkers {
               entry, applied.nanos, applied.executed.stream().map(Execution::named).toList()));
     }
     if (timers != null) {
-      timers.onFirstApplied(partition, entry);
+      timers.onFirstApplied(partition, entry, applied.nanos);
     }
     if (events != null) {
-      events.onFirstApplied(partition, entry);
+      events.onFirstApplied(partition, entry, applied.nanos);
     }
     if (messages != null) {
       messages.onFirstApplied(partition, entry, applied.nanos);

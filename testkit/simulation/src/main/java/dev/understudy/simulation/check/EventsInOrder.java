@@ -29,6 +29,7 @@ public final class EventsInOrder {
 
   private final List<Followed> partitions;
   private final BiFunction<Entry, List<StoredEvent>, @Nullable String> objectionToEmitted;
+  private final TrueTime time;
   private final Verdicts verdicts;
 
   /** An event, and what came before it in its key and in its partition. */
@@ -86,7 +87,9 @@ public final class EventsInOrder {
   EventsInOrder(
       int partitions,
       BiFunction<Entry, List<StoredEvent>, @Nullable String> objectionToEmitted,
+      TrueTime time,
       Verdicts verdicts) {
+    this.time = time;
     this.partitions = Stream.generate(Followed::new).limit(partitions).toList();
     this.objectionToEmitted = objectionToEmitted;
     this.verdicts = verdicts;
@@ -117,7 +120,7 @@ public final class EventsInOrder {
     }
   }
 
-  void onFirstApplied(int partition, Entry entry) {
+  void onFirstApplied(int partition, Entry entry, long nanos) {
     Followed followed = partitions.get(partition);
 
     if (entry.effect() == null) {
@@ -127,7 +130,7 @@ public final class EventsInOrder {
     List<Cursor> removed = new ArrayList<>();
     read(entry, followed, emitted::add, removed::add);
     emitted.forEach(event -> add(partition, entry, event));
-    removed.forEach(cursor -> expire(partition, entry, cursor));
+    removed.forEach(cursor -> expire(partition, entry, cursor, nanos));
     String objection = objectionToEmitted.apply(entry, emitted);
     if (objection != null) {
       verdicts.broken(RULE, partition, "entry " + entry.index() + " " + objection);
@@ -166,14 +169,15 @@ public final class EventsInOrder {
     followed.givenUp.remove(event.cursor());
   }
 
-  private void expire(int partition, Entry entry, Cursor cursor) {
+  private void expire(int partition, Entry entry, Cursor cursor, long nanos) {
     Followed followed = partitions.get(partition);
     Committed old = followed.byCursor.get(cursor);
     followed.expired.add(cursor);
     if (old != null) {
       old.removedIndex = entry.index();
     }
-    if (entry.wallMillis() < cursor.millis() + followed.keepMillis) {
+    long dueMillis = cursor.millis() + followed.keepMillis;
+    if (entry.wallMillis() < dueMillis || time.earlyByMillis(dueMillis, nanos) > 0) {
       verdicts.broken(RULE, partition, "the event " + cursor + " was removed before its time");
     }
   }

@@ -27,6 +27,7 @@ public final class TimersOnce {
 
   private final List<Followed> partitions;
   private final Function<Entry, String> describe;
+  private final TrueTime time;
   private final Verdicts verdicts;
 
   private record Slot(String key, String name) {}
@@ -43,7 +44,8 @@ public final class TimersOnce {
     long wallMillis;
   }
 
-  TimersOnce(int partitions, Function<Entry, String> describe, Verdicts verdicts) {
+  TimersOnce(int partitions, Function<Entry, String> describe, TrueTime time, Verdicts verdicts) {
+    this.time = time;
     this.partitions = Stream.generate(Followed::new).limit(partitions).toList();
     this.describe = describe;
     this.verdicts = verdicts;
@@ -56,19 +58,25 @@ public final class TimersOnce {
     left.stream().filter(entry -> entry.effect() != null).forEach(entry -> follow(entry, set));
   }
 
-  void onFirstApplied(int partition, Entry entry) {
+  void onFirstApplied(int partition, Entry entry, long nanos) {
     Followed followed = partitions.get(partition);
     if (entry.effect() == null) {
       return;
     }
     followed.wallMillis = entry.wallMillis();
+    if (time.isBackdated(entry.wallMillis(), nanos)) {
+      verdicts.broken(RULE, partition, "entry " + entry.index() + " ran by one slow clock");
+    }
     List<Setting> removed = follow(entry, followed.set);
     for (Entry each : entry.writes()) {
       if (SystemCommand.in(Objects.requireNonNull(each.write())) instanceof Fire fire
           && KeptMessage.of(fire.name()) == null
           && SystemCommand.callOf(each) != null) {
-        if (each.wallMillis() < fire.atMillis()) {
-          object(partition, each, "came " + (fire.atMillis() - each.wallMillis()) + " ms early");
+        long earlyMillis =
+            Math.max(
+                fire.atMillis() - each.wallMillis(), time.earlyByMillis(fire.atMillis(), nanos));
+        if (earlyMillis > 0) {
+          object(partition, each, "came " + earlyMillis + " ms early");
         } else if (!removed.remove(
             Setting.of(fire.name(), new TimerRow(fire.atMillis(), fire.call())))) {
           object(partition, each, "did not use up a timer that was set");

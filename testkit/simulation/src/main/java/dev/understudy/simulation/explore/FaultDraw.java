@@ -110,8 +110,21 @@ final class FaultDraw {
       }
       faults.addAll(Ambushes.draw(dice, fleet, start, !ownFaults, leaseOutlastsSuspicion));
     }
+    if (dice.oneIn(4) && faults.stream().noneMatch(fault -> fault.kind() == Kind.CLOCK_JUMP)) {
+      oneWrongClock();
+    }
     faults.sort(Comparator.comparingLong(Fault::atNanos));
     return faults;
+  }
+
+  /** It lasts through the other faults, and through a restart, which forgets how wrong it is. */
+  private void oneWrongClock() {
+    String node = "node:" + dice.below(fleet.nodes());
+    faults.add(detail(Fault.of(0, Kind.CLOCK_JUMP, targets(node), stormMillis * MILLIS)));
+    long at = dice.below((int) stormMillis);
+    long lasting = Math.min(stormMillis - at, dice.pick(10, 1500));
+    faults.add(
+        Fault.of(at * MILLIS, Kind.KILL, targets(dice.pick(node, "nodes")), lasting * MILLIS));
   }
 
   /** It begins about when others go down for good, and leaves P4 in force for most partitions. */
