@@ -64,7 +64,19 @@ class DamagedRowsTest {
     return story.node(node).drive();
   }
 
+  /** The files are then as an earlier release wrote them, and the node cannot mend them. */
   private static void spoil(Story story, int node, String user, boolean unreadable) {
+    spoilSector(story, node, user, unreadable);
+    dropParity(story.node(node).drive());
+  }
+
+  private static void dropParity(Drive drive) {
+    drive.list().keySet().stream()
+        .filter(name -> name.startsWith("store-parity"))
+        .forEach(drive::delete);
+  }
+
+  private static void spoilSector(Story story, int node, String user, boolean unreadable) {
     Drive drive = harmed(story, node);
     ObjIntConsumer<String> fault = unreadable ? drive::failSector : drive::flipBit;
     for (String file : runsOn(drive)) {
@@ -166,10 +178,13 @@ class DamagedRowsTest {
     return USERS.stream().map(story::config).distinct().mapToLong(each -> each.term()).sum();
   }
 
-  private static Story storyWithNoSoundCopy() {
+  private static Story storyWithNoSoundCopy(boolean hasParity) {
     Story story = storyWithColdRows();
-    spoil(story, 1, HIT, false);
-    spoil(story, 2, "u20", false);
+    spoilSector(story, 1, HIT, false);
+    spoilSector(story, 2, "u20", false);
+    if (!hasParity) {
+      NODES.forEach(node -> dropParity(story.node(node).drive()));
+    }
     story.wipe(0);
     story.start(0);
     story.run(ofSeconds(30));
@@ -177,18 +192,63 @@ class DamagedRowsTest {
   }
 
   @Test
+  void twoCopiesThatAreDamagedInDifferentRowsMakeAWholeOne() {
+    try (Story story = storyWithNoSoundCopy(true)) {
+      story.awaitWhole(3);
+      USERS.forEach(user -> assertServed(story, user));
+    }
+  }
+
+  @Test
   @ExpectedToFail(
       value = "a copy comes from one source, and is all or nothing",
       withExceptions = AssertionError.class)
-  void twoCopiesThatAreDamagedInDifferentRowsMakeAWholeOne() {
-    try (Story story = storyWithNoSoundCopy()) {
+  void soDoTwoWhoseParityIsOfNoHelp() {
+    try (Story story = storyWithNoSoundCopy(false)) {
       story.awaitWhole(3);
+    }
+  }
+
+  /** A file ends with a run's root and its request ids, which every call needs. */
+  @ParameterizedTest
+  @CsvSource({
+    "store, end, false",
+    "store, end, true",
+    "store, row, false",
+    "store, row, true",
+    "heap, row, false",
+    "heap, row, true"
+  })
+  void oneBadSectorCostsALastCopyNothing(String kind, String where, boolean unreadable) {
+    try (Story story = Story.withSmallLog(1, "disk", "2KB", "settings.inbox_state", kind)) {
+      List<String> users = USERS.subList(5, 10);
+      users.forEach(user -> story.client.send("append", user, bodyOf(user)).result());
+      int last = story.primary();
+      List<Integer> others = story.backups();
+      others.forEach(story::wipe);
+      story.client.append("alone");
+      story.run(ofSeconds(70));
+      story.stop(last, Machine::kill);
+      Drive drive = harmed(story, last);
+      if (where.equals("row")) {
+        spoilSector(story, last, HIT, unreadable);
+      } else {
+        ObjIntConsumer<String> fault = unreadable ? drive::failSector : drive::flipBit;
+        runsOn(drive).forEach(file -> fault.accept(file, drive.read(file).length - 10));
+      }
+      story.start(last);
+      users.forEach(user -> assertServed(story, user));
+      story.client.append("mended");
+      others.forEach(story::start);
+      story.awaitWhole(3);
+      assertTrue(story.count(logged(Level.WARN, "restored from its parity")) > 0);
+      assertEquals(List.of("alone", "mended"), story.client.bodies());
     }
   }
 
   @Test
   void aCopyThatMeetsABadBlockInEachSourceLeavesThePartitionServing() {
-    try (Story story = storyWithNoSoundCopy()) {
+    try (Story story = storyWithNoSoundCopy(false)) {
 
       assertEquals(2, story.count(ALARM));
       USERS.subList(8, 20).forEach(user -> assertServed(story, user));

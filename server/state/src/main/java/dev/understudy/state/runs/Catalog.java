@@ -203,10 +203,12 @@ final class Catalog {
         throw new IllegalStateException(file.name + " is held by nobody, but still listed");
       }
       files.remove(file.number);
-      if (file.isKept) {
-        env.disk().rename(file.name, Opening.SET_ASIDE + file.name, Lane.BULK, unused -> {});
-      } else {
-        env.disk().delete(file.name, Lane.BULK, unused -> {});
+      for (String name : List.of(file.name, file.parityName())) {
+        if (file.isKept) {
+          env.disk().rename(name, Opening.SET_ASIDE + name, Lane.BULK, unused -> {});
+        } else {
+          env.disk().delete(name, Lane.BULK, unused -> {});
+        }
       }
     }
   }

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Takes every failed read of one partition's runs, whoever made it, and tries each bad place again
- * until it reads or its run is gone. It is for the loop.
+ * until it reads, its file's {@link Parity} has restored it, or its run is gone. It is for the
+ * loop.
  */
 final class Health {
   private static final long PAUSE_NANOS = 1_000_000_000L;
@@ -34,6 +35,8 @@ final class Health {
 
   /** Of any one place. */
   private volatile int mostTries;
+
+  private record Attempt(boolean persists, List<Parity.Sector> restored) {}
 
   private static final class Flaw {
     final BadRead read;
@@ -78,7 +81,9 @@ final class Health {
     String reason = StoppedReplica.FAILED_READ + reader + " failed: " + failure.getMessage();
     if (!(failure instanceof BadRead read)) {
       state.onDamaged(reason);
-    } else if (!read.run.isFlawed && state.uses(read.run)) {
+    } else if (!state.uses(read.run)) {
+      read.run.isBeyondMending = true;
+    } else if (!read.run.isFlawed) {
       read.run.isFlawed = true;
       Flaw flaw = new Flaw(read, reason);
       flaws.add(flaw);
@@ -96,11 +101,19 @@ final class Health {
     BlockingReads reads = env.disk().blockingReads();
     List<Run> held = List.of(flaw.read.run);
     engine.catalog.hold(held);
+    boolean mends = flaw.stop().lasts();
     env.offloadRead(
-        () -> flaw.read.persists(reads),
-        persists -> {
+        () -> {
+          boolean persists = flaw.read.persists(reads);
+          return new Attempt(persists, persists && mends ? flaw.read.restore(reads) : List.of());
+        },
+        attempt -> {
           engine.catalog.release(held);
-          if (persists) {
+          if (takesAny(flaw.read.run.file, attempt.restored)) {
+            tryAgain(flaw);
+          } else if (attempt.persists) {
+            // The first may have raced with another partition's, which restored the same sector.
+            flaw.read.run.isBeyondMending = mends && flaw.tries > 0;
             flaw.tries++;
 
             env.schedule(
@@ -112,7 +125,29 @@ final class Health {
         });
   }
 
+  private boolean takesAny(RunFile file, List<Parity.Sector> restored) {
+    boolean took = false;
+    for (Parity.Sector sector : restored) {
+      if (file.restore(sector)) {
+        took = true;
+        engine
+            .host
+            .env()
+            .log(
+                Environment.Level.WARN,
+                "The sector at byte %d of %s is restored from its parity. The file will be rewritten."
+                    .formatted(sector.offset(), file.name));
+      }
+    }
+    if (took) {
+      file.isDoomed = true;
+      engine.states().forEach(engine.merger::consider);
+    }
+    return took;
+  }
+
   private void forget(Flaw flaw) {
+    flaw.read.run.isBeyondMending = false;
     flaw.read.run.isFlawed = false;
     flaws.remove(flaw);
 

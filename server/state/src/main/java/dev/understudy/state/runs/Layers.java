@@ -208,9 +208,11 @@ final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public @Nullable Miss pauseFor(DiskStore.Failure failed) {
     failure = null;
-    return failed.isDamage() || state.health.isHopeless()
-        ? null
-        : new Pause(worker.host.env(), () -> state.onPaused(failed));
+    boolean mayPass =
+        failed.isDamage()
+            ? failed instanceof BadRead read && !read.run.isBeyondMending
+            : !state.health.isHopeless();
+    return mayPass ? new Pause(worker.host.env(), () -> state.onPaused(failed)) : null;
   }
 
   @Override

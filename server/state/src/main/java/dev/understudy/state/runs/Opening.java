@@ -35,6 +35,8 @@ final class Opening {
             (name, length) -> {
               if (RunFile.numberOf(name) > 0) {
                 catalog.found(RunFile.numberOf(name)).length = length;
+              } else if (isStrayParity(name)) {
+                disk.delete(name, Lane.BULK, unused -> {});
               }
             });
     Long length = disk.filesAtStart().get(Manifest.NAME);
@@ -46,6 +48,12 @@ final class Opening {
     } else {
       setAside(catalog.files().stream().map(file -> file.name).toList(), "missing");
     }
+  }
+
+  /** A crash leaves such a file, and so does an earlier release that has merged its runs. */
+  private boolean isStrayParity(String name) {
+    long number = RunFile.numberOfParity(name);
+    return number > 0 && !disk.filesAtStart().containsKey(new RunFile(number).name);
   }
 
   private void read(int length) {

@@ -34,6 +34,9 @@ final class Run {
   /** Whether its state's {@link Health} knows of a bad place in it. That is for the loop too. */
   boolean isFlawed;
 
+  /** Whether it is of no use to wait until that place is restored. Any thread may ask. */
+  volatile boolean isBeyondMending;
+
   /** How much of it newer runs hide, by the last {@link Appraisal}. That is for the loop too. */
   long deadBytes;
 
@@ -127,7 +130,7 @@ final class Run {
   /** Reads bytes of its file, all of which must be there. */
   void fill(BlockingReads reads, long offset, byte[] into, int at, int length) {
     try {
-      if (reads.read(file.name, offset, into, at, length) < length) {
+      if (!file.read(reads, offset, into, at, length)) {
         throw unfilled(
             true, new IOException(file.name + " is missing or cut short"), offset, length);
       }
@@ -141,7 +144,12 @@ final class Run {
 
   private BadRead unfilled(boolean damage, IOException cause, long offset, int length) {
     return new BadRead(
-        this, damage, cause, reads -> fill(reads, offset, new byte[length], 0, length));
+        this,
+        offset,
+        length,
+        damage,
+        cause,
+        reads -> fill(reads, offset, new byte[length], 0, length));
   }
 
   /** The block in bytes that were read from that offset. */
@@ -150,6 +158,8 @@ final class Run {
     if (Arena.getInt(bytes, end) != Checksums.placed(bytes, at, end - at, file.placeOf(offset))) {
       throw new BadRead(
           this,
+          offset,
+          length,
           true,
           new IOException("the block at byte " + offset + " of " + file.name + " is damaged"),
           reads -> new StreamReader(reads).read(this, offset, length));

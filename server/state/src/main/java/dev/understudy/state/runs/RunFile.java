@@ -1,8 +1,15 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.env.BlockingReads;
+import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
 /** A file of runs, which is written once. Its counts belong to the loop. */
 final class RunFile {
   private static final String PREFIX = "store-runs-";
+  private static final String PARITY_PREFIX = "store-parity-";
 
   final long number;
   final String name;
@@ -26,6 +33,9 @@ final class RunFile {
   /** How often its runs are in use, or could be after a crash. With none it is deleted. */
   int holds;
 
+  /** What is read in place of its bad sectors, in order. Any thread may use it. */
+  volatile List<Parity.Sector> restored = List.of();
+
   RunFile(long number) {
     this.number = number;
     name = PREFIX + number;
@@ -33,9 +43,55 @@ final class RunFile {
 
   /** The number in such a file's name, or -1 for any other. */
   static long numberOf(String name) {
-    return name.matches(PREFIX + "[1-9][0-9]{0,17}")
-        ? Long.parseLong(name.substring(PREFIX.length()))
+    return numberAfter(PREFIX, name);
+  }
+
+  /** The same for a file of {@link Parity}. */
+  static long numberOfParity(String name) {
+    return numberAfter(PARITY_PREFIX, name);
+  }
+
+  private static long numberAfter(String prefix, String name) {
+    return name.matches(prefix + "[1-9][0-9]{0,17}")
+        ? Long.parseLong(name.substring(prefix.length()))
         : -1;
+  }
+
+  String parityName() {
+    return PARITY_PREFIX + number;
+  }
+
+  /** Returns whether that sector was not yet restored. */
+  boolean restore(Parity.Sector sector) {
+    if (restored.stream().anyMatch(known -> known.offset() == sector.offset())) {
+      return false;
+    }
+    restored =
+        Stream.concat(restored.stream(), Stream.of(sector))
+            .sorted(Comparator.comparingLong(Parity.Sector::offset))
+            .toList();
+    return true;
+  }
+
+  /** Returns whether all the bytes were there. It is not for the loop. */
+  boolean read(BlockingReads reads, long offset, byte[] into, int at, int length)
+      throws IOException {
+    int done = 0;
+    for (Parity.Sector sector : restored) {
+      if (sector.offset() < offset + length && sector.end() > offset) {
+        int before = (int) Math.max(0, sector.offset() - offset) - done;
+        if (before > 0 && reads.read(name, offset + done, into, at + done, before) < before) {
+          return false;
+        }
+        done += before;
+        int skipped = (int) (offset + done - sector.offset());
+        int count = Math.min(sector.bytes().length - skipped, length - done);
+        System.arraycopy(sector.bytes(), skipped, into, at + done, count);
+        done += count;
+      }
+    }
+    int rest = length - done;
+    return rest == 0 || reads.read(name, offset + done, into, at + done, rest) == rest;
   }
 
   /** Tells the blocks of all files apart, for checksums and caches. */

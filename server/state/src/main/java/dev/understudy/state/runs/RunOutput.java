@@ -19,7 +19,10 @@ final class RunOutput {
   private final Catalog catalog;
   private final Lane lane;
   private final RunFile file;
+  private final Parity parity = new Parity();
   private @Nullable DiskFile opened;
+  private @Nullable DiskFile openedParity;
+  private long parityLength;
   private long syncedLength;
   private boolean closed;
 
@@ -47,6 +50,7 @@ final class RunOutput {
     DiskFile target = opened == null ? env.disk().open(file.name, lane) : opened;
     opened = target;
     Encoder out = builder.output();
+    writeParity(parity.add(out.array(), out.length()));
     Completion written =
         failure -> {
           builder.onWritten();
@@ -61,11 +65,30 @@ final class RunOutput {
     }
   }
 
+  /** Nothing waits for it: the runs are whole without, and wrong parity fails its checksum. */
+  private void writeParity(byte[] bytes) {
+    if (bytes.length > 0) {
+      DiskFile target =
+          openedParity == null ? env.disk().open(file.parityName(), lane) : openedParity;
+      openedParity = target;
+      target.write(parityLength, bytes, bytes.length, unused -> {});
+      parityLength += bytes.length;
+    }
+  }
+
   /** The file goes unless one of its runs has been listed. */
   void close() {
     closed = true;
     if (opened != null) {
       opened.close();
+    }
+    writeParity(parity.end());
+    if (openedParity != null) {
+      // For a small file, this would double the syncs.
+      if (file.liveBytes >= UNSYNCED_BYTES) {
+        openedParity.sync(unused -> {});
+      }
+      openedParity.close();
     }
     catalog.release(file);
   }

@@ -50,6 +50,7 @@ class DamageTest {
   void noFlippedBitInAnyFileGivesAWrongAnswerOrStopsTheNode() {
     TreeMap<String, byte[]> files = new TreeMap<>();
     drive.list().keySet().forEach(name -> files.put(name, drive.read(name)));
+    files.values().removeIf(bytes -> bytes.length == 0);
     Random random = new Random(1);
     int told = 0;
     for (String name : files.keySet()) {
