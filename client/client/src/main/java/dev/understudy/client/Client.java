@@ -18,7 +18,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +111,14 @@ public final class Client {
   /** The cluster's time, which it knows a message's travel late. */
   public long clusterMillis() {
     return clock.millis(env.nanos());
+  }
+
+  /**
+   * Asks nodes for the time, and never fails. The asker soon gets a function from a recent reading
+   * of the monotonic clock to the cluster's time then, which errs early.
+   */
+  public void askTime(Consumer<LongUnaryOperator> asker) {
+    dispatcher.poll.ask(asker);
   }
 
   /** Asks for the schema again, which grows when a new version has reached every node. */

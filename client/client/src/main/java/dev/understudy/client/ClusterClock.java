@@ -10,6 +10,7 @@ final class ClusterClock {
   private static final long SAMPLE_EVERY_NANOS = 10_000_000_000L;
 
   private final long[] offsets = new long[5];
+  private final long[] sampledNanos = new long[offsets.length];
   private int samples;
   private int requests;
   private long offsetMillis;
@@ -19,6 +20,11 @@ final class ClusterClock {
 
   long millis(long now) {
     return now / 1_000_000 + offsetMillis;
+  }
+
+  /** For how long the time may have been carried forward. */
+  long ageNanos(long now) {
+    return now - sampledNanos[samples < offsets.length ? 0 : samples % offsets.length];
   }
 
   /** The time for an id that cannot be dated again. */
@@ -41,11 +47,13 @@ final class ClusterClock {
   /** A manager speaks only for its own clock, so it counts until a node has spoken. */
   void onManagerTime(long wallMillis, long now) {
     if (samples == 0) {
+      sampledNanos[0] = now;
       offsetMillis = wallMillis - now / 1_000_000;
     }
   }
 
   void onNodeTime(long wallMillis, long now) {
+    sampledNanos[samples % offsets.length] = now;
     offsets[samples % offsets.length] = wallMillis - now / 1_000_000;
     samples = samples == 2 * offsets.length - 1 ? offsets.length : samples + 1;
     long[] sorted = Arrays.copyOf(offsets, Math.min(samples, offsets.length));

@@ -34,6 +34,7 @@ final class Dispatcher implements NodeConnection.Listener {
   private static final String BEHIND_FAILURE = "an earlier call on this key failed";
 
   final TimeSurvey survey;
+  final TimePoll poll;
   final Endings endings;
   final Shedder shedder;
   LongConsumer overloadListener = nanos -> {};
@@ -72,6 +73,7 @@ final class Dispatcher implements NodeConnection.Listener {
     shedder = new Shedder(settings, routes, links, lanes::get, call -> drop(call, Shedder.REASON));
     navigator = new Navigator(routes, links, directory);
     sweeper = new OverdueLanes(lanes, links, shedder);
+    poll = new TimePoll(env, links, clock);
     survey = new TimeSurvey(env, routes, links, directory);
   }
 
@@ -216,6 +218,7 @@ final class Dispatcher implements NodeConnection.Listener {
     } else if (message instanceof CallMessage.Pong pong) {
       clock.onNodeTime(pong.clusterWallMillis(), env.nanos());
       survey.onTimeFrom(link);
+      poll.onTimeFrom(link, pong.clusterWallMillis());
     } else if (message instanceof CallMessage.Bearings bearings) {
       switchboard.onHeardLevel(bearings.level());
       directory.learnManagers(bearings.managers());

@@ -81,6 +81,10 @@ final class NodeConnections {
     return leastRecentFirst.get(node);
   }
 
+  List<NodeConnection> someThatAreWell(int most) {
+    return leastRecentFirst.values().stream().filter(NodeConnection::isWell).limit(most).toList();
+  }
+
   private boolean hasRoom() {
     return waitingNodes.isEmpty() && (leastRecentFirst.size() < limit || evict());
   }

@@ -3,11 +3,17 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.client.ClientSettings;
 import dev.understudy.simulation.gateway.Conversation;
+import dev.understudy.simulation.gateway.EmulatedGateway;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reader whose gateway cannot reach the key's partition. */
 class XreadTest {
@@ -56,5 +62,51 @@ class XreadTest {
     story.client.append("after");
     String events = the.ask(reader, command);
     assertTrue(events.contains("after"), events);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-80_000, 80_000})
+  void neitherTimeNorNowIsAheadOnAGatewayThatDrifts(int ppm) {
+    the.machine.clock().drift(ppm);
+    for (int round = 0; round < 5; round++) {
+      story.run(Duration.ofMillis(2300));
+      long[] time =
+          Arrays.stream(the.ask(reader, "TIME").substring(1).split("\\D+", 0))
+              .mapToLong(Long::parseLong)
+              .toArray();
+      story.client.append("timed" + round);
+      String timed = the.ask(reader, "XREAD STREAMS alice " + (time[0] * 1000 + time[1] / 1000));
+      assertTrue(timed.contains("timed" + round) && !timed.contains("now"), timed);
+
+      story.run(Duration.ofMillis(2300));
+      Runnable mend = cutOffGateway();
+      Conversation fresh = the.connect();
+      fresh.send("XREAD BLOCK 0 STREAMS u" + round + " $");
+      story.run(Duration.ofMillis(5));
+      story.client.send("append", "u" + round, "now").await();
+      story.client.append("now");
+      story.run(Duration.ofMillis(500));
+      mend.run();
+      story.run(Duration.ofSeconds(5));
+      assertTrue(fresh.read().toString().contains("now"));
+    }
+  }
+
+  @Test
+  void aReadThatLacksRoomLeavesNoKeyOutInSilence() {
+    EmulatedGateway cramped =
+        new EmulatedGateway(
+            story.world.add("cramped"),
+            story.cluster.managerAddresses,
+            ClientSettings.DEFAULTS,
+            10_000);
+    story.await(cramped::holdsNothing);
+    List<String> keys = IntStream.range(0, 20).mapToObj(each -> "u" + each).toList();
+    for (int each = 0; each < 30; each++) {
+      keys.forEach(key -> story.client.send("append", key, "hello").await());
+    }
+
+    String command = "XREAD STREAMS " + String.join(" ", keys) + " 0".repeat(keys.size());
+    assertEquals("REFUSED", the.ask(new Conversation(cramped), command));
   }
 }

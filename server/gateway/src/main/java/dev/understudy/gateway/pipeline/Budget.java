@@ -115,6 +115,11 @@ public final class Budget {
       return takeWithin(limit / 2, bytes);
     }
 
+    /** For what cannot be put off, but can be refused. */
+    boolean takeSparingAQuarter(long bytes) {
+      return takeWithin(limit - limit / 4, bytes);
+    }
+
     private boolean takeWithin(long most, long bytes) {
       if (used + bytes > most) {
         return false;

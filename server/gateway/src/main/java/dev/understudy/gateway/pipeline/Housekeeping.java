@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * have said about one connection.
  */
 final class Housekeeping {
+  /** By how much a node's time can fall behind its peers' between their heartbeats. */
+  private static final long NODES_APART_MILLIS = 25;
+
   private static final Reply.Failure NO_PASSWORDS =
       Reply.Failure.usage("the gateway has no passwords: with --tls it demands a certificate");
 
@@ -79,7 +83,6 @@ final class Housekeeping {
       case "ECHO" -> command.size() == 2 ? command.words().get(1) : wrongUse(name);
       case "SELECT" -> first.equals("0") ? Reply.OK : wrongUse(name);
       case "CLIENT" -> first.startsWith("SET") ? noteLibrary(command) : wrongUse(name);
-      case "TIME" -> time();
       case "INFO" -> "# Server\r\nserver_name:understudy\r\nloading:0\r\n";
       case "CONFIG" ->
           first.equals("GET") && command.size() > 2 ? settings(command) : wrongUse(name);
@@ -104,9 +107,12 @@ final class Housekeeping {
   }
 
   /** Seconds and microseconds, as Redis gives them. */
-  private List<String> time() {
-    long millis = client.clusterMillis();
-    return List.of(Long.toString(millis / 1000), Long.toString(millis % 1000 * 1000));
+  void askTime(long nowNanos, Consumer<Object> then) {
+    client.askTime(
+        timeAt -> {
+          long millis = timeAt.applyAsLong(nowNanos) - NODES_APART_MILLIS;
+          then.accept(List.of(Long.toString(millis / 1000), Long.toString(millis % 1000 * 1000)));
+        });
   }
 
   private static Map<String, String> settings(Command command) {

@@ -60,7 +60,9 @@ public final class Pipeline {
   private Stage stage = Stage.OPEN;
   private Reply.@Nullable Failure lastWords;
 
-  /** Whether the first of the unstarted commands is an XREAD, which has the turn to itself. */
+  /**
+   * Whether the first of the unstarted commands is an XREAD or TIME, which has the turn to itself.
+   */
   private enum StreamTurn {
     NONE,
     BEHIND_OTHERS,
@@ -224,7 +226,7 @@ public final class Pipeline {
     boolean covered = coveredByNews > 0;
     coveredByNews -= covered ? 1 : 0;
     String name = command.keyword(0);
-    if (name.equals("XREAD") && !housekeeping.isInTransaction()) {
+    if ((name.equals("XREAD") || name.equals("TIME")) && !housekeeping.isInTransaction()) {
       putBack(command);
       streamTurn = StreamTurn.BEHIND_OTHERS;
       return;
@@ -352,6 +354,10 @@ public final class Pipeline {
     // Its words would be copied by every collection for as long as it waits.
     unstarted.addFirst(new Command(List.of(), command.bytes()));
     streamTurn = StreamTurn.RUNNING;
+    if (command.isKeyword(0, "TIME")) {
+      housekeeping.askTime(env.nanos(), this::onStreamReply);
+      return;
+    }
     try {
       streams.start(command, this::onStreamReply);
       if (stage != Stage.OPEN) {

@@ -224,7 +224,9 @@ final class Xreads {
       setKnown(false);
       if (wait != null) {
         long askedNanos = backend.env.nanos();
-        wait.onceLooked(after == null ? () -> onEndFound(askedNanos) : this::onCaughtUp);
+        long guessedMillis = backend.client.clusterMillis();
+        wait.onceLooked(
+            after == null ? () -> onEndFound(askedNanos, guessedMillis) : this::onCaughtUp);
       }
     }
 
@@ -233,18 +235,23 @@ final class Xreads {
     }
 
     /** {@code $} means when the command came, which only a time can tell after a wait. */
-    private void onEndFound(long askedNanos) {
-      long waitedNanos = backend.env.nanos() - askedNanos;
-      long askedMillis =
-          backend.client.clusterMillis() - TimeUnit.NANOSECONDS.toMillis(waitedNanos);
-      if (waitedNanos > PROMPT_NANOS
-          && Objects.requireNonNull(wait).cursor().millis() >= askedMillis) {
-        request.cancel();
-        wait = await(new Cursor(Math.max(0, askedMillis), 0));
+    private void onEndFound(long askedNanos, long guessedMillis) {
+      if (backend.env.nanos() - askedNanos <= PROMPT_NANOS) {
+        onCaughtUp();
+        return;
+      }
+      Cursor end = Objects.requireNonNull(wait).cursor();
+      request.cancel();
+      // A clock that drifts errs late when it counts forward, or when it counts back, but not both.
+      backend.client.askTime(
+          timeAt -> awaitSince(Math.min(guessedMillis, timeAt.applyAsLong(askedNanos)), end));
+    }
+
+    private void awaitSince(long millis, Cursor end) {
+      if (waits) {
+        wait = await(end.millis() < millis ? end : new Cursor(Math.max(0, millis), 0));
         request = wait;
         wait.onceLooked(this::onCaughtUp);
-      } else {
-        onCaughtUp();
       }
     }
 
@@ -311,13 +318,22 @@ final class Xreads {
       }
       events.addAll(page.events());
       int bytes = page.events().stream().mapToInt(StoredEvent::weightBytes).sum();
-      if (heldBytes + bytes >= ENOUGH_BYTES || !backend.budget.results.takeFromFirstHalf(bytes)) {
-        reply();
+      Cursor end = page.end(Cursor.OLDEST);
+      boolean hasMore = limit() > 0 && page.latest().isAfter(end);
+      boolean isEnough = heldBytes + bytes >= ENOUGH_BYTES;
+      if (isEnough || !backend.budget.results.takeSparingAQuarter(bytes)) {
+        // A reply without BLOCK says that the keys which it leaves out have nothing.
+        if (isEnough || waits || (unknown == 1 && !hasMore)) {
+          reply();
+        } else {
+          fail(
+              Reply.Failure.refused(
+                  "the gateway has no room for these events now; try again, or ask for fewer"));
+        }
         return;
       }
       heldBytes += bytes;
-      Cursor end = page.end(Cursor.OLDEST);
-      if (limit() > 0 && page.latest().isAfter(end)) {
+      if (hasMore) {
         request = read(end);
         setKnown(false);
       } else {
