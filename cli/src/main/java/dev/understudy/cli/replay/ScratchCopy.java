@@ -71,7 +71,7 @@ public record ScratchCopy(Path directory, int node) implements AutoCloseable {
     CheckpointName checkpoint = CheckpointName.parse(top);
     return checkpoint != null
         ? checkpoint.partition() == partition
-        : !top.matches("lock|copy-.*|.*damaged-.*");
+        : !top.matches("lock|copy-.*|given-up.*|.*damaged-.*");
   }
 
   @Override

@@ -471,6 +471,11 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   }
 
   @Override
+  public void exportRecoverable(Consumer<Snapshots.@Nullable Export> then) {
+    live().export(then);
+  }
+
+  @Override
   public void install(LiveState copied, Position position) {
     close();
     live = copied;

@@ -99,6 +99,9 @@ public interface PartitionState {
   /** As {@link Snapshots#export}. */
   void export(long minIndex, Consumer<Snapshots.@Nullable Export> then);
 
+  /** The same for the state from which {@link #recover} would go on, also if it is shelved. */
+  void exportRecoverable(Consumer<Snapshots.@Nullable Export> then);
+
   /**
    * Replaces the state, which stops existing at once, with a copy at or after an index. It keeps
    * trying, and resumes where it can, until it is durable, or is discarded or replaced by another

@@ -1,4 +1,5 @@
 package dev.understudy.node.replica;
+import java.util.Objects;
 
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Configure;
@@ -95,10 +96,33 @@ final class Assignments {
       replica.configure(config);
     } else {
       retire(config);
-      departed.remove(partition);
-      create(config);
+      if (mayCreate(config)) {
+        departed.remove(partition);
+        create(config);
+      }
     }
     onRouteChanged.accept(partition);
+  }
+
+  /** Goes on with whatever has waited for {@link GivenUp}. */
+  void takeUpAgain(int partition) {
+    Replica replica = byPartition.get(partition);
+    if (replica == null) {
+      adopt(Objects.requireNonNull(departed.get(partition)));
+    } else {
+      replica.onDurable();
+    }
+  }
+
+  /** A fresh start drops a log that does not go on from the state. */
+  private boolean mayCreate(Config config) {
+    if (!mustStartAfresh(config)) {
+      return true;
+    }
+    PartitionState state = parts.state().partition(config.partition());
+    return (state.exists() && state.isInLog())
+        || node.givenUp.mayDestroyAfter(
+            parts.log().partition(config.partition()).baseIndex(), config);
   }
 
   /** A copy that `recover` could use stays, idle, until the managers have looked afresh. */
@@ -167,7 +191,8 @@ final class Assignments {
     node.divergences.checkForLostWrites(config, replica == null ? 0 : replica.commitIndex());
     if (isNewerThan(config)) {
       node.alarm(partition, "is kept, because its log is newer than what the managers know");
-    } else if (!node.divergences.contains(partition)) {
+    } else if (!node.divergences.contains(partition)
+        && node.givenUp.mayDestroyAfter(GivenUp.UNKNOWN, config)) {
       node.heldHistories.onDeleting(config);
       parts.state().remove(partition);
       parts.log().remove(partition);

@@ -109,12 +109,15 @@ final class Backup implements Role {
     replica.node.divergences.onDiverged(replica.partition, false);
     boolean needsCopy = align.how() == PeerMessage.Alignment.RESET;
     if (needsCopy || align.how() == PeerMessage.Alignment.SKIP) {
-      if (!replica.aligner.resetTo(align.index(), align.term())) {
+      if (!mayDestroyAfter(GivenUp.UNKNOWN) || !replica.aligner.resetTo(align.index(), align.term())) {
         replica.stopFollowing();
         return;
       }
     } else if (align.index() < log.baseIndex() || align.index() > log.lastIndex()) {
       // The log has been trimmed since the primary saw its summary.
+      replica.stopFollowing();
+      return;
+    } else if (!mayDestroyAfter(align.index())) {
       replica.stopFollowing();
       return;
     } else {
@@ -129,6 +132,10 @@ final class Backup implements Role {
       backfill.advance();
     }
     acknowledge();
+  }
+
+  private boolean mayDestroyAfter(long sharedIndex) {
+    return replica.node.givenUp.mayDestroyAfter(sharedIndex, replica.config());
   }
 
   private void onFetch(long fromIndex) {
@@ -170,6 +177,7 @@ final class Backup implements Role {
     // Where the answer only says what to send, the configuration shares a sync with those entries.
     // A learner may be told to shelve its log, which must be durable for that.
     if (stage == Stage.STORING
+        && (forEvidence || !replica.node.givenUp.isUnderWay(replica.partition))
         && (stored
             || (!forEvidence && (replica.isMember() || log.durableIndex() == log.lastIndex())))) {
       stage = Stage.FENCED;

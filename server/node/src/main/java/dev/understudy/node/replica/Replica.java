@@ -144,6 +144,7 @@ final class Replica extends Warmable {
   void configure(Config next) {
     Config previous = config;
     config = next;
+    node.givenUp.onConfigured(previous, next);
     forEachPeer(next, this::keepInTouch);
     forEachPeer(previous, Link::release);
     node.parts.managers().withdraw(partition);

@@ -52,6 +52,7 @@ public final class Replicas {
   final ReadTurns replays;
   final ReadBacks readBacks;
   final HeldHistories heldHistories;
+  final GivenUp givenUp;
   final Stops stops = new Stops(this);
   final Waiting waiting = new Waiting();
   final DiskTroubles disk = new DiskTroubles(this);
@@ -96,6 +97,7 @@ public final class Replicas {
     this.arrears = new Arrears(this);
     this.pushedConfigs = new PushedConfigs(this, registeredVersion, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
+    this.givenUp = new GivenUp(this);
     this.writeDelay = new WriteDelay(parts.clock());
     this.catchUps = new CatchUps(parts.env(), writeDelay, budget.readBackBytes());
     this.replays = new ReadTurns(parts.env(), ReadTurns.CROWD, budget.readBackBytes(), () -> 0);

@@ -144,6 +144,9 @@ final class Takeover {
     } else if (common < replica.keptIndex()) {
       replica.node.parts.env().reached("primary cannot reach the best log");
       return new Outcome.Stuck(List.of());
+    } else if (common < own.lastIndex()
+        && !replica.node.givenUp.mayDestroyAfter(common, replica.config())) {
+      return new Outcome.Waiting();
     }
     replica.truncateAfter(common);
     if (common == history.lastIndex()) {
