@@ -8,9 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.state.snapshot.Frames;
 import java.util.List;
 import java.util.function.IntPredicate;
-import dev.understudy.state.snapshot.Frames;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -133,8 +133,10 @@ class GivenUpTest {
 
   private static String contents(Story story, int node, IntPredicate kinds) {
     StringBuilder text = new StringBuilder();
- Frames.Taker taker = (bytes, at, length) -> text.append(kinds.test(bytes[at]) ? new String(bytes, at, length, ISO_8859_1) : "");
- story.node(node).drive().list().keySet().stream()
+    Frames.Taker taker =
+        (bytes, at, length) ->
+            text.append(kinds.test(bytes[at]) ? new String(bytes, at, length, ISO_8859_1) : "");
+    story.node(node).drive().list().keySet().stream()
         .filter(name -> name.startsWith("given-up-"))
         .forEach(name -> Frames.read(story.node(node).drive().read(name), 0, taker));
     return text.toString();

@@ -1,5 +1,4 @@
 package dev.understudy.node.replica;
-import java.util.Objects;
 
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Configure;
@@ -15,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.IntConsumer;

@@ -109,7 +109,8 @@ final class Backup implements Role {
     replica.node.divergences.onDiverged(replica.partition, false);
     boolean needsCopy = align.how() == PeerMessage.Alignment.RESET;
     if (needsCopy || align.how() == PeerMessage.Alignment.SKIP) {
-      if (!mayDestroyAfter(GivenUp.UNKNOWN) || !replica.aligner.resetTo(align.index(), align.term())) {
+      if (!mayDestroyAfter(GivenUp.UNKNOWN)
+          || !replica.aligner.resetTo(align.index(), align.term())) {
         replica.stopFollowing();
         return;
       }
