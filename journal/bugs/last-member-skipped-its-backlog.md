@@ -10,6 +10,8 @@
 
 **What is left.** With `min_copies = 1`, a copy that takes longer than the wait, and the loss of the only whole disk, those writes are still lost, as in any partition that is alone. The tester's script passes because the node is no longer called a backup, and `stand-in-without-the-state-loses-writes` beside it still shows the loss. No rule can both resume within 15 s and have two copies, where a copy takes longer.
 
+The wait has since become [8 s from the failure](../two-copies-or-15-seconds.md). `StandInTest.aWriteWaitsForAMemberThatRestartsAndThenSurvivesOnItAlone`, and the larger case of the first test below, failed before that.
+
 **What failed.** The 8 s of going alone came on top of other waits. Writes took 17.5 s in `last-replica`, which the preference for a working member cured, over 15 s on lossy links, and 13 s on slow disks. Hence the 3 s, less ten syncs, and no wait after a recovery or on full disks.
 
 **Cost.** A partition with one member left waits up to 3 or 6 s, where it took milliseconds. With two replicas that is every failure. `SecondFaultTest`'s longest wait rose from under 0.9 s to 1.9 s. With `min_copies = 2`, writes wait for the whole copy, which in one explored seed with syncs of 800 ms took 17 s.

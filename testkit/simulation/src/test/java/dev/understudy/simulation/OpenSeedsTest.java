@@ -72,11 +72,8 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "its copies never end, and no other begins",
-      withExceptions = AssertionError.class)
   void aStandInWhoseDiskFillsGivesWayToNodesThatJoin() {
-    assertNeverShows("last_refusal_for_space_s", 6_000_017_293L, 10);
+    assertHoldsWithOtherTimingsToo(6_000_017_293L);
   }
 
   @Test
@@ -89,6 +86,11 @@ class OpenSeedsTest {
   @ExpectedToFail(value = "a partition waits over 15 s", withExceptions = AssertionError.class)
   void aBackupThatIsCutOffAfterAZonesLossAndAWipeCostsUnder15Seconds() {
     assertNeverShows("P4 in partition", 6_000_022_831L, 400);
+  }
+
+  @Test
+  void aCopyThatBreaksOffDoesNotTurnToTheMemberThatItReplaces() {
+    assertHoldsWithOtherTimingsToo(9_700_001_043L);
   }
 
   private static void assertHold(long... seeds) {

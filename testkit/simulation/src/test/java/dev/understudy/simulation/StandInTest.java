@@ -7,6 +7,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.emulator.Drive;
@@ -41,7 +42,7 @@ class StandInTest {
       story.stop(story.backups().get(0), Machine::kill);
       story.await(() -> !story.config().learners().isEmpty());
       StoryClient.Pending write = story.client.sendAppend("beside the stand-in");
-      story.run(ofMillis(2900));
+      story.run(ofMillis(7900));
       story.world.cutOneWay(List.of(story.node(last)), story.managers());
       story.awaitEvent(
           sent(Propose.class, asked -> asked.proposal().kind() == Proposal.Kind.MEMBERS)
@@ -153,7 +154,7 @@ class StandInTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void oneThatHasItsCopyNeedsNoFormer(long seed) {
-    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "700MB")) {
+    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "1800MB")) {
       int last = story.primary();
       story.client.append("in the copy");
       story.stop(story.backups().get(0), Machine::powerLoss);
@@ -167,10 +168,53 @@ class StandInTest {
     }
   }
 
-  @Test
-  void aWriteWaitsForItsCopyAndThenSurvivesOnItAlone() {
-    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.ballast", "100MB")) {
+  /** The larger copy takes 7 s. */
+  @ParameterizedTest
+  @ValueSource(strings = {"100MB", "1400MB"})
+  void aWriteWaitsForItsCopyAndThenSurvivesOnItAlone(String size) {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.ballast", size)) {
       assertAWriteSurvivesOnTheNewMember(story);
+    }
+  }
+
+  @Test
+  void aWriteWaitsForAMemberThatRestartsAndThenSurvivesOnItAlone() {
+    try (Story story = withTwoReplicas(1)) {
+      int member = story.backups().get(0);
+      story.stop(member, Machine::kill);
+      StoryClient.Pending write = story.client.sendAppend("in the restart");
+      story.run(ofSeconds(6));
+      assertNull(write.outcome);
+      story.start(member);
+      write.result();
+      story.wipe(story.primary());
+      assertEquals(List.of("in the restart"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void aWriteThatComesLongAfterTheFailureDoesNotWaitAnew() {
+    try (Story story = withTwoReplicas(1)) {
+      story.stop(story.backups().get(0), Machine::kill);
+      story.run(ofSeconds(14));
+      StoryClient.Pending write = story.client.sendAppend("late");
+      story.run(ofSeconds(1));
+      assertNotNull(write.outcome);
+    }
+  }
+
+  @Test
+  void itGetsACopyFromASuccessorThatMissedTheLastCommit() {
+    try (Story story =
+        new Story(1, "fleet.replicas", 2, "fleet.ballast", "100MB", "settings.min_copies", 2)) {
+      int successor = story.backups().get(0);
+      story.client.append("committed unbeknown to it");
+      story.stop(successor, Machine::kill);
+      story.await(() -> !story.config().learners().isEmpty());
+      story.run(ofMillis(50));
+      story.stop(story.primary(), Machine::kill);
+      story.start(successor);
+      assertEquals(2L, story.client.append("after"));
     }
   }
 
@@ -218,7 +262,7 @@ class StandInTest {
       story.client.append("on both members");
       story.stop(story.backups().get(0), Machine::kill);
       StoryClient.Pending write = story.client.sendAppend("on one copy");
-      story.run(ofMillis(2900));
+      story.run(ofMillis(7900));
       assertNull(write.outcome);
 
       assertEquals(2L, write.result());

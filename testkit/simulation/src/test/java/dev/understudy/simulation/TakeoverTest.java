@@ -110,7 +110,7 @@ class TakeoverTest {
             "fleet.nodes",
             4,
             "fleet.ballast",
-            "630MB",
+            "1710MB",
             "settings.store",
             "disk")) {
       int source = story.primary();
@@ -152,7 +152,7 @@ class TakeoverTest {
   @Test
   void aStandInReplacesAFormerThatTookOverAndCannotReachTheManagers() {
     try (Story story =
-        new Story(1, "fleet.replicas", 2, "fleet.nodes", 4, "fleet.ballast", "700MB")) {
+        new Story(1, "fleet.replicas", 2, "fleet.nodes", 4, "fleet.ballast", "1800MB")) {
       int last = story.primary();
       int former = story.backups().get(0);
       story.stop(former, Machine::kill);

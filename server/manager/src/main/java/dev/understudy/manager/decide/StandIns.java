@@ -71,6 +71,8 @@ final class StandIns {
         replaceThoseOnTrial(draft);
       } else if (areAllNamed(draft, view -> isDoubtful(view, draft))) {
         nameUntried(draft, view -> isPrompt(view, draft));
+      } else if (areAllNamed(draft, view -> cannotCopy(view, draft))) {
+        nameUntried(draft, view -> !cannotCopy(view, draft));
       }
     }
     if (draft.solo == Config.Solo.FORBIDDEN || draft.solo == Config.Solo.OFFERED) {
@@ -185,6 +187,10 @@ final class StandIns {
     return hasFailed(view.node(), draft)
         || facts.isMissed(draft, view)
         || (isLate(view, draft) && !draft.isIntactFormer(view.node()));
+  }
+
+  private boolean cannotCopy(NodeView view, Draft draft) {
+    return facts.stuckCopies.isLikely(draft, view.node());
   }
 
   private boolean isLate(NodeView view, Draft draft) {

@@ -4,6 +4,8 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Room;
+import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
 
 /** Nodes that cannot fetch or store a partition's full copy, and are passed over for a while. */
@@ -21,11 +23,24 @@ final class StuckCopies {
 
   /** Whether the node says so, and is not passed over yet. */
   boolean isNews(Draft draft, int node) {
+    return isReported(draft, node) && !isPassedOver(draft, node);
+  }
+
+  /** Whether the node says so, or is too short of space for a copy to be likely to fit. */
+  boolean isLikely(Draft draft, int node) {
+    ReportMessage.Report report = fleet.view(node).report();
+    DiskUse disk = report == null ? null : report.disk();
+    return isReported(draft, node)
+        || (disk != null
+            && (disk.room() != Room.ENOUGH
+                || !DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())));
+  }
+
+  private boolean isReported(Draft draft, int node) {
     ReportMessage.Report report = fleet.view(node).report();
     return report != null
         && report.copies().stream()
-            .anyMatch(copy -> copy.stuck() && copy.partition() == draft.partition)
-        && !isPassedOver(draft, node);
+            .anyMatch(copy -> copy.stuck() && copy.partition() == draft.partition);
   }
 
   void passOver(Draft draft, int node) {

@@ -132,10 +132,14 @@ final class Aligner {
       replica.applyCommitted();
     } else if (!state.exists() && copy != Copy.ON_ITS_WAY) {
       setCopy(Copy.ON_ITS_WAY);
-      Config config = replica.config();
-      long leaving = config.dismissed().stream().filter(config::isComplete).count();
-      state.copy(log.baseIndex(), this::copySources, config.completeMembers() - leaving < 2);
+      state.copy(log.baseIndex(), this::copySources, isCopyUrgent());
     }
+  }
+
+  private boolean isCopyUrgent() {
+    Config config = replica.config();
+    return config.completeMembers() - config.dismissed().stream().filter(config::isComplete).count()
+        < 2;
   }
 
   /** A copy counts only once the committed log has its last entry, by index and term (rule 5). */
@@ -174,6 +178,10 @@ final class Aligner {
           .forEach(former -> sources.add(former.node()));
     }
     sources.remove(node.self.node());
+    // A failed member stays one until this copy has replaced it, and each try of it costs seconds.
+    if (!sources.stream().allMatch(node.links::complainsOf)) {
+      sources.removeIf(node.links::complainsOf);
+    }
     return node.addressesOf(sources).stream().map(NodeAddress::address).toList();
   }
 

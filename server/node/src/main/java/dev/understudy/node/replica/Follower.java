@@ -327,6 +327,7 @@ final class Follower {
     if (choice instanceof Choice.Waits) {
       return;
     } else if (choice instanceof Choice.Follows follows) {
+      adoptCommitPoint(theirs);
       startAfter(follows.how(), follows.index());
     } else {
       stage = Stage.UNUSABLE;
@@ -335,6 +336,18 @@ final class Follower {
       }
     }
     opened = null;
+  }
+
+  /**
+   * A learner's log may begin at an earlier primary's commit point. It can use no older copy, and
+   * nothing may commit here until it has one.
+   */
+  private void adoptCommitPoint(Opened theirs) {
+    long index = Math.min(theirs.commitIndex(), log.summary().commonIndex(theirs.log()));
+    if (index > replica.commitIndex() && index < primary.firstIndex()) {
+      replica.commit(index);
+      primary.followers.onCommitted();
+    }
   }
 
   private void sendAlign(Alignment how, long index) {

@@ -34,15 +34,13 @@ final class Primary implements Role {
     RESIGNED
   }
 
-  /** A stand-in skips even a backlog that seemed short once a write has waited so long. */
-  private static final long BACKLOG_NANOS = 6_000_000_000L;
-
   final Replica replica;
   final long term;
   final Admission.Allowance allowance;
   final Followers followers;
   final Writes writes;
   final CommitWait commitWait;
+  final CopyWait copyWait;
   final Impasse impasse;
   final Grace grace;
   final ReadRight readRight;
@@ -102,6 +100,7 @@ final class Primary implements Role {
     followers = new Followers(this);
     writes = new Writes(this);
     commitWait = new CommitWait(this);
+    copyWait = new CopyWait(this);
     impasse = new Impasse(this);
     strandedCalls = new StrandedCalls(this);
     reads = new Reads(this);
@@ -236,6 +235,7 @@ final class Primary implements Role {
             && config.dismissed().isEmpty();
     nothingToPropose = hasItsMembers && config.evidence().vouchers().isEmpty();
     followers.configure(config, needsEvidence());
+    copyWait.onConfigured();
     if (isLeading()) {
       followers.forEach(Follower::align);
     }
@@ -452,7 +452,7 @@ final class Primary implements Role {
     if (isLeading()) {
       proposer.considerDrops();
       strandedCalls.onTick(nowNanos);
-      if (commitWait.nanos() >= BACKLOG_NANOS) {
+      if (copyWait.isNearlyOver()) {
         followers.hurryAStandIn();
       }
     }

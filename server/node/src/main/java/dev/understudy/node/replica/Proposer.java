@@ -1,6 +1,5 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
@@ -23,17 +22,6 @@ final class Proposer {
 
   /** The last resort for a stall that no complaint about a whole node has settled. */
   private static final int PATIENCE_SUSPICIONS = 4;
-
-  /**
-   * Outlasts a staggered restart, and leaves time within P4's limit for the failure to be found.
-   */
-  private static final long ALONE_AFTER_NANOS = 8_000_000_000L;
-
-  /** How long a write waits for a stand-in's copy. With 8 s, lossy links missed P4. */
-  private static final long COPY_WAIT_NANOS = 3_000_000_000L;
-
-  /** On slow disks these use up the time that P4 leaves for awaiting a stand-in's copy. */
-  private static final int SYNCS_OF_A_FAILOVER = 10;
 
   private static final int MAX_OPENINGS = 4;
   private static final int MAX_DOUBLINGS = 3;
@@ -191,24 +179,19 @@ final class Proposer {
     if (chosen.stream().noneMatch(Follower::isOnAnotherMachine)) {
       Follower standIn = mayAdd ? standIn() : null;
       if (standIn == null) {
-        boolean hasWaited = primary.commitWait.nanos() >= ALONE_AFTER_NANOS;
+        boolean hasWaited = primary.copyWait.hasAWriteWaited();
         return config.alone() || (config.solo() == Config.Solo.OFFERED && hasWaited)
             ? chosen
             : null;
       }
       chosen.add(standIn);
     }
-    return config.savesOneCopy() || cannotAwaitACopy() ? chosen : workingMembers();
-  }
-
-  /** A recovery's callers have waited long already, and without room they are refused. */
-  private boolean cannotAwaitACopy() {
-    NodeParts parts = replica.node.parts;
-    long spareNanos = COPY_WAIT_NANOS - SYNCS_OF_A_FAILOVER * parts.log().syncNanos();
-    return parts.managers().allowsOneCopy()
-        && (primary.commitWait.nanos() > Math.max(0, spareNanos)
-            || replica.config().isRecovering()
-            || !primary.writes.mayGrow());
+    if (config.savesOneCopy()) {
+      return chosen;
+    }
+    List<Follower> working = workingMembers();
+    boolean isStuck = working == null || primary.copyWait.hasAWriteWaited();
+    return isStuck && primary.copyWait.isOver() ? chosen : working;
   }
 
   /** A dismissed member may work again, and is a second copy where a stand-in is none. */

@@ -51,6 +51,9 @@ final class Pace {
   private static final int STEP_BITS = 4;
   private static final int BUCKETS = 14 << STEP_BITS;
 
+  /** As long as writes wait for a second copy, before they go on with one. */
+  private static final long HURRY_NANOS = 8_000_000_000L;
+
   private final Environment env;
   private final CopySettings settings;
   private final double floor;
@@ -66,6 +69,7 @@ final class Pace {
   private double rate;
   private double receivedPerSecond;
   private double baselineNanos;
+  private long hurriedUntilNanos = Long.MIN_VALUE;
 
   /** Until a copy first hurts, the rate climbs quickly. */
   private boolean probing = true;
@@ -87,6 +91,13 @@ final class Pace {
     if (++writes % WINDOW_WRITES == 0) {
       review(env.nanos());
     }
+  }
+
+  /**
+   * Writes wait for a copy, which is worse than a long tail. The windows still bound its queues.
+   */
+  void hurry() {
+    hurriedUntilNanos = env.nanos() + HURRY_NANOS;
   }
 
   double bytesPerSecond() {
@@ -112,7 +123,7 @@ final class Pace {
     } else {
       receivedBytes += bytes;
     }
-    return (long) (bytes * 1e9 / rate);
+    return (long) (bytes * 1e9 / (now < hurriedUntilNanos ? cap : rate));
   }
 
   private void review(long now) {

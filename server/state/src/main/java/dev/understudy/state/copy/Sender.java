@@ -83,6 +83,9 @@ final class Sender implements Channel.Handler<CopyMessage> {
       refuse("it is busy with other copies");
       return;
     }
+    if (urgent) {
+      copies.pace.hurry();
+    }
     copies.sending++;
     stage = Stage.FREEZING;
     copies.snapshots.export(fetch.partition(), fetch.minIndex(), this::onFrozen);

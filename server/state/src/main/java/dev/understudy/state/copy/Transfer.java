@@ -43,6 +43,10 @@ final class Transfer {
   private @Nullable Attempt attempt;
   private @Nullable Timer pause;
   private @Nullable Address lastFailed;
+
+  /** The most that had been imported when any attempt ended. */
+  private long reachedBytes;
+
   private boolean resumed;
   private int failures;
   private long totalBytes;
@@ -76,7 +80,12 @@ final class Transfer {
     }
   }
 
-  /** Tries the source after the one that failed last, or else the best. */
+  /** An attempt that is under way goes on, since its source would have to begin again. */
+  void hurry() {
+    aim(minIndex, sources, true, done);
+  }
+
+  /** Tries the source after the last one that brought nothing new, or else the best. */
   void start() {
     List<Address> candidates = sources.get();
     if (candidates.isEmpty()) {
@@ -84,6 +93,9 @@ final class Transfer {
       return;
     }
     int next = lastFailed == null ? 0 : (candidates.indexOf(lastFailed) + 1) % candidates.size();
+    if (urgent) {
+      copies.pace.hurry();
+    }
     attempt = new Attempt(copies, this, candidates.get(next));
   }
 
@@ -143,7 +155,13 @@ final class Transfer {
 
   void onAttemptFailed(Address source, String reason) {
     stop();
-    lastFailed = source;
+    if (importedBytes > reachedBytes) {
+      // This source works, and the next may be dead, which takes seconds to find out.
+      reachedBytes = importedBytes;
+      failures = 0;
+    } else {
+      lastFailed = source;
+    }
     String event = "the copy of partition " + partition + " from " + source + " stopped: " + reason;
     env.trace(partition, event);
     if (failures % FAILURES_TO_WARN == FAILURES_TO_WARN - 1) {
