@@ -19,7 +19,7 @@ Both need feature level 2, at which an expired id closes its key only to resent 
 
 ## What remains without `AFTER`, and why
 
-- A write that the library drops, as ioredis does with the rest of a pipeline. The gateway gets A and then C, byte for byte as from a program that never made B.
+- A write that the library drops, as ioredis does with the rest of a pipeline. The gateway gets A and then C, as from a program that never made B, which `GatewayRestartTest` shows with the real library. To refuse C would refuse every resent write that has not run. The program gets an error for B, and its repeat gets `REFUSED LATE`.
 - A late write on another connection than the one that overtook it. A UUID names no sender, so it looks like the write of a second client.
 - A resend within milliseconds, dated by a clock that is fast by less than 0.1 s.
 - A swap within a millisecond, of ids that are random or have not yet shown otherwise.
@@ -27,6 +27,20 @@ Both need feature level 2, at which an expired id closes its key only to resent 
 ## Cost
 
 Threads that share a connection and a key can get a false refusal for writes that they made during an outage: 16 threads of Lettuce got 14 in 215,601 writes and 12 restarts of the gateway. So can prefetched ids that are used out of order after a reconnect, or at any time with node-redis. So can threads with a fast clock in a connection's first second, and a shuffled backlog on more keys than the whole gateway [has room for](bugs/backlog-on-many-keys-is-late.md). Random ids pass for counted ones on under 1 of 1,000 reconnects with a backlog (`IdRanksTest`).
+
+## Real libraries
+
+`checks/bugs/callers/libraries-keep-the-order` runs five at their defaults, side by side on four cores. In 57 s they meet two SIGTERMs, three kills, a gateway that is away for 12 s, and nodes that pause for 7 s. In one run, no write was stored out of order or twice:
+
+| Library | Writes | Refused | Writes with `AFTER` | Refused |
+|---|---|---|---|---|
+| ioredis 6.2.0 | 111,712 | 0 | 113,976 | 0 |
+| node-redis 6.4.0 | 112,440 | 0 | 114,452 | 0 |
+| Lettuce 7.9.0 | 61,746 | 9 | 53,648 | 0 |
+| Jedis 8.0.2 | 51,200 | 0 | 45,400 | 0 |
+| redis-py 7.4.0 | 49,000 | 0 | 36,100 | 0 |
+
+Any refusal would have been false for the three that resend in order, and with `AFTER`. The script does not tell whether Lettuce's nine were. redis-py 8 was not run, since conda-forge does not have it.
 
 ## Behind an expired write
 

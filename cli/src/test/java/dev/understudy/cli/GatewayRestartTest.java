@@ -161,9 +161,22 @@ class GatewayRestartTest {
     assertEquals("1 AbortError ReplyError", repliesAcrossACut("after"));
   }
 
+  @Test
+  void thatLooksLikeARightProgramAndARepeatOfTheDroppedWriteIsRefused() throws IOException {
+    assertEquals(List.of("1 2", "a c"), linesAcrossACut("two").subList(0, 2));
+    assertEquals(List.of("1 AbortError 2", "a c", "REFUSED LATE"), linesAcrossACut("pipeline"));
+  }
+
   private String repliesAcrossACut(String style) throws IOException {
+    return linesAcrossACut(style).get(0);
+  }
+
+  private List<String> linesAcrossACut(String style) throws IOException {
     assumeIoredis();
-    return script("node", "src/test/node/cut.js", "" + port, style).inputReader(UTF_8).readLine();
+    return script("node", "src/test/node/cut.js", "" + port, style)
+        .inputReader(UTF_8)
+        .lines()
+        .toList();
   }
 
   private static void assumeIoredis() {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ final class EventQueries {
   private final Set<PageRequest> known = new LinkedHashSet<>();
 
   /** What waits for an answer from the primary, whichever node that is. */
-  private List<Runnable> probes = new ArrayList<>(0);
+  private List<Consumer<Outcome>> probes = new ArrayList<>(0);
 
   private boolean isAtWork;
   private List<PageRequest> sent = List.of();
@@ -69,7 +70,7 @@ final class EventQueries {
   }
 
   /** Runs a task when a read has ended, by when the route is as good as it can be. */
-  void probe(Runnable then) {
+  void probe(Consumer<Outcome> then) {
     probes.add(then);
     sendSoon();
   }
@@ -94,7 +95,7 @@ final class EventQueries {
         keyChars += next.key == null ? 0 : next.key.length();
       }
     }
-    List<Runnable> probing = probes;
+    List<Consumer<Outcome>> probing = probes;
     probes = new ArrayList<>(0);
     isAtWork = !batch.isEmpty() || !probing.isEmpty();
     if (isAtWork) {
@@ -111,7 +112,7 @@ final class EventQueries {
             } else {
               onFailure(batch, new String(body, StandardCharsets.UTF_8));
             }
-            probing.forEach(Runnable::run);
+            probing.forEach(then -> then.accept(outcome));
           });
     }
   }

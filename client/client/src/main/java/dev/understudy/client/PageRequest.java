@@ -51,19 +51,29 @@ public final class PageRequest implements Watches.Request {
 
   /**
    * Runs a task, perhaps at once, when it has found nothing yet. It does not if it ends first. A
-   * look from before its pushes last broke does not count.
+   * look from before its pushes last broke does not count, nor any while its primary is in doubt.
    */
   public void onceLooked(Runnable task) {
-    if (hasLooked) {
+    if (hasLooked()) {
       task.run();
-    } else {
-      whenLooked = task;
+      return;
+    }
+    whenLooked = task;
+    if (hasLooked && topic != null) {
+      topic.partition.awaitingProbe.add(this);
+    }
+  }
+
+  /** The doubt is over. If it was right, the pushes have been broken off. */
+  void onConfirmed() {
+    if (hasLooked) {
+      onLooked();
     }
   }
 
   /** Whether {@link #onceLooked} would run its task at once. */
   public boolean hasLooked() {
-    return hasLooked;
+    return hasLooked && (topic == null || !topic.partition.isInDoubt());
   }
 
   /** Once it has looked: that behind which it waits. */

@@ -4,6 +4,7 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.service.events.WatchMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -24,6 +25,7 @@ final class WatchedPartition {
   final Watches all;
   final EventQueries queries;
 
+  final Set<PageRequest> awaitingProbe = new LinkedHashSet<>();
   private final int number;
   private final Long2ObjectHashMap<Topic> topics = new Long2ObjectHashMap<>();
   private final ArrayDeque<Topic> unasked = new ArrayDeque<>();
@@ -177,23 +179,40 @@ final class WatchedPartition {
   void probe() {
     if (!isProbing) {
       isProbing = true;
-      queries.probe(
-          () -> {
-            isProbing = false;
-            followRoute();
-          });
+      queries.probe(this::onProbed);
     }
+  }
+
+  /** Whether another primary may be committing events that are not pushed. */
+  boolean isInDoubt() {
+    return isProbing;
+  }
+
+  private void onProbed(Outcome outcome) {
+    isProbing = false;
+    List<PageRequest> doubters = List.copyOf(awaitingProbe);
+    awaitingProbe.clear();
+    if (outcome != Outcome.OK && link != null) {
+      leavePrimary();
+    } else {
+      followRoute();
+    }
+    doubters.forEach(PageRequest::onConfirmed);
   }
 
   private void followRoute() {
     if (link != null && link.node != all.routes.primary(number)) {
-      // That node may still lead, or think so, and its link may last for other partitions.
-      forgotten.addAll(topics.keySet());
-      unwatchForgotten();
-      onLost();
+      leavePrimary();
     } else {
       ask();
     }
+  }
+
+  /** That node may still lead, or think so, and its link may last for other partitions. */
+  private void leavePrimary() {
+    forgotten.addAll(topics.keySet());
+    unwatchForgotten();
+    onLost();
   }
 
   private void unwatchForgotten() {

@@ -35,4 +35,16 @@ class RepliesTest extends GatewayFixture {
     Replies.write("a" + (char) 0xD83D, false, 100, out);
     assertEquals("24340d0a61eda0bd0d0a", ByteBufUtil.hexDump(out));
   }
+
+  @Test
+  void soDoesOneThatGivesNoNameAndOpensAsIoredisDoes() throws IOException {
+    cluster.script = call -> call.returns(out -> out.putSigned(1799406390123148291L));
+    RespClient client = connect();
+    client.ask("info");
+    assertEquals("1799406390123148291", client.ask("SERIALS.LAST k"));
+
+    client.ask("CLIENT SETINFO LIB-NAME jedis");
+    client.ask("info");
+    assertEquals(":1799406390123148291", client.ask("SERIALS.LAST k"));
+  }
 }

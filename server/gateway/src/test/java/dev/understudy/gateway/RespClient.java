@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
-/** Sends inline commands, and reads replies whose texts have no line breaks. */
+/** Sends inline commands, and reads replies. */
 final class RespClient implements AutoCloseable {
   private final Socket socket = new Socket();
   private final BufferedReader in;
@@ -60,7 +60,13 @@ final class RespClient implements AutoCloseable {
       }
       return items.toString();
     }
-    return line.startsWith("$") ? in.readLine() : line;
+    return line.startsWith("$") ? readText(Integer.parseInt(line.substring(1))) : line;
+  }
+
+  private @Nullable String readText(int bytes) throws IOException {
+    String line = in.readLine();
+    int left = line == null ? 0 : bytes - line.getBytes(UTF_8).length;
+    return left > 0 ? line + "\n" + readText(left - 2) : line;
   }
 
   List<String> read(int count) throws IOException {

@@ -4,12 +4,15 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.ClientSettings;
+import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.simulation.gateway.Conversation;
 import dev.understudy.simulation.gateway.EmulatedGateway;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,11 +47,25 @@ class XreadTest {
     assertTrue(events.contains("after") && !events.contains("before"), events);
   }
 
-  @Test
-  void aLoopIsToldOfAnOutageAndGoesOnAfterIt() {
+  private Runnable cutOffGatewayAndPrimary() {
+    List<Machine> apart =
+        List.of(
+            the.machine,
+            story.nodes().get(NodeIds.machine(story.config("alice").primary().node())));
+    return story.world.cut(
+        apart,
+        Stream.of(story.nodes(), story.managers(), List.of(story.client.machine))
+            .flatMap(List::stream)
+            .filter(each -> !apart.contains(each))
+            .toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoopIsToldOfAnOutageAndGoesOnAfterIt(boolean keepsThePrimary) {
     String command = "XREAD BLOCK 1000 STREAMS alice 0";
     assertEquals("[]", the.ask(reader, command));
-    Runnable mend = cutOffGateway();
+    Runnable mend = keepsThePrimary ? cutOffGatewayAndPrimary() : cutOffGateway();
     story.client.append("during");
     List<String> reply = List.of("[]");
     for (int i = 0; i < 10 && !reply.isEmpty(); i++) {

@@ -34,6 +34,9 @@ final class Housekeeping {
   /** The libraries for JavaScript read every integer into a double. */
   private boolean roundsLongs;
 
+  /** Whether it has named its library, or has called the service. */
+  private boolean isPastGreeting;
+
   /** A client sends a whole transaction before it reads that MULTI was refused. */
   private boolean inTransaction;
 
@@ -65,6 +68,7 @@ final class Housekeeping {
       return answerInTransaction(name);
     }
     if (name.indexOf('.') >= 0 || name.equals("ID")) {
+      isPastGreeting = true;
       return null;
     }
     String first = command.size() > 1 ? command.keyword(1) : "";
@@ -83,7 +87,12 @@ final class Housekeeping {
       case "ECHO" -> command.size() == 2 ? command.words().get(1) : wrongUse(name);
       case "SELECT" -> first.equals("0") ? Reply.OK : wrongUse(name);
       case "CLIENT" -> first.startsWith("SET") ? noteLibrary(command) : wrongUse(name);
-      case "INFO" -> "# Server\r\nserver_name:understudy\r\nloading:0\r\n";
+      case "INFO" -> {
+        // Before 5.8, ioredis gives no name, and shows itself only by this check that a server is
+        // ready.
+        roundsLongs |= !isPastGreeting && command.size() == 1;
+        yield "# Server\r\nserver_name:understudy\r\nloading:0\r\n";
+      }
       case "CONFIG" ->
           first.equals("GET") && command.size() > 2 ? settings(command) : wrongUse(name);
       case "COMMAND" -> describeCommands(first, command);
@@ -93,6 +102,7 @@ final class Housekeeping {
 
   private Object noteLibrary(Command command) {
     if (command.size() == 4 && command.isKeyword(2, "LIB-NAME")) {
+      isPastGreeting = true;
       isNodeRedis = command.keyword(3).startsWith("NODE-REDIS");
       roundsLongs = isNodeRedis || command.keyword(3).startsWith("IOREDIS");
     }

@@ -24,9 +24,14 @@ final class IdRanks {
   private static final int WORTH_OF_A_SMALL_STEP = 8;
   private static final int COST_OF_A_FALL = 8;
 
+  /** So many first bits of a long counter mostly stay as they were drawn for its millisecond. */
+  private static final int SEED_BITS = 24;
+
   private final long aroundMillis;
   private @Nullable RequestId last;
   private long evidence;
+  private boolean hasSharedASeed;
+  private boolean drawsSeeds = true;
 
   /** It tells apart the ids that were made within some minutes of that time. */
   IdRanks(long aroundMillis) {
@@ -36,11 +41,23 @@ final class IdRanks {
   void onArrived(RequestId id) {
     if (last != null && last.issuedMillis() == id.issuedMillis() && !last.equals(id)) {
       evidence += evidenceIn(last, id);
+      hasSharedASeed |=
+          beginAlike(last, id, SEED_BITS) && id.placeInMillisecond(SEED_BITS / 2) != 0;
+    } else if (last != null && last.issuedMillis() != id.issuedMillis()) {
+      drawsSeeds = !beginAlike(last, id, SEED_BITS / 2);
     }
     last = id;
   }
 
-  /** Bits that two ids share prove nothing, since a maker may keep some constant. */
+  private static boolean beginAlike(RequestId one, RequestId other, int bits) {
+    return one.placeInMillisecond(bits) == other.placeInMillisecond(bits);
+  }
+
+  /** Bits that two ids share prove nothing if their maker keeps them constant. */
+  private boolean areCounted() {
+    return evidence >= ENOUGH_EVIDENCE || (hasSharedASeed && drawsSeeds);
+  }
+
   private static int evidenceIn(RequestId earlier, RequestId later) {
     long distance = Math.abs(later.sequence() - earlier.sequence());
     if (earlier.client() == later.client()) {
@@ -59,7 +76,7 @@ final class IdRanks {
 
   /** Whether it is known to have been made before the id of that rank. */
   boolean isBefore(RequestId id, long rank) {
-    return (evidence >= ENOUGH_EVIDENCE ? of(id) : rankAt(id.issuedMillis(), LAST_PLACE)) < rank;
+    return (areCounted() ? of(id) : rankAt(id.issuedMillis(), LAST_PLACE)) < rank;
   }
 
   private long rankAt(long issuedMillis, long place) {

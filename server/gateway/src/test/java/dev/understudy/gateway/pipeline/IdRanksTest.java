@@ -45,6 +45,12 @@ class IdRanksTest {
                 .mapToObj(n -> uuid(9, n << 34))));
   }
 
+  @Test
+  void twoIdsShowACounterThatBeginsAtRandom() {
+    assertEquals(
+        1, overtakenAmong(LongStream.of(0xABCD2, 0xABCD1).mapToObj(n -> uuid(0x5E7, n << 44))));
+  }
+
   /** Some makers leave the first bits constant. */
   @ParameterizedTest
   @CsvSource({"4096, 0", "1, 0", "1, 16"})
