@@ -35,6 +35,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -45,6 +46,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import redis.clients.jedis.Response;
+import redis.clients.jedis.UnifiedJedis;
+import redis.clients.jedis.exceptions.JedisException;
 
 /** A gateway in a process of its own, which is stopped while clients write. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -144,6 +148,59 @@ class GatewayRestartTest {
   }
 
   @Test
+  void aPipelineOfJedisThatIsSentAgainAfterAKillRunsOnceAndInOrder() throws Exception {
+    try (JedisPipelines jedis = new JedisPipelines(port, 2000)) {
+      assertEquals(500, jedis.sendFirst(500).size());
+      gateway.close();
+      startGateway();
+
+      assertThrows(JedisException.class, () -> jedis.sendFirst(2000));
+      assertEquals(LongStream.rangeClosed(1, 2000).boxed().toList(), jedis.sendFirst(2000));
+    }
+  }
+
+  /** Jedis resends nothing itself. Each of its appends names the one before. */
+  private static final class JedisPipelines implements AutoCloseable {
+    private final UnifiedJedis client;
+    private final List<String> ids = new ArrayList<>(List.of("NONE"));
+
+    JedisPipelines(int port, int appends) {
+      client = redis.clients.jedis.RedisClient.create("127.0.0.1", port);
+      while (ids.size() <= appends) {
+        ids.add(uuid7().toString());
+      }
+    }
+
+    List<Object> sendFirst(int appends) {
+      List<Response<Object>> replies = new ArrayList<>();
+      try (var pipeline = client.pipelined()) {
+        for (int at = 0; at < appends; at++) {
+          replies.add(
+              pipeline.sendCommand(
+                  () -> "ID".getBytes(UTF_8),
+                  ids.get(at + 1),
+                  "AFTER",
+                  ids.get(at),
+                  "INBOX.APPEND",
+                  "jedis",
+                  "m"));
+        }
+      }
+      return replies.stream().map(Response::get).toList();
+    }
+
+    @Override
+    public void close() {
+      client.close();
+    }
+  }
+
+  private static UUID uuid7() {
+    return new UUID(
+        System.currentTimeMillis() << 16 | 0x7000, UUID.randomUUID().getLeastSignificantBits());
+  }
+
+  @Test
   void ioredisKeepsTheOrderOfPlainCallsAcrossACut() throws IOException {
     assertEquals("1 2 3", repliesAcrossACut("calls"));
   }
@@ -218,9 +275,7 @@ class GatewayRestartTest {
 
     private long write() {
       while (running.get()) {
-        long time = System.currentTimeMillis() << 16 | 0x7000;
-        UUID id = new UUID(time, UUID.randomUUID().getLeastSignificantBits());
-        long answer = appendOnce(id);
+        long answer = appendOnce(uuid7());
         assertEquals(count.incrementAndGet(), answer);
       }
       return count.get();

@@ -111,6 +111,17 @@ class WatchesTest {
     return refused[0];
   }
 
+  /** A reader that starts from a time would find that write in neither the state nor the events. */
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "key", "heap"})
+  void noReadPassesAWriteThatHasItsDate(String state) {
+    try (Story story = story("settings.inbox_state", state)) {
+      story.client.append("first");
+      story.client.send("append", Story.USER, "second");
+      assertEquals(2L, ((Number) story.client.send("unread", Story.USER).result()).longValue());
+    }
+  }
+
   @Test
   void aReaderThatWasBusyForAMomentNeedsNoRead() {
     try (Story story = story()) {

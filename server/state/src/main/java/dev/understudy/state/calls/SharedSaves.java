@@ -34,6 +34,7 @@ final class SharedSaves {
   private final StoreCalls calls;
   private final Runner runner;
   private final Environment env;
+  private final boolean hasEvents;
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
   private boolean isAtWork;
   private int groupSize = MOST_WRITES;
@@ -42,7 +43,7 @@ final class SharedSaves {
   /** Ends the turn, and is null without one. */
   private @Nullable Timer turn;
 
-  private @Nullable Waiting lastUpgrade;
+  private @Nullable Waiting lastUnpassable;
 
   /** An entry that is not complete. */
   static final class Waiting {
@@ -79,12 +80,13 @@ final class SharedSaves {
     this.calls = calls;
     this.runner = runner;
     env = runner.shared.host.env();
+    hasEvents = runner.shared.host.service().description().hasEvents();
   }
 
   void add(Entry draft, Completed then) {
     waiting.add(new Waiting(draft, then));
-    if (waiting.getLast().command instanceof Upgrade) {
-      lastUpgrade = waiting.getLast();
+    if (hasEvents || waiting.getLast().command instanceof Upgrade) {
+      lastUnpassable = waiting.getLast();
     }
     if (!isAtWork) {
       isAtWork = true;
@@ -96,12 +98,16 @@ final class SharedSaves {
     }
   }
 
-  /** A read may pass waiting writes, but not a change of version, whose methods it may call. */
+  /**
+   * A read may pass waiting writes, but not a change of version, whose methods it may call. Nor may
+   * it pass a write that may emit: that has its date, so a reader that goes on from now would miss
+   * it.
+   */
   void addRead(StoreJob read) {
-    if (lastUpgrade == null) {
+    if (lastUnpassable == null) {
       runner.shared.queue.add(read);
     } else {
-      lastUpgrade.readsBehind.add(read);
+      lastUnpassable.readsBehind.add(read);
     }
   }
 
@@ -114,7 +120,7 @@ final class SharedSaves {
 
   private Waiting removeOldest() {
     Waiting oldest = waiting.remove();
-    lastUpgrade = oldest == lastUpgrade ? null : lastUpgrade;
+    lastUnpassable = oldest == lastUnpassable ? null : lastUnpassable;
     oldest.readsBehind.forEach(runner.shared.queue::add);
     return oldest;
   }
