@@ -9,8 +9,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
     name = "resume",
-    description =
-        "Lets the conversion of a heap service's earlier data go on, though answers may change.")
+    description = "Lets a partition that has stopped go on, though answers may change.")
 final class ResumeCommand extends OperatorCommands.Order {
   @Parameters(
       arity = "0..1",

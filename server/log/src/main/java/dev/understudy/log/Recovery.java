@@ -100,13 +100,16 @@ final class Recovery {
   }
 
   /**
-   * Whether the log's shape is known without that place. Each segment starts with all shapes, so an
-   * earlier one has only entries to give. A later one that starts with no batch has nothing.
+   * Whether the log's shape is known without that place. All shapes follow each manifest, so an
+   * earlier place has only entries to give. One beyond an end that could be read has nothing.
    */
   private static boolean isDispensable(SegmentLoad.Unread place, Scan scan) {
     int number = Segment.numberOf(place.file());
-    return number < scan.lastSegment
-        || (number > scan.lastSegment && place.offset() > 0 && !scan.badTail);
+    if (number == scan.lastSegment) {
+      return place.end() <= scan.manifestOffset
+          || (place.offset() >= scan.endOffset + Batch.FIXED_BYTES && !scan.badTail);
+    }
+    return number < scan.lastSegment || (place.offset() > 0 && !scan.badTail);
   }
 
   private void finish(Scan scan, Seal.Found seal) {

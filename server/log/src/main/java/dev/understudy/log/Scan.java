@@ -36,6 +36,12 @@ final class Scan {
   /** The segment of the last intact batch, or 0. */
   int lastSegment;
 
+  /** Where in it that batch ends. */
+  long endOffset;
+
+  /** Where in its segment the last manifest lies. */
+  long manifestOffset;
+
   /** Whether changes since the last manifest may be lost, with no way to tell whose. */
   boolean lostTrack = true;
 
@@ -136,6 +142,7 @@ final class Scan {
     }
     segment.usedBytes = bytesAt + batch.end();
     lastSegment = segment.number;
+    endOffset = segment.usedBytes;
     sequence = batch.sequence();
     position = batch.position();
     cleanStop = null;
@@ -143,7 +150,7 @@ final class Scan {
     try {
       Decoder in = lastRecords.fork();
       while (in.remaining() > 0) {
-        onRecord(in, segment.start + bytesAt);
+        onRecord(in, segment, bytesAt);
       }
     } catch (MalformedException unreadable) {
       onDamage(segment, bytesAt + batch.recordsAt(), segment.usedBytes);
@@ -151,12 +158,12 @@ final class Scan {
     }
   }
 
-  private void onRecord(Decoder in, long arrayAddress) {
+  private void onRecord(Decoder in, Segment segment, long bytesAt) {
     switch (in.getByte()) {
       case Batch.ENTRIES -> {
         Section section = Section.parse(in);
         partition(section.partition())
-            .onSection(section, arrayAddress + section.offset(), !lostTrack);
+            .onSection(section, segment.start + bytesAt + section.offset(), !lostTrack);
       }
       case Batch.SHAPE -> partition(in.getVarInt()).onShape(in);
       case Batch.MANIFEST -> {
@@ -165,6 +172,7 @@ final class Scan {
           newDamage.clear();
         }
         manifest = next;
+        manifestOffset = bytesAt + in.position();
 
         partitions.values().forEach(FoundPartition::forgetShape);
         lostTrack = false;

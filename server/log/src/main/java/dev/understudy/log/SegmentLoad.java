@@ -4,6 +4,7 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,8 @@ final class SegmentLoad {
   private byte[] window = new byte[0];
   private long start;
 
-  /** The first place in a segment that could not be read. */
-  record Unread(String file, long offset, IOException cause) {}
+  /** The first place in a segment that could not be read, and where the last one ends. */
+  record Unread(String file, long offset, long end, IOException cause) {}
 
   SegmentLoad(Environment env, String name, long length) {
     this.env = env;
@@ -139,9 +140,10 @@ final class SegmentLoad {
           });
       return;
     }
-    unread = unread == null ? new Unread(name, position, failure) : unread;
     badBlocks.add(position / BLOCK_BYTES);
     givenUpFrom = badBlocks.size() < MOST_BAD_BLOCKS ? givenUpFrom : position;
+    long end = givenUpFrom < length ? length : (Collections.max(badBlocks) + 1) * BLOCK_BYTES;
+    unread = new Unread(name, unread == null ? position : unread.offset, end, failure);
     fillFrom(position, then);
   }
 }

@@ -110,6 +110,32 @@ class FailedReadsTest {
   }
 
   @Test
+  void ofTheNewestSegmentOnlyTheSectorsSinceItsLastManifestAreNeeded() {
+    int needed = 0;
+    for (int offset = 0; offset < 256 << 10; offset += SegmentLoad.BLOCK_BYTES) {
+      Host large = new Host(1, new LogSettings(256 << 10, 1 << 20, 1 << 20, 1 << 20, 0)).open();
+      for (int batch = 0; batch < 100; batch++) {
+        large.append(1, 10);
+        large.sync();
+      }
+      large.machine.kill();
+      int bad = offset;
+      large.segments().forEach(segment -> large.drive.failSector(segment, bad));
+      if (large.tryOpening(Host.NODE) != null) {
+        needed++;
+      } else {
+        assertEquals(1000, large.partition(1).lastIndex());
+        large.machine.kill();
+      }
+      large.drive.heal();
+      large.open();
+      assertFalse(large.partition(1).isDamaged());
+      assertEquals(1000, large.verify(1));
+    }
+    assertTrue(needed >= 1 && needed <= 3, needed + " sectors were needed");
+  }
+
+  @Test
   void anEndThatCannotBeReadStopsTheNodeAndCutsNothing() {
     List<String> segments = host.segments();
     host.machine.kill();

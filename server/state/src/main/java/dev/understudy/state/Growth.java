@@ -7,5 +7,7 @@ public enum Growth {
   /**
    * A row that is overwritten takes its room twice until the next merge, for which none is left.
    */
-  NEGATIVE
+  NEGATIVE,
+  /** Nor may a write rewrite far more than it frees, since the reserve is all but gone. */
+  FRUGAL
 }

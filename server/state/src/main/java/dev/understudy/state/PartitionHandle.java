@@ -135,7 +135,14 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
 
   @Override
   public boolean resume() {
-    return live instanceof Unconverted old && old.resume();
+    return live != null && live.onResumed();
+  }
+
+  @Override
+  public void awaitPeer() {
+    if (live != null) {
+      live.awaitPeer();
+    }
   }
 
   private LiveState unconverted(LiveState state) {

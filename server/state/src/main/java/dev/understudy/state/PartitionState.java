@@ -93,6 +93,9 @@ public interface PartitionState {
    */
   boolean resume();
 
+  /** A sound replica may be about to take over, so for now no call fails for damaged rows. */
+  void awaitPeer();
+
   /** Makes the state durable soon, and then tells the log. */
   void checkpoint();
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param reason for an operator, who is told the partition besides
  */
-public record Stop(String reason, Extent extent) {
+public record Stop(String reason, Extent extent, boolean hasFailedARead) {
   /** How much of the state is out of use. */
   public enum Extent {
     WHOLE,
@@ -31,12 +31,12 @@ public record Stop(String reason, Extent extent) {
   }
 
   public Stop(String reason) {
-    this(reason, Extent.WHOLE);
+    this(reason, Extent.WHOLE, false);
   }
 
   /** The disk does not give what the state needs. */
   public static Stop unreadable(String what) {
-    return new Stop(what + ". If every replica has stopped, mend one's disk");
+    return new Stop(what + ". If every replica has stopped, mend one's disk", Extent.WHOLE, true);
   }
 
   /** The first release logged that call, and neither its result nor which code ran it. */

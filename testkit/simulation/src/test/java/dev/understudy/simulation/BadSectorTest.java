@@ -124,6 +124,22 @@ class BadSectorTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"charter, 0", "charter, 4096", "heard, 0", "store-list, 0", "store-list, 4096"})
+  void aSmallFileCanLoseASector(String file, int offset) {
+    try (Story story = new Story(1, "settings.store", "disk")) {
+      story.client.append("saved");
+      story.run(ofSeconds(70));
+      story.stop(0, Machine::kill);
+      story.node(0).drive().failSector(file, offset);
+      story.start(0);
+      story.run(ofSeconds(2));
+      story.awaitWhole(3);
+      List.of(1, 2).forEach(node -> story.stop(node, Machine::kill));
+      assertEquals(2L, story.client.append("alone"));
+    }
+  }
+
   @Test
   void resumeDoesNoHarmWhereItCannotHelp() {
     try (Story story = storyFor("disk", Place.LOG)) {

@@ -12,8 +12,11 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.env.Environment.Level;
+import dev.understudy.node.link.PeerMessage;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.runs.StoreFiles;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
@@ -33,7 +36,13 @@ class DamagedRowsTest {
 
   /** Each user's message is in the stores' files, and in no log or cache. */
   private static Story storyWithColdRows() {
-    Story story = Story.withSmallLog(1, "disk", "2KB", "settings.log_bytes", "64KB");
+    return storyWithColdRows(1);
+  }
+
+  private static Story storyWithColdRows(int minCopies) {
+    Story story =
+        Story.withSmallLog(
+            1, "disk", "2KB", "settings.log_bytes", "64KB", "settings.min_copies", minCopies);
     USERS.forEach(user -> story.client.send("append", user, bodyOf(user)).result());
     appendMany(story, 100);
     story.run(ofSeconds(70));
@@ -148,6 +157,69 @@ class DamagedRowsTest {
       assertServed(story, HIT);
       assertEquals(List.of("warm", "alone", "damaged"), story.client.bodies());
       assertFalse(LostRows.areDue(story.cluster, story.config()));
+    }
+  }
+
+  @Test
+  void noCallIsDroppedOnceASoundMemberIsBack() {
+    try (Story story = storyWithColdRows(2)) {
+      List<Integer> others = story.backups();
+      spoil(story, story.primary(), HIT, false);
+      others.forEach(node -> story.stop(node, Machine::kill));
+      story.run(ofSeconds(150));
+      assertEquals(1, story.count(ALARM));
+
+      others.forEach(story::start);
+      story.awaitEvent(Seen.sent(PeerMessage.Opened.class, opened -> true));
+      assertServed(story, HIT);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "heap"})
+  void filesThatStayUnreadableStopNoNode(String kind) {
+    try (Story story = Story.withSmallLog(1, "disk", "2KB", "settings.inbox_state", kind)) {
+      story.client.append("first");
+      story.run(ofSeconds(70));
+      NODES.forEach(node -> story.stop(node, Machine::kill));
+      NODES.forEach(node -> harmed(story, node).failReads(StoreFiles::isOfRuns));
+      NODES.forEach(node -> dropParity(story.node(node).drive()));
+      NODES.forEach(story::start);
+      for (int tenth = 0; tenth < 2000; tenth++) {
+        story.run(Duration.ofMillis(100));
+        NODES.forEach(node -> assertEquals(null, story.node(node).haltReason()));
+      }
+      String warnings = new StoryOperator(story).status().warnings().toString();
+      assertTrue(warnings.contains("no replica can go on"), warnings);
+
+      NODES.forEach(node -> story.node(node).drive().heal());
+      story.run(Story.LIMIT);
+      assertEquals(2L, story.client.append("second"));
+    }
+  }
+
+  @Test
+  void aLastCopyThatHasLostItsIdsKeepsItsRowsUntilItIsResumed() {
+    try (Story story = Story.withSmallLog(1, "disk", "2KB")) {
+      int last = story.primary();
+      List<Integer> others = story.backups();
+      others.forEach(story::wipe);
+      story.client.append("alone");
+      story.run(ofSeconds(70));
+      story.stop(last, Machine::kill);
+      Drive drive = harmed(story, last);
+      runsOn(drive).forEach(file -> drive.flipBit(file, drive.read(file).length - 10));
+      dropParity(drive);
+      story.start(last);
+      story.run(ofSeconds(70));
+
+      new StoryOperator(story)
+          .ask(new OperatorMessage.Resume(0, true), OperatorMessage.Progress.class);
+      story.run(ofSeconds(11));
+      story.client.append("resumed");
+      others.forEach(story::start);
+      story.awaitWhole(3);
+      assertEquals(List.of("alone", "resumed"), story.client.bodies());
     }
   }
 

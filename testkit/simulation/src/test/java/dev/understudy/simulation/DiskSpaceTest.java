@@ -100,6 +100,19 @@ class DiskSpaceTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"key", "heap"})
+  void alsoForSmallOnesFromALargeSavedState(String kind) {
+    try (Story story = withData("settings.inbox_state", kind, "settings.store", "disk")) {
+      story.client.append("first");
+      story.client.append("x".repeat(20_000));
+      leave(story, story.backups().get(0), 0.1);
+
+      assertRefused(story, "third");
+      assertEquals(true, story.client.send("delete", USER, 1L).result());
+    }
+  }
+
   @Test
   void oneDiskThatSomethingElseHasFilledStopsNoWrite() {
     try (Story story = withData()) {

@@ -35,6 +35,10 @@ class MessageProgressTest {
     @Write
     void publish(@Key String from, String through, int times, List<String> to);
 
+    /** Has another key send the text. */
+    @Write
+    void pass(@Key String from, String through, List<String> to, String text);
+
     @Write
     void take(@Key String to, String text);
 
@@ -56,6 +60,15 @@ class MessageProgressTest {
     public void publish(String from, String through, int times, List<String> to) {
       for (int i = 0; i < times; i++) {
         outbox.send(relay -> relay.send(through, to, LARGE));
+      }
+    }
+
+    @Override
+    public void pass(String from, String through, List<String> to, String text) {
+      if (from.equals(through)) {
+        to.forEach(key -> outbox.send(relay -> relay.take(key, text)));
+      } else {
+        outbox.send(relay -> relay.pass(through, through, to, text));
       }
     }
 
@@ -121,6 +134,27 @@ class MessageProgressTest {
 
       assertEquals(300L, rig.call("taken", keys.get(2)));
       assertTrue(most > 20 && most < 70, most + " messages waited");
+    }
+  }
+
+  @Test
+  void aPartitionThatIsDownHoldsBackCallersThroughAnother() {
+    List<String> keys = keys(3);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
+      int down = rig.primaryOf(2);
+      rig.nodes.get(down).kill();
+      List<String> to = List.of(keys.get(2));
+      long sent = 0;
+      Object answer = null;
+      for (; sent < 300 && answer == null; rig.run(1)) {
+        answer = rig.call("pass", keys.get(0), keys.get(1), to, "x".repeat(LARGE));
+        sent += answer == null ? 1 : 0;
+      }
+      assertTrue(String.valueOf(answer).contains("is not taking messages"), sent + " were sent");
+
+      rig.start(down, RELAY);
+      rig.run(14);
+      assertEquals(sent, rig.call("taken", keys.get(2)));
     }
   }
 

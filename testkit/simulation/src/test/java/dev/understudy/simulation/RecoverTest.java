@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.ServiceException;
+import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
@@ -170,8 +171,13 @@ class RecoverTest {
       StoryClient.Pending read = story.client.send("unread", Story.USER);
       story.run(ofSeconds(20));
       try {
-        // It waits if the damage is in the request ids. The one more is from `leaveBehind`.
-        assertTrue(read.outcome == null || read.result().equals(appended + 1));
+        // It stops if the damage is in the request ids. The one more is from `leaveBehind`.
+        boolean hasStopped =
+            operator.status().warnings().toString().contains("It has the request ids");
+        assertTrue(
+            read.outcome == null
+                || (hasStopped && read.outcome == Outcome.REFUSED)
+                || read.result().equals(appended + 1));
       } catch (ServiceException failed) {
         assertTrue(failed.detail().contains(Dropped.LOST_ROWS), failed.detail());
       }

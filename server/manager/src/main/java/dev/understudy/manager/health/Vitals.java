@@ -91,8 +91,11 @@ public final class Vitals {
       if (stopped.hasFailedARead()) {
         view.storeDoubtedUntilNanos = now + STORE_DOUBT_NANOS;
       }
-      if (before == null
-          || before.stopped().stream().noneMatch(each -> each.partition() == stopped.partition())) {
+      boolean isNew =
+          before == null
+              || before.stopped().stream()
+                  .noneMatch(each -> each.partition() == stopped.partition());
+      if (isNew && !isLeftover(view, stopped.partition())) {
         agenda.note(
             Event.Kind.ALARM,
             view.node(),
@@ -108,6 +111,10 @@ public final class Vitals {
         .forEach(each -> agenda.review(each.partition()));
     view.report = report;
     view.reportedNanos = now;
+  }
+
+  private boolean isLeftover(NodeView view, int partition) {
+    return fleet.state.hasPartition(partition) && !fleet.state.config(partition).names(view.node());
   }
 
   /** Reports that were sent apart can arrive together, which would make any rate of them. */

@@ -23,7 +23,8 @@ public sealed interface MailMessage {
       long sourceIndex,
       List<Parcel> parcels,
       long backlogBytes,
-      List<Integer> machines)
+      List<Integer> machines,
+      boolean isOverdue)
       implements MailMessage {}
 
   /** How a batch has ended. */

@@ -131,8 +131,9 @@ final class OutStream {
               target,
               committed,
               parcels,
-              isOverdue ? 0 : backlogBytes,
-              sender.lead.machines()));
+              backlogBytes,
+              sender.lead.machines(),
+              isOverdue));
     }
   }
 

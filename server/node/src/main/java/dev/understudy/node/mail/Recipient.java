@@ -170,7 +170,8 @@ final class Recipient {
               stamp,
               messages.get(messageAt++),
               batch.backlogBytes(),
-              freesRoom);
+              freesRoom,
+              batch.isOverdue());
       previous = stamp;
       boolean isLast = messageAt == messages.size();
       if (isLast) {

@@ -203,6 +203,7 @@ final class Followers implements Iterable<Follower> {
    */
   Growth growth(Room own) {
     boolean cramped = own == Room.CRAMPED;
+    boolean full = own == Room.FULL;
     int roomy = own == Room.ENOUGH ? 1 : 0;
     int members = 1;
     boolean nearlyFull = own == Room.NEARLY_FULL;
@@ -213,14 +214,15 @@ final class Followers implements Iterable<Follower> {
         roomy += room == Room.ENOUGH ? 1 : 0;
         nearlyFull |= room == Room.NEARLY_FULL;
         cramped |= room == Room.CRAMPED;
+        full |= room == Room.FULL;
       }
     }
     if (cramped) {
-      return Growth.NEGATIVE;
+      return full ? Growth.FRUGAL : Growth.NEGATIVE;
     } else if (nearlyFull) {
       return Growth.NONE;
     }
-    return roomy >= Math.min(2, members) ? Growth.ANY : Growth.NEGATIVE;
+    return roomy >= Math.min(2, members) ? Growth.ANY : Growth.FRUGAL;
   }
 
   /** See {@link Link#stillCarries}. */

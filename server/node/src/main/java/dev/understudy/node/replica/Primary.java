@@ -225,6 +225,7 @@ final class Primary implements Role {
   void onConfigured() {
     Config config = replica.config();
     proposer.onConfigured();
+    replica.state.awaitPeer();
     allowedToCommit = config.allowsCommits();
     noteLeavers(config);
     members = config.members();
@@ -275,8 +276,11 @@ final class Primary implements Role {
           replica.node.appends.addCommit(this);
         }
         return;
+      } else if (ack.fitness() == PeerMessage.Fitness.WHOLE) {
+        replica.state.awaitPeer();
       }
     } else if (message instanceof PeerMessage.Opened opened) {
+      replica.state.awaitPeer();
       follower.onOpened(opened);
       if (follower.role == Follower.Role.MEMBER && opened.standing() != Standing.LOST) {
         grace.endBy(parts.env().nanos() + opened.graceNanos());

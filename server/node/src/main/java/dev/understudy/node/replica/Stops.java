@@ -196,7 +196,8 @@ final class Stops {
       if (stop != null && (impasse || each.stage != Stage.WAITING)) {
         stopped.add(
             impasse ? 0 : stopped.size(),
-            new StoppedReplica(each.replica.partition, impasse, stop.reason()));
+            new StoppedReplica(
+                each.replica.partition, impasse, stop.reason(), stop.hasFailedARead()));
       }
     }
     return stopped.subList(0, Math.min(stopped.size(), MOST_REPORTED));

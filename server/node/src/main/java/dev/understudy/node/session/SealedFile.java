@@ -6,16 +6,18 @@ import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Twice;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A small file of checksum, length, format, and then a record. It is written in place, so one that
- * is torn reads as absent.
+ * A small file of checksum, length, format, and then a record, all of it {@link Twice}. It is
+ * written in place, so one that is torn in both halves reads as absent.
  */
 final class SealedFile {
   private static final int HEADER_BYTES = 8;
@@ -26,6 +28,7 @@ final class SealedFile {
   private final int format;
   private byte[] bytes = {};
   private byte[] stored = {};
+  private int fileBytes;
   private boolean retryDue;
 
   /** The format is the one that it writes. All earlier ones are read. */
@@ -42,18 +45,26 @@ final class SealedFile {
       then.run();
       return;
     }
-    DiskFile file = env.disk().open(name, Disk.Lane.BULK);
-    file.read(
-        0,
-        Math.toIntExact(length),
-        found -> {
-          onRead(found, reader);
-          then.run();
-        },
-        failure ->
+    fileBytes = Math.toIntExact(length);
+    Twice.read(
+        env.disk().open(name, Disk.Lane.BULK),
+        fileBytes,
+        (found, failure) -> {
+          byte[] first = intactAt(0, found);
+          byte[] intact = first != null ? first : intactAt(found.length / 2, found);
+          if (intact != null) {
+            onRead(intact, reader);
+          } else if (failure != null) {
             env.halt(
-                "cannot read " + name + ": " + failure.getMessage() + ". It was left as it is."));
-    file.close();
+                "cannot read " + name + ": " + failure.getMessage() + ". It was left as it is.");
+            return;
+          }
+          // An earlier release writes only the first half.
+          if (stored.length > 0 && !Arrays.equals(found, Twice.of(stored, fileBytes))) {
+            write(() -> {});
+          }
+          then.run();
+        });
   }
 
   /** Sets what the next write stores, and says whether that has changed. */
@@ -85,8 +96,10 @@ final class SealedFile {
           }
         };
     DiskFile file = env.disk().open(name, Disk.Lane.BULK);
+    byte[] twice = Twice.of(bytes, fileBytes);
+    fileBytes = twice.length;
     file.writeAndSync(
-        0, bytes, bytes.length, orFail(() -> env.disk().syncDirectory(Disk.Lane.BULK, done), done));
+        0, twice, twice.length, orFail(() -> env.disk().syncDirectory(Disk.Lane.BULK, done), done));
     file.close();
   }
 
@@ -95,29 +108,30 @@ final class SealedFile {
     write(() -> {});
   }
 
-  private void onRead(byte[] found, ObjIntConsumer<Decoder> reader) {
-    if (found.length <= HEADER_BYTES) {
-      return;
+  private static byte @Nullable [] intactAt(int start, byte[] found) {
+    byte[] rest = Arrays.copyOfRange(found, start, found.length);
+    if (rest.length <= HEADER_BYTES) {
+      return null;
     }
-    Decoder in = new Decoder(found);
+    Decoder in = new Decoder(rest);
     int checksum = in.getInt();
     int length = in.getInt();
-    if (length > HEADER_BYTES && length <= found.length && checksum == checksum(found, length)) {
-      int written = in.getByte();
-      if (written > format) {
-        env.halt(
-            "the file "
-                + name
-                + " has format "
-                + written
-                + ", and this build reads up to "
-                + format);
-        return;
-      }
-      reader.accept(in, written);
-      bytes = Arrays.copyOf(found, length);
-      stored = bytes;
+    return length > HEADER_BYTES && length <= rest.length && checksum == checksum(rest, length)
+        ? Arrays.copyOf(rest, length)
+        : null;
+  }
+
+  private void onRead(byte[] intact, ObjIntConsumer<Decoder> reader) {
+    Decoder in = new Decoder(intact, HEADER_BYTES, intact.length - HEADER_BYTES);
+    int written = in.getByte();
+    if (written > format) {
+      env.halt(
+          "the file " + name + " has format " + written + ", and this build reads up to " + format);
+      return;
     }
+    reader.accept(in, written);
+    bytes = intact;
+    stored = bytes;
   }
 
   private static int checksum(byte[] bytes, int length) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts the bytes that a write adds to its partition, where a nearly full disk allows none. */
 final class AddedBytes {
-  /** A write that must shrink its partition may write so many bytes for each that it frees. */
+  /** A {@link Growth#FRUGAL} write may write so many bytes for each that it frees. */
   private static final int WRITTEN_PER_FREED = 8;
 
   /** And so many besides, which a delete from a small saved state needs. */
@@ -45,9 +45,14 @@ final class AddedBytes {
   }
 
   void requireNone() {
-    boolean isADelete =
-        writtenBytes == 0 || (bytes < 0 && writtenBytes <= SPARE_BYTES - WRITTEN_PER_FREED * bytes);
-    if (bytes > 0 || (allowed == Growth.NEGATIVE && !isADelete)) {
+    boolean fits =
+        switch (allowed) {
+          case ANY -> true;
+          case NONE -> bytes <= 0;
+          case NEGATIVE -> bytes < 0;
+          case FRUGAL -> bytes < 0 && writtenBytes <= SPARE_BYTES - WRITTEN_PER_FREED * bytes;
+        };
+    if (!fits && writtenBytes > 0) {
       throw new Refused();
     }
   }

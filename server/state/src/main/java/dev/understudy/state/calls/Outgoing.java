@@ -8,7 +8,6 @@ import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.work.Invocation;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** The messages of the write that is running. They become rows when it returns. */
 final class Outgoing {
@@ -19,6 +18,9 @@ final class Outgoing {
    * right while the backlog moves, and must not last as long as an outage.
    */
   private static final long STUCK_MILLIS = 3000;
+
+  /** A short outage of one partition should not delay the messages for others. */
+  private static final int LIMITS_IN_AN_OUTAGE = 4;
 
   private List<Parcel.Message> messages = List.of();
   private int bytes;
@@ -46,23 +48,18 @@ final class Outgoing {
     if (messages.isEmpty()) {
       return;
     }
-    OutboxTable outbox = new OutboxTable(store);
-    int partitions = shared.host.events().partitions();
     Backlog full =
-        outbox.addUnlessFull(
-            sender.entry(),
-            messages,
-            partitions,
-            fullBytesFor(sender.handler(), shared.limits.backlogBytes()));
+        new OutboxTable(store)
+            .addUnlessFull(
+                sender.entry(),
+                messages,
+                shared.host.events().partitions(),
+                backlog -> isFull(backlog, sender, shared.limits.backlogBytes()));
     if (full != null) {
       String what = "met a full backlog for partition " + full.target();
-      if (Math.abs(sender.entry().wallMillis() - full.movedMillis()) < STUCK_MILLIS) {
-        throw new StoreCall.Crowded(what);
-      } else if (sender.handler() == null) {
-        throw new Stuck(what + ", which is not taking messages");
-      }
-      // A partition that is down must not delay the messages behind this one.
-      outbox.addUnlessFull(sender.entry(), messages, partitions, Long.MAX_VALUE);
+      throw sender.handler() == null && isStuck(full, sender)
+          ? new Stuck(what + ", which is not taking messages")
+          : new StoreCall.Crowded(what);
     }
     messages = List.of();
     bytes = 0;
@@ -72,10 +69,18 @@ final class Outgoing {
    * A message waits only for a backlog that is larger than the one from which it comes. That cannot
    * hold all the way round a cycle, so the largest always moves.
    */
-  private static long fullBytesFor(@Nullable SystemHandler sender, long limitBytes) {
-    if (sender instanceof DeliverHandler message && message.deliver().backlogBytes() > 0) {
-      return Math.max(limitBytes, limitBytes + message.deliver().backlogBytes());
+  private static boolean isFull(Backlog backlog, Request sender, long limitBytes) {
+    if (sender.handler() instanceof DeliverHandler message
+        && message.deliver().backlogBytes() > 0) {
+      long excessBytes = backlog.bytes() - message.deliver().backlogBytes();
+      return isStuck(backlog, sender)
+          ? excessBytes >= LIMITS_IN_AN_OUTAGE * limitBytes
+          : excessBytes >= limitBytes && !message.deliver().isOverdue();
     }
-    return sender == null ? limitBytes : Long.MAX_VALUE;
+    return sender.handler() == null && backlog.bytes() >= limitBytes;
+  }
+
+  private static boolean isStuck(Backlog backlog, Request sender) {
+    return Math.abs(sender.entry().wallMillis() - backlog.movedMillis()) >= STUCK_MILLIS;
   }
 }

@@ -56,6 +56,13 @@ public interface LiveState {
     return null;
   }
 
+  /** As {@link PartitionState#resume}. */
+  default boolean onResumed() {
+    return false;
+  }
+
+  default void awaitPeer() {}
+
   /** Null unless it has loaded that. It must then be given no work. */
   default @Nullable HeapImage releasedHeap() {
     return null;

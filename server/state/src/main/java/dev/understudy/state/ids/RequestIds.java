@@ -96,6 +96,13 @@ public final class RequestIds {
     this.windowMillis = windowMillis;
   }
 
+  /** For a partition that has lost its ids: any that it may have applied has expired. */
+  public static RequestIds afterLoss(int windowMillis, long wallMillis) {
+    RequestIds ids = new RequestIds(windowMillis);
+    ids.horizonMillis = wallMillis + FUTURE_MILLIS;
+    return ids;
+  }
+
   /** Changes the window. Either way is safe, since the horizon covers whatever has been evicted. */
   public void setWindowMillis(int millis) {
     windowMillis = millis;

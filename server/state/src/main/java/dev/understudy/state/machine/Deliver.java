@@ -15,9 +15,9 @@ import dev.understudy.state.mail.Stamp;
  * @param sourceIndex the source had committed the message by this entry. A restore that keeps the
  *     delivery must keep that too.
  * @param previous the message before it, or none if all earlier ones are known to be taken
- * @param backlogBytes what waits at the source for this partition, or 0 if the message is not to
- *     wait for backlogs that it adds to
+ * @param backlogBytes what waits at the source for this partition, or 0 from an earlier release
  * @param freesRoom whether its copy at the source lies on every disk of this partition
+ * @param isOverdue whether it has waited long enough for backlogs that move
  */
 public record Deliver(
     int source,
@@ -26,7 +26,8 @@ public record Deliver(
     Stamp stamp,
     Parcel.Message message,
     long backlogBytes,
-    boolean freesRoom)
+    boolean freesRoom,
+    boolean isOverdue)
     implements SystemCommand {
   /** Written out, since each replica reads it for every message. */
   static final Codec<Deliver> CODEC =
@@ -38,6 +39,7 @@ public record Deliver(
             Parcel.Message message = deliver.message;
             out.putBytes(message.from()).putBytes(message.to()).putBytes(message.call());
             out.putVar(deliver.backlogBytes).putBoolean(deliver.freesRoom);
+            out.putBoolean(deliver.isOverdue);
           },
           in ->
               new Deliver(
@@ -47,11 +49,12 @@ public record Deliver(
                   Stamp.decode(in),
                   new Parcel.Message(in.getBytes(), in.getBytes(), in.getBytes()),
                   in.remaining() > 0 ? in.getVar() : 0,
+                  in.remaining() > 0 && in.getBoolean(),
                   in.remaining() > 0 && in.getBoolean()));
 
   public Deliver(
       int source, long sourceIndex, Stamp previous, Stamp stamp, Parcel.Message message) {
-    this(source, sourceIndex, previous, stamp, message, 0, false);
+    this(source, sourceIndex, previous, stamp, message, 0, false, false);
   }
 
   @Override

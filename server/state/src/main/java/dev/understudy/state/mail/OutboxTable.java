@@ -69,11 +69,11 @@ public final class OutboxTable {
   }
 
   /**
-   * Adds the messages of one write and returns null, unless one of their targets already has a
-   * backlog of so many bytes. Then it returns that.
+   * Adds the messages of one write and returns null, unless one of their targets already has a full
+   * backlog. Then it returns that.
    */
   public @Nullable Backlog addUnlessFull(
-      Entry write, List<Parcel.Message> sent, int partitions, long fullBytes) {
+      Entry write, List<Parcel.Message> sent, int partitions, Predicate<Backlog> isFull) {
     Map<Integer, List<Parcel.Message>> byTarget = new TreeMap<>();
     for (Parcel.Message each : sent) {
       int target = Partitioning.partitionOf(each.to(), 0, each.to().length, partitions);
@@ -82,7 +82,7 @@ public final class OutboxTable {
     List<Backlog> found = new ArrayList<>(byTarget.size());
     for (int target : byTarget.keySet()) {
       Backlog backlog = backlogOf(target);
-      if (backlog != null && backlog.bytes() >= fullBytes) {
+      if (backlog != null && isFull.test(backlog)) {
         return backlog;
       }
       found.add(

@@ -159,7 +159,8 @@ public final class Unconverted implements LiveState {
   }
 
   /** An operator accepts what it takes to get past the stop. Returns whether that helps. */
-  public boolean resume() {
+  @Override
+  public boolean onResumed() {
     if (obstacle == null || obstacle.kind == Obstacle.Kind.UNNAMED_CODE) {
       return false;
     }

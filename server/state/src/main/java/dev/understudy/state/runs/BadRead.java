@@ -28,6 +28,10 @@ final class BadRead extends DiskStore.Failure {
     this.read = read;
   }
 
+  boolean isOfIds() {
+    return offset >= run.start + run.treeBytes;
+  }
+
   /** What the file's parity can tell of the place. It is not for the loop. */
   List<Parity.Sector> restore(BlockingReads reads) {
     return Parity.restore(run.file, offset, length, reads);

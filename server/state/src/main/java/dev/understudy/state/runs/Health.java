@@ -2,13 +2,13 @@ package dev.understudy.state.runs;
 
 import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Environment;
-import dev.understudy.protocol.StoppedReplica;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.Stop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +28,10 @@ final class Health {
   private static final int TRIES_IN_A_MINUTE = QUICK_TRIES + 5;
   private static final long LONG_PAUSE_NANOS = 10 * PAUSE_NANOS;
 
+  /** A replica that has just appeared says within this time whether it is whole. */
+  private static final long PEER_NANOS = 3 * PAUSE_NANOS;
+
+  private final AtomicInteger peersAwaited = new AtomicInteger();
   private final RunEngine engine;
   private final RunState state;
   private final List<Flaw> flaws = new ArrayList<>(0);
@@ -51,7 +55,7 @@ final class Health {
     Stop stop() {
       Stop.Extent unread =
           tries < PATIENT_TRIES ? Stop.Extent.PART_FOR_NOW : Stop.Extent.PART_UNREAD;
-      return new Stop(reason, read.isDamage() ? Stop.Extent.PART : unread);
+      return new Stop(reason, read.isDamage() ? Stop.Extent.PART : unread, true);
     }
   }
 
@@ -68,17 +72,25 @@ final class Health {
    * Whether a call that needs a bad place is to fail, and not to be sent again. Any thread may ask.
    */
   boolean failsCalls() {
-    return mostTries >= QUICK_TRIES;
+    return mostTries >= QUICK_TRIES && peersAwaited.get() == 0;
   }
 
-  /** Whether work that cannot fail has waited long enough. Any thread may ask. */
-  boolean isHopeless() {
-    return mostTries >= TRIES_IN_A_MINUTE;
+  /** See {@link dev.understudy.state.PartitionState#awaitPeer}. */
+  void awaitPeer() {
+    if (stop != null) {
+      peersAwaited.incrementAndGet();
+      engine.host.env().schedule(PEER_NANOS, peersAwaited::decrementAndGet);
+    }
+  }
+
+  /** Whether work that cannot fail has waited long enough for that place. */
+  boolean isHopeless(BadRead read) {
+    return failsCalls() && (read.isDamage() || mostTries >= TRIES_IN_A_MINUTE);
   }
 
   /** Takes who read, as in "a merge". */
   void onFailed(String reader, DiskStore.Failure failure) {
-    String reason = StoppedReplica.FAILED_READ + reader + " failed: " + failure.getMessage();
+    String reason = "a read for " + reader + " failed: " + failure.getMessage();
     if (!(failure instanceof BadRead read)) {
       state.onDamaged(reason);
     } else if (!state.uses(read.run)) {
@@ -93,7 +105,7 @@ final class Health {
   }
 
   private void tryAgain(Flaw flaw) {
-    if (!state.uses(flaw.read.run)) {
+    if (!state.needs(flaw.read)) {
       forget(flaw);
       return;
     }
@@ -150,6 +162,7 @@ final class Health {
     flaw.read.run.isBeyondMending = false;
     flaw.read.run.isFlawed = false;
     flaws.remove(flaw);
+    state.endPause();
 
     review();
   }

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The worker's side of one partition's state. Its constructor runs on the loop. */
@@ -56,6 +57,9 @@ final class Layers implements StoreCalls.Backing, Groups {
   /** Whether a scan has left a note in the cache. Until then a get need not look for one. */
   boolean hasNotes;
 
+  /** Set by the loop, once an operator has given up the stored request ids. */
+  volatile byte @Nullable [] replacedIds;
+
   private final Position found;
   private @Nullable PartitionMachine machine;
   private @Nullable String damage;
@@ -75,12 +79,28 @@ final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public PartitionMachine machine() {
     if (machine == null) {
-      CachedReader reader = worker.readers.take(true);
-      byte[] ids = runs.length == 0 ? NO_IDS : runs[0].ids(reader);
-      reader.close();
-      machine = worker.host.machine(() -> this, found, ids);
+      machine = worker.host.machine(() -> this, found, runs.length == 0 ? NO_IDS : storedIds());
     }
     return machine;
+  }
+
+  private byte[] storedIds() {
+    CachedReader reader = worker.readers.take(true);
+    try {
+      return runs[0].ids(reader);
+    } catch (BadRead bad) {
+      if (goesWithout(bad)) {
+        return Objects.requireNonNull(replacedIds);
+      }
+      throw bad;
+    } finally {
+      reader.close();
+    }
+  }
+
+  /** Any thread may ask. */
+  boolean goesWithout(BadRead place) {
+    return place.isOfIds() && replacedIds != null;
   }
 
   @Override
@@ -208,11 +228,16 @@ final class Layers implements StoreCalls.Backing, Groups {
   @Override
   public @Nullable Miss pauseFor(DiskStore.Failure failed) {
     failure = null;
-    boolean mayPass =
-        failed.isDamage()
-            ? failed instanceof BadRead read && !read.run.isBeyondMending
-            : !state.health.isHopeless();
-    return mayPass ? new Pause(worker.host.env(), () -> state.onPaused(failed)) : null;
+    return failed instanceof BadRead read && isWorthWaitingFor(read)
+        ? new Pause(worker.host.env(), () -> state.onPaused(read))
+        : null;
+  }
+
+  /** Rows outlast their ids, except in a standby, which can fetch both anew. */
+  private boolean isWorthWaitingFor(BadRead place) {
+    return !place.isDamage()
+        || !place.run.isBeyondMending
+        || (place.isOfIds() && worker.host.events().role().source() == null);
   }
 
   @Override

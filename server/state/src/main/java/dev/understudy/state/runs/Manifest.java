@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.env.Twice;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -29,11 +30,10 @@ record Manifest(Owner owner, long nextFile, List<Stored> states) {
         out.putVar(run.tally.coveredBytes()).putSigned(run.tally.sinceHour());
       }
     }
-    int length = out.length();
-    out.setInt(0, Checksums.of(out.array(), Integer.BYTES, length - Integer.BYTES));
-    byte[] twice = Arrays.copyOf(out.array(), 2 * length);
-    System.arraycopy(twice, 0, twice, length, length);
-    return twice;
+    byte[] twice = Twice.of(out.toBytes(), 0);
+    int half = twice.length / 2;
+    out.setInt(0, Checksums.of(twice, Integer.BYTES, half - Integer.BYTES));
+    return Twice.of(out.toBytes(), 0);
   }
 
   /** Null if both halves are damaged. */

@@ -7,6 +7,7 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Twice;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -58,22 +59,21 @@ final class Opening {
 
   private void read(int length) {
     List<String> names = catalog.files().stream().map(file -> file.name).toList();
-    DiskFile file = disk.open(Manifest.NAME, Lane.BULK);
-    file.read(
-        0,
+    Twice.read(
+        disk.open(Manifest.NAME, Lane.BULK),
         length,
-        bytes -> {
+        (bytes, failure) -> {
           Manifest manifest = Manifest.decode(bytes, catalog::found);
           if (manifest != null) {
             findKeptFiles(SET_ASIDE + Manifest.NAME + "-", () -> then.accept(manifest));
+          } else if (failure != null) {
+            stop(failure);
           } else {
             Runnable others = () -> setAside(names, "damaged");
             disk.rename(
                 Manifest.NAME, SET_ASIDE + Manifest.NAME, Lane.BULK, orFail(others, this::stop));
           }
-        },
-        this::stop);
-    file.close();
+        });
   }
 
   /**

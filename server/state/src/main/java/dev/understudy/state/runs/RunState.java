@@ -2,13 +2,13 @@ package dev.understudy.state.runs;
 
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
-import dev.understudy.state.DiskStore;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Stop;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
+import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,13 +20,16 @@ final class RunState implements LiveState {
   /** A larger run is too old for most of its rows to be read soon. */
   private static final int CACHED_RUN_SHARE = 64;
 
+  private static final String RESUMING =
+      ". It has the request ids. `resume` keeps every row and gives those up: a retry of an earlier write is told that its outcome is unknown, or runs again if its id is dated in the future, and a partition that a restore or a switchover has closed is opened";
+
   final int partition;
 
   /** Whether damage has left nothing of use. */
   boolean isUnreadable;
 
-  /** Whether its work waits in a {@link Pause}, so that more would only fill the queue. */
-  private boolean isPaused;
+  /** What its work waits for in a {@link Pause}, so that more would only fill the queue. */
+  private @Nullable BadRead awaited;
 
   final Health health;
 
@@ -78,13 +81,24 @@ final class RunState implements LiveState {
     return !isClosed() && stored.runs().contains(run);
   }
 
-  void onPaused(DiskStore.Failure failure) {
+  boolean needs(BadRead place) {
+    return uses(place.run) && (!place.isOfIds() || place.run == stored.runs().get(0));
+  }
+
+  void onPaused(BadRead failure) {
     health.onFailed("a call", failure);
-    isPaused = health.stop() != null;
+    awaited = failure.run.isFlawed && !layers.goesWithout(failure) ? failure : null;
+  }
+
+  /** Work that still cannot go on pauses again. */
+  void endPause() {
+    if (awaited != null) {
+      awaited = null;
+      engine.host.env().schedule(0, onReady);
+    }
   }
 
   void onHealthChanged() {
-    isPaused &= health.stop() != null;
     countSurplus();
     engine.merger.consider(this);
     engine.host.events().onHealth(partition, health.stop());
@@ -92,7 +106,34 @@ final class RunState implements LiveState {
 
   @Override
   public @Nullable Stop stop() {
-    return health.stop();
+    if (awaited == null || !health.isHopeless(awaited)) {
+      return health.stop();
+    }
+    return Stop.unreadable(awaited.getMessage() + (mayGiveUpIds() ? RESUMING : ""));
+  }
+
+  /** The ids also say that a partition is closed, as a standby's are. */
+  private boolean mayGiveUpIds() {
+    return awaited != null && awaited.isOfIds() && engine.host.events().role().source() == null;
+  }
+
+  @Override
+  public boolean onResumed() {
+    if (!mayGiveUpIds()) {
+      return false;
+    }
+    layers.replacedIds =
+        RequestIds.afterLoss(
+                engine.host.settings().idWindowMillis(), engine.host.events().wallMillis())
+            .encode();
+    endPause();
+    checkpoint();
+    return true;
+  }
+
+  @Override
+  public void awaitPeer() {
+    health.awaitPeer();
   }
 
   Stored stored() {
@@ -155,7 +196,7 @@ final class RunState implements LiveState {
 
   @Override
   public boolean isBusy() {
-    return isPaused || worker.busy.holdsBack(onReady);
+    return awaited != null || worker.busy.holdsBack(onReady);
   }
 
   @Override
