@@ -6,6 +6,7 @@ import dev.understudy.workload.history.Request;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 
 /** When each write was first applied, for a check of the history that finds no order unaided. */
@@ -16,31 +17,46 @@ final class TrueOrder implements Hints {
   private static final int MAX_PARTITIONS = 100;
 
   private final Map<String, Long> appliedNanos = new ConcurrentHashMap<>();
+
+  /**
+   * Writes beyond their partition's share. Threads race to add them, so they count only if all fit.
+   */
+  private final Map<String, Long> surplusNanos = new ConcurrentHashMap<>();
+
+  private final AtomicLong surplus = new AtomicLong();
+  private final int share;
   private final long[] latestNanos;
   private final int[] counts;
 
   TrueOrder(int partitions) {
-    latestNanos = new long[partitions <= MAX_PARTITIONS ? partitions : 0];
+    share = partitions <= MAX_PARTITIONS ? MAX_WRITES / partitions : 0;
+    latestNanos = new long[partitions];
     counts = new int[latestNanos.length];
   }
 
   void onExecuted(int partition, Write write, long nanos) {
-    if (partition < counts.length && counts[partition] < MAX_WRITES / counts.length) {
+    boolean hasShare = counts[partition] < share;
+    if (hasShare || (surplus.get() <= MAX_WRITES && surplus.incrementAndGet() <= MAX_WRITES)) {
       counts[partition]++;
       // Writes that are applied at one instant still have an order.
       latestNanos[partition] = Math.max(latestNanos[partition] + 1, nanos);
-      appliedNanos.putIfAbsent(
-          AcceptedLosses.undated(AcceptedLosses.idOf(write)), latestNanos[partition]);
+      (hasShare ? appliedNanos : surplusNanos)
+          .putIfAbsent(AcceptedLosses.undated(AcceptedLosses.idOf(write)), latestNanos[partition]);
     }
   }
 
   void forget(Predicate<String> undatedIds) {
     appliedNanos.keySet().removeIf(undatedIds);
+    surplusNanos.keySet().removeIf(undatedIds);
   }
 
   @Override
   public OptionalLong tookEffectNanos(Request request) {
-    Long nanos = appliedNanos.get(AcceptedLosses.undated(request.id()));
+    String id = AcceptedLosses.undated(request.id());
+    Long nanos = appliedNanos.get(id);
+    if (nanos == null && surplus.get() <= MAX_WRITES) {
+      nanos = surplusNanos.get(id);
+    }
     return nanos == null ? OptionalLong.empty() : OptionalLong.of(nanos);
   }
 }
