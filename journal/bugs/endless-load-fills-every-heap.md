@@ -12,4 +12,4 @@ A mark in the partition's rows would spare the other replicas their one try. But
 
 **Cost.** A right load that breaks a limit is held back until its node restarts.
 
-**Not covered.** For a state of many small values, and for an ordinary write's load, the excuse can still exceed the heap.
+The closer estimate has since been [replaced by a measurement](endless-load-of-small-values.md).

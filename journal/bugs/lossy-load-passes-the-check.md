@@ -8,7 +8,7 @@
 
 The first fix passed its test and did nothing on real processes. It added two default methods to `StateMachine`, and `ReloadingService`, which only a real node uses, passed on neither. One method now gives a `StateCheck` with all such questions.
 
-A `load` that reorders in another way than by reversing, as by sorting, still passes. It looks just like a right one that fills a hash table.
+A `load` that sorts has [its own file](sorting-load-passes.md).
 
 **Test.** `StateGuardsTest`, and `checks/bugs/upgrades/lossy-load-passes-the-check-of-a-write`.
 

@@ -10,7 +10,7 @@ A version that came under an earlier release could not have the mark, so the lin
 
 A first draft looked only for fields that had become empty. It missed fields within collections. The next compared every value, but for numbers that looked like times. A tester's service that noted the time as text then dropped all writes.
 
-**Not covered.** A forgotten field whose default is neither zero nor empty, such as an enum. It looks just like a noted time.
+That narrower check [missed other defaults](upgrade-resets-values.md).
 
 **Test.** `StateGuardsTest`.
 

@@ -102,6 +102,9 @@ public interface Environment {
     return 0;
   }
 
+  /** Stops every thread until {@link #heapShare} counts no garbage. */
+  default void collectGarbage() {}
+
   /** This process's {@link #BUILD_LEVEL}. The emulator plays later builds with it. */
   default int buildLevel() {
     return BUILD_LEVEL;

@@ -79,6 +79,11 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
+  public void collectGarbage() {
+    loop.collectGarbage();
+  }
+
+  @Override
   public double heapShare() {
     return loop.heapShare();
   }

@@ -242,6 +242,11 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   @Override
+  public void collectGarbage() {
+    System.gc();
+  }
+
+  @Override
   public double heapShare() {
     return Heap.longLivedShare();
   }

@@ -3,6 +3,7 @@ package dev.understudy.service;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -172,17 +173,14 @@ public final class Admissions {
   public static byte[] noting(byte[] enabledSchema, List<byte[]> nodeSchemas) {
     return extended(
         enabledSchema,
-        nodeSchemas.stream()
-            .map(Schema::decode)
-            .map(Lineage::of)
-            .reduce(Lineage.NONE, Lineage::and));
+        own -> nodeSchemas.stream().map(Schema::decode).map(Lineage::of).reduce(own, Lineage::and));
   }
 
-  /** An enabled schema, with the lineage of another added to its own. */
+  /** An enabled schema, with the lineage of another put before its own. */
   public static byte[] inheriting(byte[] enabledSchema, byte[] otherSchema) {
     return otherSchema.length == 0
         ? enabledSchema
-        : extended(enabledSchema, Schema.decode(otherSchema).lineage());
+        : extended(enabledSchema, Schema.decode(otherSchema).lineage()::and);
   }
 
   /**
@@ -198,12 +196,12 @@ public final class Admissions {
         : inheriting(other, known);
   }
 
-  private static byte[] extended(byte[] enabledSchema, Lineage more) {
+  private static byte[] extended(byte[] enabledSchema, UnaryOperator<Lineage> extension) {
     if (enabledSchema.length == 0) {
       return enabledSchema;
     }
     Schema enabled = Schema.decode(enabledSchema);
-    Lineage all = enabled.lineage().and(more);
+    Lineage all = extension.apply(enabled.lineage());
     Lineage needed =
         new Lineage(
             all.versions(),

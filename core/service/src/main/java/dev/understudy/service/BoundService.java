@@ -292,7 +292,7 @@ public final class BoundService implements Service {
     @Override
     public StateCheck check() {
       return new StateCheck(
-          stateCodec, isLoadedInPart, implementation.isAnnotationPresent(Migrates.class));
+          stateCodec, instance, isLoadedInPart, implementation.isAnnotationPresent(Migrates.class));
     }
 
     @Override

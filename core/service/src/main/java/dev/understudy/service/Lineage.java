@@ -20,7 +20,7 @@ public record Lineage(
     List<List<StoredType>> codecs,
     List<Signature> writes,
     List<Long> checked) {
-  static final Lineage NONE = new Lineage(List.of(), List.of(), List.of(), List.of());
+  public static final Lineage NONE = new Lineage(List.of(), List.of(), List.of(), List.of());
 
   /** Whether a later version than that one has run. */
   public boolean isSuperseded(long version) {
@@ -32,13 +32,11 @@ public record Lineage(
    * them.
    */
   public boolean checksLoadsOf(long version) {
-    return version != Versions.UNNAMED
-        && !versions.equals(List.of(version))
-        && !isUnchecked(version)
-        && !isSuperseded(version);
+    return version != Versions.UNNAMED && versions.indexOf(version) != 0 && !isUnchecked(version);
   }
 
-  private boolean isUnchecked(long version) {
+  /** Whether it has served under a release that let its {@code load} change more. */
+  public boolean isUnchecked(long version) {
     return versions.contains(version) && !checked.contains(version);
   }
 

@@ -8,6 +8,10 @@ import java.util.List;
  * release's logs, which every replica must run with the same code.
  */
 public record NamedService(Service service, long version) implements Service {
+  public static long versionOf(Service any) {
+    return any instanceof NamedService named ? named.version : Versions.UNNAMED;
+  }
+
   @Override
   public boolean usesStore() {
     return true;

@@ -166,22 +166,6 @@ public record Shape(Kind kind, List<Field> parts) {
     }
   }
 
-  /** How many values without parts one holds. If it cannot be read, each byte counts. */
-  public int countScalars(byte[] value) {
-    int[] count = {0};
-    try {
-      walk(
-          new Decoder(value),
-          (scalar, in) -> {
-            count[0]++;
-            Scalars.skip(scalar, in);
-          });
-      return count[0];
-    } catch (MalformedException unknown) {
-      return value.length;
-    }
-  }
-
   /** A value as a plain one. Throws {@link MalformedException} if this shape cannot hold it all. */
   public @Nullable Object plain(byte[] value) {
     walk(new Decoder(value), Scalars::skip);

@@ -1,10 +1,15 @@
 package dev.understudy.service;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Judges what one instance of a service has loaded and saved. */
 public final class StateCheck {
-  static final StateCheck NOTHING_SAVED = new StateCheck(null, false, false);
+  static final StateCheck NOTHING_SAVED = new StateCheck(null, new Object(), false, false);
+
+  /** The object of the service's own class. */
+  public final Object instance;
 
   /** Whether the last load has passed over a field of a later version. */
   public final boolean isLoadedInPart;
@@ -14,7 +19,12 @@ public final class StateCheck {
 
   private final @Nullable StateCodec codec;
 
-  StateCheck(@Nullable StateCodec codec, boolean isLoadedInPart, boolean migrates) {
+  /** A field whose collections have changed only their order, and the number of items in each. */
+  public record Reordered(String name, List<Integer> sizes) {}
+
+  StateCheck(
+      @Nullable StateCodec codec, Object instance, boolean isLoadedInPart, boolean migrates) {
+    this.instance = instance;
     this.codec = codec;
     this.isLoadedInPart = isLoadedInPart;
     this.migrates = migrates;
@@ -25,9 +35,19 @@ public final class StateCheck {
     return codec == null || codec.sameContent(one, other);
   }
 
+  public List<Reordered> reorderedFields(byte[] before, byte[] after) {
+    List<Reordered> found = new ArrayList<>();
+    if (codec != null) {
+      FieldValues.of(codec.shape(), before)
+          .listReorderedIn(FieldValues.of(codec.shape(), after), found);
+    }
+    return found;
+  }
+
   /**
-   * Names a field that holds less afterwards than before, or is null. A value that has only changed
-   * may be a noted time. Two saves of one instance show which fields shrink by themselves.
+   * Names a field that lacks a value which it had before, or is null. A time may become another,
+   * since a state may note when it was saved. Two saves of one instance show which other fields
+   * change by themselves.
    */
   public @Nullable String lostField(byte[] before, byte[] after, byte[] oneSave, byte[] nextSave) {
     if (codec == null) {

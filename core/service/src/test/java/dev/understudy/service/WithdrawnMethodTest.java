@@ -101,6 +101,30 @@ class WithdrawnMethodTest {
   }
 
   @Test
+  void aVersionIsStillCheckedOnceALaterOneHasRun() {
+    byte[] schema = withoutNames(1);
+    for (int version = 1; version <= 3; version++) {
+      schema = Admissions.noting(schema, List.of(withoutNames(version)));
+    }
+
+    assertFalse(Schema.decode(schema).lineage().checksLoadsOf(1));
+    assertTrue(Schema.decode(schema).lineage().checksLoadsOf(2));
+  }
+
+  @Test
+  void aVersionThatInheritsAnothersDataComesAfterIt() {
+    Lineage restored =
+        Schema.decode(
+                Admissions.inheriting(
+                    Admissions.noting(withoutNames(2), List.of(withoutNames(2))),
+                    Admissions.noting(withoutNames(1), List.of(withoutNames(1)))))
+            .lineage();
+
+    assertTrue(restored.checksLoadsOf(2));
+    assertFalse(restored.isSuperseded(2));
+  }
+
+  @Test
   void aVersionThatCameUnderAnEarlierReleaseMayMigrateWithoutAMark() {
     byte[] released =
         Schema.decode(withoutNames(1))

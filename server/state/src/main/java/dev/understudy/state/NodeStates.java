@@ -7,6 +7,7 @@ import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.Lineage;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
@@ -63,8 +64,7 @@ public final class NodeStates implements NodeState {
   final boolean mayRunLoggedCalls;
 
   private volatile boolean mayHoldLaterRows;
-  private volatile boolean isSuperseded;
-  private volatile boolean checksLoads;
+  private volatile Lineage lineage = Lineage.NONE;
   private long enabledVersion = Versions.UNNAMED;
   private volatile int partitionCount;
   private LongSupplier clusterTime = () -> 0;
@@ -116,7 +116,7 @@ public final class NodeStates implements NodeState {
     this.env = env;
     this.log = log;
     usesStore = service.usesStore();
-    ownVersion = service instanceof NamedService named ? named.version() : Versions.UNNAMED;
+    ownVersion = NamedService.versionOf(service);
     mayRunLoggedCalls = Versions.name(ownVersion).equals(settings.loggedBy());
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
@@ -186,8 +186,7 @@ public final class NodeStates implements NodeState {
   public void onSchema(byte[] enabledSchema) {
     Schema enabled = Schema.decode(enabledSchema);
     mayHoldLaterRows = !enabled.lineage().codecs().isEmpty();
-    isSuperseded = enabled.lineage().isSuperseded(ownVersion);
-    checksLoads = enabled.lineage().checksLoadsOf(ownVersion);
+    lineage = enabled.lineage();
     if (!usesStore && enabledVersion != enabled.version()) {
       enabledVersion = enabled.version();
       holdbacks.onNewVersion();
@@ -362,12 +361,17 @@ public final class NodeStates implements NodeState {
 
     @Override
     public boolean isSuperseded() {
-      return isSuperseded;
+      return lineage.isSuperseded(ownVersion);
     }
 
     @Override
     public boolean checksLoads() {
-      return checksLoads;
+      return lineage.checksLoadsOf(ownVersion);
+    }
+
+    @Override
+    public boolean isUnchecked(long version) {
+      return lineage.isUnchecked(version);
     }
 
     @Override

@@ -23,9 +23,12 @@ import dev.understudy.service.Services;
 import dev.understudy.service.Versions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -192,7 +195,7 @@ class StateGuardsTest {
   static class Unstarring extends Keeping {
     @Override
     public void load(Page saved) {
-      saved.notes.forEach(note -> notes.add(new Note(note.text, note.stars % 3)));
+      saved.notes.forEach(note -> notes.add(new Note(note.text, 1)));
     }
   }
 
@@ -207,6 +210,43 @@ class StateGuardsTest {
     TitlingKeys() {
       savedMillis += 60_000;
       title = Optional.of("untitled");
+    }
+  }
+
+  static final class SortingKeys extends Keeping implements KeyState<Page> {
+    @Override
+    public void load(Page saved) {
+      super.load(saved);
+      notes.sort(Comparator.comparing(Note::text));
+    }
+  }
+
+  /** Its table grows otherwise in load than in add, and its list is as long. */
+  static final class Hashing implements Notes, KeyState<List<List<String>>> {
+    private final List<String> inOrder = new ArrayList<>();
+    private Set<String> table = new HashSet<>();
+
+    @Override
+    public void add(String key, String note) {
+      inOrder.add(note);
+      table = new HashSet<>(inOrder);
+    }
+
+    @Override
+    public List<String> all(String key) {
+      return inOrder;
+    }
+
+    @Override
+    public List<List<String>> save() {
+      return List.of(inOrder, List.copyOf(table));
+    }
+
+    @Override
+    public void load(List<List<String>> saved) {
+      inOrder.addAll(saved.get(0));
+      table = new HashSet<>(4096);
+      table.addAll(saved.get(1));
     }
   }
 
@@ -244,7 +284,41 @@ class StateGuardsTest {
 
       rig.restartAll(lastOf(KeepingKeys.class, UnstarringKeys.class, MigratingKeys.class));
       rig.call("add", "ann", "d");
-      assertEquals(List.of("abc0", "d1"), rig.call("all", "ann"));
+      assertEquals(List.of("abc1", "d1"), rig.call("all", "ann"));
+    }
+  }
+
+  @Test
+  void aWriteWhoseOrderLoadLosesIsDropped() {
+    try (HeapRig rig = withOneNote(SortingKeys.class)) {
+      String answer = String.valueOf(rig.call("add", "ann", "a"));
+
+      assertTrue(answer.contains("load changes the order of notes"), answer);
+      assertEquals(List.of("abc3"), rig.call("all", "ann"));
+    }
+  }
+
+  @Test
+  void aNewVersionThatSortsDoesNotSaveThatOrder() {
+    try (HeapRig rig = withOneNote(KeepingKeys.class)) {
+      rig.call("add", "ann", "a");
+      rig.restartAll(lastOf(KeepingKeys.class, SortingKeys.class));
+      String answer = String.valueOf(rig.call("add", "ann", "z"));
+      assertTrue(answer.contains("stored values of notes,"), answer);
+      rig.restartAll(lastOf(KeepingKeys.class));
+
+      assertEquals(List.of("abc3", "a1"), rig.call("all", "ann"));
+    }
+  }
+
+  @Test
+  void aListOfAHashTableMayComeBackInAnotherOrder() {
+    try (HeapRig rig = withOneNote(Hashing.class)) {
+      List.of("pear", "fig", "plum").forEach(note -> rig.call("add", "ann", note));
+      rig.restartAll(lastOf(Hashing.class, Hashing.class));
+      rig.call("add", "ann", "lime");
+
+      assertEquals(List.of("abc", "pear", "fig", "plum", "lime"), rig.call("all", "ann"));
     }
   }
 

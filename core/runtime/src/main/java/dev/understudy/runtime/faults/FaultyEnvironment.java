@@ -154,6 +154,11 @@ public final class FaultyEnvironment implements Environment {
   }
 
   @Override
+  public void collectGarbage() {
+    real.collectGarbage();
+  }
+
+  @Override
   public double heapShare() {
     return real.heapShare();
   }

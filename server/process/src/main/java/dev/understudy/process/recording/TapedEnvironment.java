@@ -59,6 +59,11 @@ public abstract class TapedEnvironment implements Environment {
   }
 
   @Override
+  public void collectGarbage() {
+    tape.act(() -> world().collectGarbage());
+  }
+
+  @Override
   public double heapShare() {
     return Double.longBitsToDouble(
         tape.number(RecordKind.HEAP_SHARE, () -> Double.doubleToLongBits(world().heapShare())));

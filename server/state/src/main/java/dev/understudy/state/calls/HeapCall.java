@@ -20,9 +20,6 @@ final class HeapCall extends RowCall {
   /** What a load and two saves may allocate for each byte of the state, before they are blamed. */
   private static final int MEMORY_PER_STATE_BYTE = 128;
 
-  private static final long COPIES_OF_STATE = 32;
-  private static final long MEMORY_PER_VALUE = 1024;
-
   /** With the longest result and the most changes, their entry still fits in a frame. */
   private static final int ENOUGH_RESULT_BYTES = 256 << 10;
 
@@ -149,13 +146,6 @@ final class HeapCall extends RowCall {
 
   @Override
   protected long explainedBytes() {
-    long bytes = (long) MEMORY_PER_STATE_BYTE * stateBytes();
-    if (requests.isEmpty()) {
-      // Untried code gets a closer estimate, since the other may exceed the heap.
-      bytes =
-          Math.min(
-              bytes, COPIES_OF_STATE * stateBytes() + MEMORY_PER_VALUE * heap.upgradedValues());
-    }
-    return part < 0 ? bytes : 0;
+    return part < 0 ? (long) MEMORY_PER_STATE_BYTE * stateBytes() : 0;
   }
 }

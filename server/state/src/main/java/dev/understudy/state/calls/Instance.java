@@ -5,6 +5,7 @@ import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.Glance;
+import dev.understudy.service.NamedService;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -168,11 +169,17 @@ final class Instance {
   }
 
   private StateMachine open() {
+    var events = shared.host.events();
     if (service instanceof Versions versions) {
-      return new HeapMachine(versions, store, CallRows::new);
+      return new HeapMachine(versions, store, CallRows::new, events::isUnchecked);
     }
     return service.hasKeyState()
-        ? new KeyMachine(service, store, CallRows::new, shared.host.events()::checksLoads)
+        ? new KeyMachine(
+            service,
+            store,
+            CallRows::new,
+            events::checksLoads,
+            () -> events.isUnchecked(NamedService.versionOf(service)))
         : service.open(store);
   }
 

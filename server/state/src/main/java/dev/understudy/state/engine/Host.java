@@ -84,6 +84,11 @@ public record Host(
       return false;
     }
 
+    /** See {@link Lineage#isUnchecked}. It is asked on any thread. */
+    default boolean isUnchecked(long version) {
+      return false;
+    }
+
     default Holdbacks holdbacks() {
       return new Holdbacks();
     }

@@ -3,6 +3,7 @@ package dev.understudy.state.released;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Records;
 import java.util.AbstractMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -10,7 +11,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -29,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * were saved, so nobody need know whether an answer shows the loss.
  */
 @SuppressWarnings("unchecked") // A collection gets back only its own items.
-final class CollectionOrder {
+public final class CollectionOrder {
 
   private static final CollectionKind[] KINDS = CollectionKind.values();
 
@@ -100,12 +103,36 @@ final class CollectionOrder {
    * Whether each collection of one instance that has an order of its own has that order in the
    * other, if it is found there. It throws where a {@link FieldWalk} does.
    */
-  static boolean keepsOrders(Object one, Object other, int savedBytes) {
+  public static boolean keepsOrders(Object one, Object other, int savedBytes) {
     Map<Long, Set<Integer>> found = ordersIn(other, savedBytes, kind -> true);
     return ordersIn(one, savedBytes, CollectionKind::isOrdered).entrySet().stream()
         .allMatch(
             each ->
                 found.getOrDefault(each.getKey(), each.getValue()).containsAll(each.getValue()));
+  }
+
+  /**
+   * Whether collections of those sizes are found among those that have an order of their own, and
+   * not among the tables. It throws where a {@link FieldWalk} does.
+   */
+  public static boolean keepsInOwnOrder(Object instance, List<Integer> sizes, int savedBytes) {
+    List<Integer> ordered = new ArrayList<>();
+    List<Integer> tables = new ArrayList<>();
+    FieldWalk.over(
+        instance,
+        savedBytes,
+        (collection, kind, key, items) -> {
+          (kind.isOrdered() && !(collection instanceof PriorityQueue<?>) ? ordered : tables)
+              .add(items.length);
+          return collection;
+        });
+    return holdsAll(ordered, sizes) && !holdsAll(tables, sizes);
+  }
+
+  private static boolean holdsAll(List<Integer> held, List<Integer> wanted) {
+    Map<Integer, Integer> left = new HashMap<>();
+    held.forEach(size -> left.merge(size, 1, Integer::sum));
+    return wanted.stream().allMatch(size -> left.merge(size, -1, Integer::sum) >= 0);
   }
 
   /**

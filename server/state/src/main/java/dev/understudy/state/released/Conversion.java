@@ -176,6 +176,12 @@ final class Conversion {
       return 1024L * replay.stateBytes();
     }
 
+    /** It repeats what has already run, and the data does not open otherwise. */
+    @Override
+    protected boolean mayTakeTheHeap() {
+      return true;
+    }
+
     @Override
     protected long memoryBytes() {
       return Long.MAX_VALUE;

@@ -9,6 +9,7 @@ import dev.understudy.service.SystemGroups;
 import dev.understudy.service.Versions;
 import dev.understudy.state.rows.Groups;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,13 +20,14 @@ public final class HeapMachine implements StateMachine {
   private final Versions versions;
   private final Store store;
   private final HeapRows rows;
+  private final LongPredicate isUnchecked;
   private long version;
   private @Nullable StateMachine instance;
   private @Nullable Schema schema;
   private volatile int stateBytes;
-  private volatile int upgradedValues;
 
-  public HeapMachine(Versions versions, Store store, Groups groups) {
+  public HeapMachine(Versions versions, Store store, Groups groups, LongPredicate isUnchecked) {
+    this.isUnchecked = isUnchecked;
     this.versions = versions;
     this.store = store;
     rows = new HeapRows(groups.rows(SystemGroups.heapState()));
@@ -38,11 +40,6 @@ public final class HeapMachine implements StateMachine {
   /** The size of what was last loaded or saved. Any thread may ask. */
   public int stateBytes() {
     return stateBytes;
-  }
-
-  /** How many values the state holds that is passing to another version. Any thread may ask. */
-  public int upgradedValues() {
-    return upgradedValues;
   }
 
   /**
@@ -62,7 +59,6 @@ public final class HeapMachine implements StateMachine {
       instance = code().open(store);
     } else {
       stateBytes = saved.state().length;
-      upgradedValues = upgrading ? code().description().state().countScalars(saved.state()) : 0;
       Saving.Restored restored =
           Saving.restore(saved.state(), version != saved.version(), () -> code().open(store));
       restored.requireWhole();
@@ -75,10 +71,7 @@ public final class HeapMachine implements StateMachine {
     StateMachine old = Objects.requireNonNull(instance);
     byte[] saved = Saving.save(old);
     stateBytes = saved.length;
-    instance = code().open(store);
-    instance =
-        Saving.inOrder(
-            instance, saved, Saving.reload(old, saved, instance), () -> code().open(store));
+    instance = Saving.reload(old, saved, isUnchecked.test(version), () -> code().open(store));
     rows.write(version, saved);
   }
 

@@ -36,6 +36,7 @@ public final class KeyMachine implements StateMachine {
   private final Store store;
   private final Groups groups;
   private final BooleanSupplier hasOtherCodeRun;
+  private final BooleanSupplier isUnchecked;
 
   /** By group, the least recently used first. */
   private final Map<ByteBuffer, Loaded> cache = new LinkedHashMap<>(0, 0.75f, true);
@@ -51,7 +52,13 @@ public final class KeyMachine implements StateMachine {
   }
 
   /** It must not be used after one of its methods has thrown. */
-  public KeyMachine(Service code, Store store, Groups groups, BooleanSupplier hasOtherCodeRun) {
+  public KeyMachine(
+      Service code,
+      Store store,
+      Groups groups,
+      BooleanSupplier hasOtherCodeRun,
+      BooleanSupplier isUnchecked) {
+    this.isUnchecked = isUnchecked;
     this.hasOtherCodeRun = hasOtherCodeRun;
     this.code = code;
     this.store = store;
@@ -72,11 +79,10 @@ public final class KeyMachine implements StateMachine {
     byte[] result = instance.write(command, wallMillis, seed);
     byte[] saved = Saving.save(instance);
     byte[] row = rowOf(saved);
-    StateMachine next = code.open(store);
-    if (row != null) {
-      next =
-          Saving.inOrder(next, saved, Saving.reload(instance, saved, next), () -> code.open(store));
-    }
+    StateMachine next =
+        row == null
+            ? code.open(store)
+            : Saving.reload(instance, saved, isUnchecked.getAsBoolean(), () -> code.open(store));
     if (!Arrays.equals(row, before.row)) {
       Rows rows = groups.rows(before.group);
       if (row == null) {

@@ -1,5 +1,6 @@
 package dev.understudy.state.saved;
 
+import dev.understudy.service.Lineage;
 import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.work.Invocation;
@@ -48,7 +49,7 @@ final class Saving {
       if (lostField != null) {
         throw new UnreadableState(
             new IllegalStateException(
-                "load and save lose stored values of %s. If that is meant, mark the class @Migrates"
+                "load and save lose stored values of %s, or their order. If that is meant, mark the class @Migrates"
                     .formatted(lostField)));
       }
     }
@@ -64,11 +65,12 @@ final class Saving {
       return new Restored(first, null);
     }
     byte[] again = save(first);
-    String lost =
-        mayBeOfOtherCode && !check.migrates && !Arrays.equals(saved, again)
-            ? check.lostField(saved, again, again, save(first))
-            : null;
-    return new Restored(inOrder(first, saved, again, instances), lost);
+    StateMachine instance = inOrder(first, saved, again, instances);
+    if (!mayBeOfOtherCode || check.migrates || Arrays.equals(saved, again)) {
+      return new Restored(instance, null);
+    }
+    String lost = check.lostField(saved, again, again, save(first));
+    return new Restored(instance, lost != null ? lost : LostOrder.in(instance, saved, null));
   }
 
   /**
@@ -76,7 +78,7 @@ final class Saving {
    * turns back a queue which load has reversed, and does no harm to a list of what a hash table
    * holds.
    */
-  static StateMachine inOrder(
+  private static StateMachine inOrder(
       StateMachine first, byte[] loaded, byte[] savedAgain, Supplier<StateMachine> instances) {
     return Arrays.equals(loaded, savedAgain) ? first : load(instances.get(), savedAgain);
   }
@@ -93,32 +95,43 @@ final class Saving {
   /**
    * Gives a new instance what the old one has just saved, and fails if that loses something.
    *
-   * @return what the new one saves
+   * @param isUnchecked see {@link Lineage#isUnchecked}
    */
-  static byte[] reload(StateMachine old, byte[] saved, StateMachine fresh) {
+  static StateMachine reload(
+      StateMachine old, byte[] saved, boolean isUnchecked, Supplier<StateMachine> instances) {
+    StateMachine first = instances.get();
     byte[] again;
     try {
-      fresh.loadState(saved);
-      again = fresh.saveState();
+      first.loadState(saved);
+      again = first.saveState();
     } catch (Exception thrown) {
       throw new Failed("left a state that cannot be loaded and saved again", thrown);
     }
-    if (!Arrays.equals(saved, again) && differ(old, saved, again)) {
+    if (Arrays.equals(saved, again)) {
+      return first;
+    } else if (differ(old, saved, again, isUnchecked)) {
       throw new Invocation.Breach(
           "left a state that differs once it is loaded, so load does not take all that save gives");
     }
-    return again;
+    StateMachine next = inOrder(first, saved, again, instances);
+    String reordered = isUnchecked ? null : LostOrder.in(next, saved, old);
+    if (reordered != null) {
+      throw new Invocation.Breach(
+          "left a state that differs once it is loaded, as load changes the order of " + reordered);
+    }
+    return next;
   }
 
-  private static boolean differ(StateMachine old, byte[] saved, byte[] again) {
+  private static boolean differ(StateMachine old, byte[] saved, byte[] again, boolean isUnchecked) {
     StateCheck check = old.check();
     if (check.sameContent(saved, again)) {
       return false;
     }
     byte[] next = save(old);
     return check.sameContent(saved, next)
-        || check.lostField(saved, again, saved, next) != null
-        || check.lostField(again, saved, saved, next) != null;
+        || (!isUnchecked
+            && (check.lostField(saved, again, saved, next) != null
+                || check.lostField(again, saved, saved, next) != null));
   }
 
   static void requireFormat(int found, int known) {

@@ -81,6 +81,11 @@ public abstract class Invocation {
     return 0;
   }
 
+  /** Whether that holds even if it is seen to keep most of the heap. */
+  protected boolean mayTakeTheHeap() {
+    return false;
+  }
+
   /** Counts the parts of its work that have ended. Each part has the limits to itself. */
   protected int part() {
     return 0;

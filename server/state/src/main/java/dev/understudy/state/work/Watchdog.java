@@ -1,5 +1,6 @@
 package dev.understudy.state.work;
 
+import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import dev.understudy.env.Environment;
@@ -36,6 +37,12 @@ final class Watchdog {
 
   /** A call is stopped once this share of the heap's free room has gone while it ran aside. */
   private static final double GREEDY_SHARE = 0.5;
+
+  /** Once this share has gone, the heap is collected, to see if a call's excuse was garbage. */
+  private static final double SUSPECT_SHARE = 0.7;
+
+  /** It was not, if this share is still gone. */
+  private static final double PROVEN_SHARE = 0.6;
 
   /** A call that has allocated less than its part of this is not blamed for that. */
   private static final long INNOCENT_BYTES = 32 << 20;
@@ -86,6 +93,7 @@ final class Watchdog {
     long revokedNanos;
     long stuckInStateNanos;
     int entries;
+    boolean isExcused = true;
 
     Aside(Running running, LeftThread thread, long ranNanos, double heapShareAtStart) {
       this.running = running;
@@ -114,7 +122,7 @@ final class Watchdog {
     }
 
     boolean hasFilled(double heapShare, long innocentBytes) {
-      return allocatedBytes() > innocentBytes + running.call().explainedBytes()
+      return allocatedBytes() > innocentBytes + (isExcused ? running.call().explainedBytes() : 0)
           && hasSeenGo(GREEDY_SHARE, heapShare);
     }
 
@@ -142,7 +150,7 @@ final class Watchdog {
   private void onTick() {
     ticking = false;
     watchWorker();
-    double heapShare = env.heapShare();
+    double heapShare = weighHeap();
     aside.forEach(call -> watch(call, heapShare));
     barCrowdingMethods(heapShare);
     // What one call hoards is freed when that call is dropped, and needs no operator.
@@ -152,6 +160,24 @@ final class Watchdog {
     if (!aside.isEmpty() || queue.hasCalls()) {
       start();
     }
+  }
+
+  /** What a call may allocate is an estimate, which can exceed the heap. */
+  private double weighHeap() {
+    double share = env.heapShare();
+    Aside greediest = aside.stream().max(comparingLong(Aside::allocatedBytes)).orElse(null);
+    if (greediest != null
+        && greediest.stage == Stage.RUNNING
+        && greediest.isExcused
+        && !greediest.running.call().mayTakeTheHeap()
+        && greediest.allocatedBytes() > INNOCENT_BYTES
+        && greediest.hasSeenGo(SUSPECT_SHARE, share)
+        && !greediest.hasFilled(share, INNOCENT_BYTES)) {
+      env.collectGarbage();
+      share = env.heapShare();
+      greediest.isExcused = !greediest.hasSeenGo(PROVEN_SHARE, share);
+    }
+    return share;
   }
 
   private void barCrowdingMethods(double heapShare) {

@@ -1,6 +1,7 @@
 package dev.understudy.state.work;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -18,11 +19,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slow calls on real threads, beside a heap and a limit of threads that the test controls. */
 class WatchdogTest {
   private static final int SLOW = 1;
   private static final int QUICK = 2;
+  private static final int GREEDY = 3;
 
   private final CompletableFuture<Void> release = new CompletableFuture<>();
   private final CompletableFuture<String> alarm = new CompletableFuture<>();
@@ -32,6 +36,10 @@ class WatchdogTest {
           RuntimeOptions.client("node", Security.LOOPBACK, alarm::completeExceptionally));
   private final WorkQueue queue = new WorkQueue(controlled(), Long.MAX_VALUE, () -> () -> {});
   private final Semaphore ticks = new Semaphore(0);
+  private final CompletableFuture<Boolean> wasStopped = new CompletableFuture<>();
+  private volatile byte[] allocated = {};
+  private volatile long explainedBytes;
+  private volatile double liveShareOfACall;
   private volatile boolean areAbandoned;
   private volatile double heapShareOfACall;
   private volatile boolean hasThreads = true;
@@ -56,6 +64,17 @@ class WatchdogTest {
 
     assertTrue(call(QUICK).ran.get(1, MINUTES));
     assertTrue(inSlowCalls.get() * heapShareOfACall < 0.5, inSlowCalls + " calls run");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void anExcusedCallIsStoppedOnlyIfWhatFillsTheHeapIsNoGarbage(boolean isLive) throws Exception {
+    explainedBytes = 1L << 40;
+    heapShareOfACall = 0.8;
+    liveShareOfACall = isLive ? 0.8 : 0.3;
+    call(GREEDY);
+
+    assertEquals(isLive, wasStopped.get(1, MINUTES));
   }
 
   @Test
@@ -109,6 +128,7 @@ class WatchdogTest {
                 ticks.release();
                 yield inSlowCalls.get() * heapShareOfACall;
               }
+              case "collectGarbage" -> heapShareOfACall = liveShareOfACall;
               case "replaceWorker" -> hasThreads ? method.invoke(real, arguments) : null;
               case "log" -> alarm.complete((String) arguments[1]);
               default -> method.invoke(real, arguments);
@@ -176,6 +196,23 @@ class WatchdogTest {
         if (method == SLOW) {
           inSlowCalls.incrementAndGet();
           release.join();
+        } else if (method == GREEDY) {
+          allocate();
+        }
+      }
+
+      private void allocate() {
+        ticks.acquireUninterruptibly(10);
+        for (int i = 0; i < 64; i++) {
+          allocated = new byte[1 << 20];
+        }
+        inSlowCalls.incrementAndGet();
+        ticks.drainPermits();
+        try {
+          ticks.acquire(10);
+          wasStopped.complete(false);
+        } catch (InterruptedException stopped) {
+          wasStopped.complete(allocated.length > 0);
         }
       }
 
@@ -187,6 +224,11 @@ class WatchdogTest {
       @Override
       protected String name() {
         return "method " + method;
+      }
+
+      @Override
+      protected long explainedBytes() {
+        return explainedBytes;
       }
 
       @Override

@@ -1,0 +1,15 @@
+# A new version's load replaced stored values by a default
+
+**Found by** a tester, on real processes. A `load` that gave every name the default "guest" erased 200 of 200, with no alarm.
+
+**Cause.** The check only counted the values that are not zero or empty, so that a state may note the time.
+
+**Fix.** Each field must still hold every value that it had. The two runs look alike, so both are refused, with two exceptions: a field that differs between two saves of one instance, and one that holds only times before and after. A time is an `Instant` or a `long` between 2020 and 2100, or a text with a date or a time of day. A wrong guess at that refuses a right service, which `@Migrates` mends.
+
+Watching for reads of the clock would be exact, but only a real node rewrites the classes, so `sim` would judge otherwise than a cluster.
+
+A `load` that forgets a time and puts the present one in its place is the same program as one that notes the time, and passes.
+
+**Test.** `StateGuardsTest`, whose lossy version resets a value to 1 again, and `checks/bugs/upgrades/upgrade-that-resets-values-erases-them`.
+
+**Cost.** A version that recomputes a stored value needs `@Migrates`.
