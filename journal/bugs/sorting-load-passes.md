@@ -4,9 +4,9 @@
 
 **Cause.** Saves were compared without their order, since a list of a hash table may come back in any.
 
-**Fix.** If a saved collection has changed only its order, `LostOrder` walks the instance's fields, as a conversion does. The order is lost if collections of those sizes are among its lists and queues, and not among its tables. At a write, one of the old instance's lists must also have another order in the new one.
+**Fix.** If a saved collection has changed only its order, `LostOrder` walks the instance's fields, as a conversion does. The order is lost if one of its lists or queues has the new order, or if collections of those sizes are among them and not among its tables. My first rule had only the sizes, and missed a queue beside the set of its items. At a write, one of the old instance's lists must also have another order in the new one.
 
-Reversing the instance's lists to see which of them feed the save would be exact. But a field may lead to a static list that other partitions are using. So a sorted queue beside a table of the same size passes, as does an instance that the walk cannot see into. Its answers do not depend on failures, since every write goes on with a loaded instance.
+Reversing the instance's lists to see which of them feed the save would be exact. But a field may lead to a static list that other partitions are using. So a sorted queue passes if its items are saved as another type and a table has its size, as does an instance that the walk cannot see into. Its answers do not depend on failures, since every write goes on with a loaded instance.
 
 A version that came under e2c9c0e7 keeps that release's check, or an upgrade of Understudy alone would drop its writes.
 

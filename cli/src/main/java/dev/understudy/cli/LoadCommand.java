@@ -1,5 +1,8 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.backup.CallLine;
+import dev.understudy.cli.backup.Partitions;
+import dev.understudy.cli.backup.StuckCalls;
 import dev.understudy.cli.cluster.Cores;
 import dev.understudy.cli.load.ClusterWatch;
 import dev.understudy.cli.load.LoadRun;
@@ -19,7 +22,9 @@ import dev.understudy.workload.scenario.Scenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -90,6 +95,8 @@ final class LoadCommand implements Callable<Integer> {
               cluster.managers(),
               cluster.security(Rights.OPERATOR),
               operations.status().partitions());
+        } else {
+          load.watchFailedCalls(this::failedCalls);
         }
         load.claimUsers();
         load.preload();
@@ -103,6 +110,14 @@ final class LoadCommand implements Callable<Integer> {
         return output.print(named(load.finish(watch, history), share));
       }
     }
+  }
+
+  private Set<CallLine> failedCalls() {
+    Set<CallLine> found = ConcurrentHashMap.newKeySet();
+    try (Partitions partitions = new Partitions(cluster, SERVING_LIMIT)) {
+      new StuckCalls(partitions).treatFailed(null, StuckCalls.Remedy.NONE, found::add);
+    }
+    return found;
   }
 
   /** In a large fleet, a few partitions are changing their primary at any moment. */

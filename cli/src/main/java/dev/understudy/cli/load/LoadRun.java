@@ -1,5 +1,6 @@
 package dev.understudy.cli.load;
 
+import dev.understudy.cli.backup.CallLine;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProgressLine;
@@ -19,6 +20,7 @@ import dev.understudy.runtime.faults.FaultyEnvironment;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Services;
+import dev.understudy.workload.check.Finding;
 import dev.understudy.workload.load.Load;
 import dev.understudy.workload.load.LoadDriver;
 import dev.understudy.workload.load.Meter;
@@ -36,9 +38,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
@@ -152,10 +156,33 @@ public final class LoadRun implements AutoCloseable {
 
   /** Has the check see the calls that no client makes, if the service has any. It comes first. */
   public void followLogs(List<Address> managers, Security operator, int partitions) {
-    if (service.description().hasOutbox() || service.description().hasTimers()) {
+    if (makesLaterCalls()) {
       log = new ClusterLog(managers, operator, partitions, service);
       load.rerunWith(log);
     }
+  }
+
+  /** Without the logs, only the cluster's list shows which of those calls have failed. */
+  public void watchFailedCalls(Supplier<Set<CallLine>> listing) {
+    if (makesLaterCalls()) {
+      Set<CallLine> earlier = listing.get();
+      load.findFailedLaterCallsWith(
+          () ->
+              listing.get().stream()
+                  .filter(call -> !earlier.contains(call))
+                  .map(
+                      call ->
+                          Finding.ofFailedLaterCall(
+                              call.key(),
+                              String.valueOf(call.op()),
+                              String.valueOf(call.failure())))
+                  .distinct()
+                  .toList());
+    }
+  }
+
+  private boolean makesLaterCalls() {
+    return service.description().hasOutbox() || service.description().hasTimers();
   }
 
   /** Makes sure that this load's users start empty, on a cluster that others may have used. */

@@ -35,6 +35,11 @@ public final class StateCheck {
     return codec == null || codec.sameContent(one, other);
   }
 
+  /** What {@code load} would be given. */
+  public @Nullable Object decode(byte[] saved) {
+    return codec == null ? null : codec.decode(saved);
+  }
+
   public List<Reordered> reorderedFields(byte[] before, byte[] after) {
     List<Reordered> found = new ArrayList<>();
     if (codec != null) {

@@ -289,8 +289,8 @@ public class HeapOrderTest {
   }
 
   @Test
-  void aLoadThatSortsAQueueShowsInTheFirstAnswer() {
-    assertAlwaysAnswers("[1, 2]", Services.bind(Sorting.class));
+  void aLoadThatSortsAQueueShowsAtTheFirstWriteThatItWouldMove() {
+    assertAlwaysAnswers("[2]", Services.bind(Sorting.class));
   }
 
   private void assertAlwaysAnswers(String order, BoundService code) {

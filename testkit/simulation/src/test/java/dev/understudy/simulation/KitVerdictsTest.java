@@ -10,6 +10,8 @@ import dev.understudy.api.Key;
 import dev.understudy.api.KeyState;
 import dev.understudy.api.Outbox;
 import dev.understudy.api.Read;
+import dev.understudy.api.ServiceException;
+import dev.understudy.api.Store;
 import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
 import dev.understudy.workload.load.Actor;
@@ -17,8 +19,10 @@ import dev.understudy.workload.load.Application;
 import dev.understudy.workload.report.Report;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Clock;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -104,6 +108,73 @@ class KitVerdictsTest {
     }
   }
 
+  public interface Tags {
+    @Write
+    boolean tag(@Key String key, String tag);
+
+    @Read
+    List<String> all(@Key String key);
+  }
+
+  /** A new instance cannot be saved, and a loaded one lists its table in another order. */
+  public static class Hashing implements Tags, KeyState<Set<String>> {
+    private Set<String> tags;
+
+    @Override
+    public boolean tag(String key, String tag) {
+      tags = tags == null ? new HashSet<>() : tags;
+      return tags.add(tag);
+    }
+
+    @Override
+    public List<String> all(String key) {
+      return tags == null ? List.of() : List.copyOf(tags);
+    }
+
+    @Override
+    public Set<String> save() {
+      return tags;
+    }
+
+    @Override
+    public void load(Set<String> saved) {
+      tags = new HashSet<>(saved);
+    }
+  }
+
+  public static class HashingFromTheStart extends Hashing {
+    public HashingFromTheStart() {
+      load(Set.of());
+    }
+  }
+
+  public record Overreaching(Store store) implements Tags {
+    @Override
+    public boolean tag(String key, String tag) {
+      store.own("tags").put(new byte[70_000], new byte[0]);
+      return true;
+    }
+
+    @Override
+    public List<String> all(String key) {
+      return List.of();
+    }
+  }
+
+  public static class Tagging implements Application<Tags> {
+    @Override
+    public void act(Actor<Tags> actor) {
+      for (String tag : List.of("BB", "Aa")) {
+        try {
+          actor.service().tag(actor.key(), tag);
+        } catch (ServiceException tooLong) {
+          return;
+        }
+      }
+      actor.service().all(actor.key());
+    }
+  }
+
   public static class Beginners implements Application<Counter> {
     @Override
     public void act(Actor<Counter> actor) {
@@ -139,6 +210,12 @@ class KitVerdictsTest {
         report.violations().get(0).matches(".*step on ledger has failed.*no ledger.*"),
         report.toText());
     assertEquals(List.of(), run(Undeliverable.class, Forgiving.class, CALM, 1).violations());
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {Hashing.class, HashingFromTheStart.class, Overreaching.class})
+  void theModelSavesLoadsAndRefusesAsANodeDoes(Class<?> service) {
+    assertEquals(List.of(), run(service, Tagging.class, CALM, 1).violations());
   }
 
   @Test

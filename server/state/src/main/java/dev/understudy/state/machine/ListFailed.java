@@ -5,11 +5,11 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.DueIndex;
 import dev.understudy.service.KeptMessage;
+import dev.understudy.service.RowLimits;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.SystemRows;
 import dev.understudy.service.TimerRow;
 import dev.understudy.service.TimerTable;
-import dev.understudy.state.rows.GuardedStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -33,7 +33,7 @@ public record ListFailed(byte[] passed) implements SystemCommand {
   public record Failed(DueIndex.Item item, TimerRow timer) {
     public Failed {
       if (SystemGroups.spaceOf(item.group()) != SystemGroups.Space.TIMERS
-          || item.key().length > GuardedStore.MAX_KEY_BYTES) {
+          || item.key().length > RowLimits.MAX_KEY_BYTES) {
         throw new MalformedException("no timer has that name");
       }
     }

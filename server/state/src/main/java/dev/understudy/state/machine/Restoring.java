@@ -3,13 +3,13 @@ package dev.understudy.state.machine;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.RowLimits;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.rows.Changes;
-import dev.understudy.state.rows.GuardedStore;
 import java.util.Arrays;
 
 /**
@@ -68,8 +68,8 @@ public final class Restoring {
           value = concat(start == null ? NOTHING : start, value);
         }
         bytes += value.length;
-        if (Math.max(run.group().length, row.key().length) > GuardedStore.MAX_KEY_BYTES
-            || value.length > GuardedStore.MAX_VALUE_BYTES
+        if (Math.max(run.group().length, row.key().length) > RowLimits.MAX_KEY_BYTES
+            || value.length > RowLimits.MAX_VALUE_BYTES
             || bytes > Effect.MAX_CHANGE_BYTES / 2) {
           throw new MalformedException("the rows are over a limit");
         }

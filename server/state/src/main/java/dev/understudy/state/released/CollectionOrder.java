@@ -112,6 +112,35 @@ public final class CollectionOrder {
   }
 
   /**
+   * Whether one of an instance's lists or queues has an order that the state which it saves has,
+   * and that the state which it loaded lacks. It throws where a {@link FieldWalk} does.
+   */
+  public static boolean holdsNewOrder(
+      Object instance, Object loaded, Object saved, int savedBytes) {
+    Set<Long> orders = sequencesIn(saved, savedBytes);
+    orders.removeAll(sequencesIn(loaded, savedBytes));
+    return !Collections.disjoint(orders, sequencesIn(instance, savedBytes));
+  }
+
+  private static Set<Long> sequencesIn(Object root, int savedBytes) {
+    Set<Long> found = new HashSet<>();
+    FieldWalk.over(
+        root,
+        savedBytes,
+        (collection, kind, key, items) -> {
+          if (items.length > 1 && hasOwnOrder(collection, kind)) {
+            found.add(LongStream.of(items).reduce(0, (sum, item) -> Fingerprint.mix(sum + item)));
+          }
+          return collection;
+        });
+    return found;
+  }
+
+  private static boolean hasOwnOrder(Object collection, CollectionKind kind) {
+    return kind.isOrdered() && !(collection instanceof PriorityQueue<?>);
+  }
+
+  /**
    * Whether collections of those sizes are found among those that have an order of their own, and
    * not among the tables. It throws where a {@link FieldWalk} does.
    */
@@ -122,8 +151,7 @@ public final class CollectionOrder {
         instance,
         savedBytes,
         (collection, kind, key, items) -> {
-          (kind.isOrdered() && !(collection instanceof PriorityQueue<?>) ? ordered : tables)
-              .add(items.length);
+          (hasOwnOrder(collection, kind) ? ordered : tables).add(items.length);
           return collection;
         });
     return holdsAll(ordered, sizes) && !holdsAll(tables, sizes);

@@ -6,16 +6,12 @@ import dev.understudy.api.Text;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Misuse;
 import dev.understudy.service.Names;
+import dev.understudy.service.RowLimits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The {@link Store} that a service sees. Its rules are here, so that all stores share them. */
 public final class GuardedStore implements KeyedStore {
-  /** The limit on a key, and on an encoded group name. */
-  public static final int MAX_KEY_BYTES = 65_535;
-
-  public static final int MAX_VALUE_BYTES = 6 << 20;
-
   private final Groups groups;
   private final @Nullable RunningCall running;
   private boolean writable;
@@ -91,15 +87,8 @@ public final class GuardedStore implements KeyedStore {
 
   @Override
   public Rows system(byte[] group) {
-    requireAtMost(group.length, MAX_KEY_BYTES, "a group's name");
+    RowLimits.requireGroup(group.length);
     return new GuardedRows(groups.rows(group));
-  }
-
-  private static void requireAtMost(int bytes, int limit, String what) {
-    if (bytes > limit) {
-      throw new IllegalArgumentException(
-          what + " may take " + limit + " bytes, but this one takes " + bytes);
-    }
   }
 
   private void requireWritable() {
@@ -117,7 +106,7 @@ public final class GuardedStore implements KeyedStore {
 
     @Override
     public byte @Nullable [] get(byte[] key) {
-      requireAtMost(key.length, MAX_KEY_BYTES, "a key");
+      RowLimits.requireKey(key.length);
       return rows.get(key);
     }
 
@@ -135,21 +124,20 @@ public final class GuardedStore implements KeyedStore {
 
     private void requireStorable(byte[] key, int valueBytes) {
       requireWritable();
-      requireAtMost(key.length, MAX_KEY_BYTES, "a key");
-      requireAtMost(valueBytes, MAX_VALUE_BYTES, "a value");
+      RowLimits.requireRow(key.length, valueBytes);
     }
 
     @Override
     public void delete(byte[] key) {
       requireWritable();
-      requireAtMost(key.length, MAX_KEY_BYTES, "a key");
+      RowLimits.requireKey(key.length);
       rows.delete(key);
     }
 
     @Override
     public void deleteRange(byte[] from, byte[] to) {
       requireWritable();
-      requireAtMost(Math.max(from.length, to.length), MAX_KEY_BYTES, "a key");
+      RowLimits.requireKey(Math.max(from.length, to.length));
       rows.deleteRange(from, to);
     }
 
@@ -166,8 +154,8 @@ public final class GuardedStore implements KeyedStore {
     private void visit(byte[] from, byte[] to, boolean descending, Visitor visitor) {
       // The bounds are copied, as a visitor that changed them would tell the stores apart.
       // A store may keep them, so they are cut to a length at which they select the same keys.
-      byte[] low = Arrays.copyOf(from, Math.min(from.length, MAX_KEY_BYTES + 1));
-      byte[] high = Arrays.copyOf(to, Math.min(to.length, MAX_KEY_BYTES));
+      byte[] low = Arrays.copyOf(from, Math.min(from.length, RowLimits.MAX_KEY_BYTES + 1));
+      byte[] high = Arrays.copyOf(to, Math.min(to.length, RowLimits.MAX_KEY_BYTES));
       boolean wasWritable = writable;
       writable = false;
       try {

@@ -1,8 +1,8 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.service.RowLimits;
 import dev.understudy.state.calls.Request;
 import dev.understudy.state.calls.StoreJob;
-import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.work.WorkQueue.Task;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -59,7 +59,7 @@ final class LookAhead {
     boolean ascends = habit.ascends && isBehind;
     int reads = (habit.firstKey == null ? 0 : 1) + (ascends ? 1 : 0) + (habit.descends ? 1 : 0);
     byte[] name = reads > job.guessedReads ? job.likelyGroup() : null;
-    if (name != null && name.length <= GuardedStore.MAX_KEY_BYTES) {
+    if (name != null && name.length <= RowLimits.MAX_KEY_BYTES) {
       job.guessedReads = (byte) reads;
       fetch.expect(name, habit.firstKey, ascends, habit.descends);
     }

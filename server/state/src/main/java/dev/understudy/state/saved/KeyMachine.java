@@ -2,12 +2,12 @@ package dev.understudy.state.saved;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
+import dev.understudy.service.RowLimits;
 import dev.understudy.service.Service;
 import dev.understudy.service.Shape;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.state.rows.Groups;
-import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.work.Invocation.Breach;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -105,7 +105,7 @@ public final class KeyMachine implements StateMachine {
     Loaded known = cache.get(ByteBuffer.wrap(group));
     if (known != null) {
       return known;
-    } else if (group.length > GuardedStore.MAX_KEY_BYTES) {
+    } else if (group.length > RowLimits.MAX_KEY_BYTES) {
       throw new Breach("has a key of over 65,000 bytes");
     }
     byte[] row = groups.rows(group).get(ROW);

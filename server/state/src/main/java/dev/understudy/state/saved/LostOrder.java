@@ -1,5 +1,8 @@
 package dev.understudy.state.saved;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.joining;
+
 import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.released.CollectionOrder;
@@ -20,17 +23,28 @@ final class LostOrder {
    */
   static @Nullable String in(StateMachine loaded, byte[] saved, @Nullable StateMachine source) {
     StateCheck check = loaded.check();
-    List<StateCheck.Reordered> fields = check.reorderedFields(saved, Saving.save(loaded));
+    byte[] again = Saving.save(loaded);
+    List<StateCheck.Reordered> fields = check.reorderedFields(saved, again);
     try {
+      if (fields.isEmpty()
+          || (source != null
+              && CollectionOrder.keepsOrders(
+                  source.check().instance, check.instance, saved.length))) {
+        return null;
+      }
+      // Sizes show it even if the items are saved as another type.
       for (StateCheck.Reordered field : fields) {
-        if (CollectionOrder.keepsInOwnOrder(check.instance, field.sizes(), saved.length)
-            && (source == null
-                || !CollectionOrder.keepsOrders(
-                    source.check().instance, check.instance, saved.length))) {
+        if (CollectionOrder.keepsInOwnOrder(check.instance, field.sizes(), saved.length)) {
           return field.name();
         }
       }
-      return null;
+      return CollectionOrder.holdsNewOrder(
+              check.instance,
+              requireNonNull(check.decode(saved)),
+              requireNonNull(check.decode(again)),
+              saved.length)
+          ? fields.stream().map(StateCheck.Reordered::name).collect(joining(" or "))
+          : null;
     } catch (RuntimeException | LinkageError | StackOverflowError unseen) {
       return null;
     }

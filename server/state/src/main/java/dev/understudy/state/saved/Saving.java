@@ -65,22 +65,13 @@ final class Saving {
       return new Restored(first, null);
     }
     byte[] again = save(first);
-    StateMachine instance = inOrder(first, saved, again, instances);
+    StateMachine instance =
+        StateMachine.inOrder(first, saved, again, state -> load(instances.get(), state));
     if (!mayBeOfOtherCode || check.migrates || Arrays.equals(saved, again)) {
       return new Restored(instance, null);
     }
     String lost = check.lostField(saved, again, again, save(first));
     return new Restored(instance, lost != null ? lost : LostOrder.in(instance, saved, null));
-  }
-
-  /**
-   * Follows every load. If the instance saves something else, that is loaded in its turn. That
-   * turns back a queue which load has reversed, and does no harm to a list of what a hash table
-   * holds.
-   */
-  private static StateMachine inOrder(
-      StateMachine first, byte[] loaded, byte[] savedAgain, Supplier<StateMachine> instances) {
-    return Arrays.equals(loaded, savedAgain) ? first : load(instances.get(), savedAgain);
   }
 
   private static StateMachine load(StateMachine fresh, byte[] saved) {
@@ -113,7 +104,8 @@ final class Saving {
       throw new Invocation.Breach(
           "left a state that differs once it is loaded, so load does not take all that save gives");
     }
-    StateMachine next = inOrder(first, saved, again, instances);
+    StateMachine next =
+        StateMachine.inOrder(first, saved, again, state -> load(instances.get(), state));
     String reordered = isUnchecked ? null : LostOrder.in(next, saved, old);
     if (reordered != null) {
       throw new Invocation.Breach(

@@ -4,7 +4,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
-import dev.understudy.state.rows.GuardedStore;
+import dev.understudy.service.RowLimits;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +105,7 @@ public final class SnapshotReader {
 
   private static void readRows(Decoder in, RowSink sink) {
     while (in.remaining() > 0) {
-      byte[] name = bytesUpTo(in, GuardedStore.MAX_KEY_BYTES);
+      byte[] name = bytesUpTo(in, RowLimits.MAX_KEY_BYTES);
       int count = in.getInt();
       int bytes = in.getInt();
       if (count < 1 || bytes < 0 || 2L * count + bytes > in.remaining()) {
@@ -113,8 +113,8 @@ public final class SnapshotReader {
       }
       BiConsumer<byte[], byte[]> rows = sink.run(name, count, bytes);
       for (int row = 0; row < count; row++) {
-        byte[] key = bytesUpTo(in, GuardedStore.MAX_KEY_BYTES);
-        byte[] value = bytesUpTo(in, GuardedStore.MAX_VALUE_BYTES);
+        byte[] key = bytesUpTo(in, RowLimits.MAX_KEY_BYTES);
+        byte[] value = bytesUpTo(in, RowLimits.MAX_VALUE_BYTES);
         bytes -= key.length + value.length;
         rows.accept(key, value);
       }

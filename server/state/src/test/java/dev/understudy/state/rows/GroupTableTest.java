@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Rows;
+import dev.understudy.service.RowLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -226,11 +227,11 @@ class GroupTableTest {
     GuardedStore store = new GuardedStore(new GroupTable(0));
     store.setWritable(true);
     Rows rows = store.rows("user");
-    rows.put(new byte[GuardedStore.MAX_KEY_BYTES], NAME);
+    rows.put(new byte[RowLimits.MAX_KEY_BYTES], NAME);
     rows.put(new byte[] {1}, NAME);
     List<Integer> lengths = new ArrayList<>();
     rows.ascend(new byte[1 << 20], new byte[] {2}, (key, value) -> lengths.add(key.length));
     rows.descend(new byte[0], new byte[1 << 20], (key, value) -> lengths.add(key.length));
-    assertEquals(List.of(1, GuardedStore.MAX_KEY_BYTES), lengths);
+    assertEquals(List.of(1, RowLimits.MAX_KEY_BYTES), lengths);
   }
 }

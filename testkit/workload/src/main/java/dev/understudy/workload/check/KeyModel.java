@@ -3,7 +3,6 @@ package dev.understudy.workload.check;
 import dev.understudy.api.ServiceException;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Signature;
-import dev.understudy.service.StateMachine;
 import dev.understudy.workload.history.Request;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -17,17 +16,17 @@ final class KeyModel {
 
   private final Reruns reruns;
   private final BoundService service;
-  private final StateMachine machine;
+  private final ModelInstance machine;
 
   KeyModel(Reruns reruns, String key) {
-    this(reruns, new ModelStore(key));
+    this(reruns, new ModelStore(key), new byte[0]);
   }
 
-  private KeyModel(Reruns reruns, ModelStore store) {
+  private KeyModel(Reruns reruns, ModelStore store, byte[] saved) {
     this.reruns = reruns;
     this.store = store;
     service = reruns.versions().get(0);
-    machine = new HostedMachine(service.open(store), reruns.watcher());
+    machine = new ModelInstance(() -> service.open(store), reruns.watcher(), saved);
   }
 
   Signature methodOf(Request request) {
@@ -36,14 +35,11 @@ final class KeyModel {
 
   /** The result, or null if a node would drop the call. */
   byte @Nullable [] write(byte[] command, Reruns.Inputs inputs) {
-    return ModelJudge.unlessDropped(
-        () -> machine.write(command, inputs.wallMillis(), inputs.seed()));
+    return machine.write(command, inputs);
   }
 
   KeyModel copy() {
-    KeyModel copy = new KeyModel(reruns, store.copy());
-    copy.machine.loadState(machine.saveState());
-    return copy;
+    return new KeyModel(reruns, store.copy(), machine.saved());
   }
 
   /** Whether a read would get the same answer now. */
@@ -55,7 +51,7 @@ final class KeyModel {
           hasReadTheClock = true;
           return reruns.timesOf(read);
         },
-        () -> isAnswer(read, method, ModelJudge.unlessDropped(() -> machine.read(command))));
+        () -> isAnswer(read, method, machine.read(command)));
   }
 
   /** Whether a result is what a request was answered with. */

@@ -4,7 +4,6 @@ import dev.understudy.api.ServiceException;
 import dev.understudy.client.Outcome;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Signature;
-import dev.understudy.service.StateMachine;
 import dev.understudy.workload.clock.ShiftedCopy;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
@@ -12,7 +11,6 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -51,19 +49,6 @@ final class ModelJudge implements Judge {
   /** Whether the framework ended the call, which then changed nothing. */
   static boolean wasDropped(Request request) {
     return request.error() != null && request.error().startsWith(ServiceException.DROPPED);
-  }
-
-  /**
-   * The result, or null if a node would drop the call. The order may be one that never happened.
-   */
-  static byte @Nullable [] unlessDropped(Supplier<byte[]> call) {
-    try {
-      return call.get();
-    } catch (OutOfMemoryError ofTheCheck) {
-      throw ofTheCheck;
-    } catch (Error dropped) {
-      return null;
-    }
   }
 
   /** Throws {@link IllegalArgumentException} if the service has no such call. */
@@ -121,7 +106,7 @@ final class ModelJudge implements Judge {
             answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
 
     Run empty = new Run(trial, new Placed(timeline), new ModelStore(trial.key));
-    empty.settle(hosted(service.open(empty.store)), 0);
+    empty.settle(empty.open(0), 0);
     OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
     Finding finding =
         Finding.of(search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
@@ -155,10 +140,6 @@ final class ModelJudge implements Judge {
         finding.key(), false, "undecided: this answer may depend on " + cause, finding.requests());
   }
 
-  private StateMachine hosted(StateMachine machine) {
-    return new HostedMachine(machine, reruns.watcher());
-  }
-
   /** Whether those calls, in one order, give other results or states at another real time. */
   private boolean varies(Trial trial) {
     BoundService shifted;
@@ -181,18 +162,17 @@ final class ModelJudge implements Judge {
 
   private long digestOfRun(BoundService code, String key, List<Step> steps) {
     ModelStore store = new ModelStore(key);
-    StateMachine machine = hosted(code.open(store));
+    ModelInstance machine =
+        new ModelInstance(() -> code.open(store), reruns.watcher(), new byte[0]);
     long digest = 0;
     for (Step step : steps) {
       byte[] result =
-          unlessDropped(
-              () ->
-                  step.method.write()
-                      ? machine.write(step.command, 0, 0)
-                      : machine.read(step.command));
+          step.method.write()
+              ? machine.write(step.command, GUESSED_INPUTS)
+              : machine.read(step.command);
       digest = ModelStore.hash(digest + store.hash(), result == null ? new byte[0] : result);
     }
-    return ModelStore.hash(digest, machine.saveState());
+    return ModelStore.hash(digest, machine.saved());
   }
 
   /** What all the orders that are tried for one key share. */
@@ -273,9 +253,8 @@ final class ModelJudge implements Judge {
           || !reruns.claim(write.request, run.store)) {
         return null;
       }
-      StateMachine machine = run.open(inputs.version());
-      byte[] result =
-          unlessDropped(() -> machine.write(write.command, inputs.wallMillis(), inputs.seed()));
+      ModelInstance machine = run.open(inputs.version());
+      byte[] result = machine.write(write.command, inputs);
       boolean known = write.request.answered();
       if (result == null || (known && !write.explains(result))) {
         return null;
@@ -297,17 +276,17 @@ final class ModelJudge implements Judge {
       return run;
     }
 
-    private StateMachine open(int wanted) {
-      StateMachine machine =
-          hosted(versions.get(wanted).open(store, () -> trial.usedContext = true));
-      machine.loadState(heap);
-      return machine;
+    private ModelInstance open(int wanted) {
+      return new ModelInstance(
+          () -> versions.get(wanted).open(store, () -> trial.usedContext = true),
+          reruns.watcher(),
+          heap);
     }
 
     /** Saves the state, and places the reads that it explains. */
-    private void settle(StateMachine machine, int ranBy) {
+    private void settle(ModelInstance machine, int ranBy) {
       version = ranBy;
-      heap = machine.saveState();
+      heap = machine.saved();
       fingerprint = ModelStore.hash(writesHash + store.hash(), heap);
       // A heap state only moves on to later versions. Rows are read by whichever node leads.
       for (int reader = service.usesStore() ? 0 : version; reader < versions.size(); reader++) {
@@ -315,13 +294,12 @@ final class ModelJudge implements Judge {
       }
     }
 
-    private void placeReads(StateMachine machine) {
+    private void placeReads(ModelInstance machine) {
       for (int i = placed.next(0, deadline()); i >= 0; i = placed.next(i + 1, deadline())) {
         Step step = answered.get(i);
         if (!step.method.write()
             && store.holdsAtSomeTime(
-                () -> timesOf(step.request),
-                () -> step.explains(unlessDropped(() -> machine.read(step.command))))) {
+                () -> timesOf(step.request), () -> step.explains(machine.read(step.command)))) {
           placed.add(i);
         }
       }

@@ -3,6 +3,7 @@ package dev.understudy.workload.check;
 import dev.understudy.api.Rows;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Names;
+import dev.understudy.service.RowLimits;
 import dev.understudy.service.events.EventWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -93,22 +94,32 @@ final class ModelStore implements KeyedStore {
 
   @Override
   public Rows system(byte[] group) {
+    RowLimits.requireGroup(group.length);
     TreeMap<byte[], byte[]> rows =
         groups.computeIfAbsent(group, name -> new TreeMap<>(Arrays::compareUnsigned));
     return new Rows() {
       @Override
       public byte @Nullable [] get(byte[] key) {
+        RowLimits.requireKey(key.length);
         byte[] value = rows.get(key);
         return value == null ? null : value.clone();
       }
 
       @Override
       public void put(byte[] key, byte[] value) {
+        RowLimits.requireRow(key.length, value.length);
         hash += rowHash(key, value) - rowHash(key, rows.put(key.clone(), value.clone()));
       }
 
       @Override
+      public void deleteRange(byte[] from, byte[] to) {
+        RowLimits.requireKey(Math.max(from.length, to.length));
+        Rows.super.deleteRange(from, to);
+      }
+
+      @Override
       public void delete(byte[] key) {
+        RowLimits.requireKey(key.length);
         hash -= rowHash(key, rows.remove(key));
       }
 

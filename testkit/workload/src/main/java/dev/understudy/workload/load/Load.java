@@ -7,6 +7,7 @@ import dev.understudy.service.Contract;
 import dev.understudy.service.Signature;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.workload.check.Checker;
+import dev.understudy.workload.check.Finding;
 import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.check.Reruns;
 import dev.understudy.workload.check.Verdict;
@@ -36,6 +37,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +74,7 @@ public final class Load {
   private final AtomicLong generation = new AtomicLong();
   private @Nullable Verdict verdict;
   private @Nullable Hints hints;
+  private Supplier<List<Finding>> failedLaterCalls = List::of;
   private Reruns reruns;
   private @Nullable UnaryOperator<Request> revision;
 
@@ -204,6 +207,12 @@ public final class Load {
   /** Tells the check what each write ran with. */
   public void rerunWith(Reruns known) {
     reruns = known;
+    failedLaterCalls = known::failedLaterCalls;
+  }
+
+  /** For a load that cannot run the calls of timers and messages again. */
+  public void findFailedLaterCallsWith(Supplier<List<Finding>> finder) {
+    failedLaterCalls = finder;
   }
 
   /** Has the check take each request as this says, since an operator may have given some up. */
@@ -218,7 +227,7 @@ public final class Load {
       verdict = revision == null ? checker.check(history()) : checker.check(history(), revision);
       verdict = verdict.plus(new Verdict(0, actors().flatMap(each -> each.findings()).toList()));
       if (!workload.allowsFailedLaterCalls()) {
-        verdict = verdict.plus(new Verdict(0, reruns.failedLaterCalls()));
+        verdict = verdict.plus(new Verdict(0, failedLaterCalls.get()));
       }
     }
     return verdict;

@@ -1,0 +1,69 @@
+package dev.understudy.workload.check;
+
+import dev.understudy.service.StateMachine;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The model's service. As on a node, a state is first saved after a write, and the next call meets
+ * an instance that has loaded it.
+ */
+final class ModelInstance {
+  private final Supplier<StateMachine> instances;
+  private byte[] saved;
+  private @Nullable StateMachine machine;
+
+  /** The state is empty if none has been saved. */
+  ModelInstance(Supplier<StateMachine> code, HostedMachine.Watcher watcher, byte[] saved) {
+    instances = () -> new HostedMachine(code.get(), watcher);
+    this.saved = saved;
+  }
+
+  byte[] saved() {
+    return saved;
+  }
+
+  /** The result, or null if a node would drop the call. */
+  byte @Nullable [] write(byte[] command, Reruns.Inputs inputs) {
+    return unlessDropped(
+        () -> {
+          byte[] result = machine().write(command, inputs.wallMillis(), inputs.seed());
+          saved = machine().saveState();
+          machine = saved.length == 0 ? machine : null;
+          return result;
+        });
+  }
+
+  /** The same. */
+  byte @Nullable [] read(byte[] command) {
+    return unlessDropped(() -> machine().read(command));
+  }
+
+  /** The order may be one that never happened. */
+  private byte @Nullable [] unlessDropped(Supplier<byte[]> call) {
+    try {
+      return call.get();
+    } catch (OutOfMemoryError ofTheCheck) {
+      throw ofTheCheck;
+    } catch (Error | RuntimeException dropped) {
+      machine = null;
+      return null;
+    }
+  }
+
+  private StateMachine machine() {
+    if (machine == null) {
+      machine = saved.length == 0 ? instances.get() : loaded(saved);
+      if (saved.length > 0 && !machine.check().isLoadedInPart) {
+        machine = StateMachine.inOrder(machine, saved, machine.saveState(), this::loaded);
+      }
+    }
+    return machine;
+  }
+
+  private StateMachine loaded(byte[] state) {
+    StateMachine fresh = instances.get();
+    fresh.loadState(state);
+    return fresh;
+  }
+}
