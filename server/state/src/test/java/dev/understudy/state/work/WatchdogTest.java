@@ -128,7 +128,10 @@ class WatchdogTest {
                 ticks.release();
                 yield inSlowCalls.get() * heapShareOfACall;
               }
-              case "collectGarbage" -> heapShareOfACall = liveShareOfACall;
+              case "collectGarbage" -> {
+                heapShareOfACall = liveShareOfACall;
+                yield null;
+              }
               case "replaceWorker" -> hasThreads ? method.invoke(real, arguments) : null;
               case "log" -> alarm.complete((String) arguments[1]);
               default -> method.invoke(real, arguments);
