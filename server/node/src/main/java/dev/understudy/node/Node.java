@@ -31,6 +31,7 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.Standby;
+import dev.understudy.protocol.StoredConfig;
 import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
@@ -121,7 +122,7 @@ public final class Node {
     NodeLog open = openLog;
     if (open == null) {
       env.schedule(0, mayStop);
-    } else if (running != null && isRegistered()) {
+    } else if (running != null) {
       running.leave(() -> open.stop(mayStop));
     } else {
       open.stop(mayStop);
@@ -253,6 +254,11 @@ public final class Node {
     }
 
     void leave(Runnable then) {
+      if (replicas == null) {
+        announceLastCopies();
+        then.run();
+        return;
+      }
       parts
           .managers()
           .leave(
@@ -273,9 +279,14 @@ public final class Node {
       }
     }
 
+    private @Nullable Config storedConfigOf(int partition) {
+      byte[] note = log.holds(partition) ? log.partition(partition).note() : new byte[0];
+      return note.length == 0 ? null : StoredConfig.fromBytes(note).config();
+    }
+
     /** Where a partition never had a second machine, every stop would raise the alarm. */
     private boolean isLastCopy(int partition) {
-      Config config = Objects.requireNonNull(replicas).configOf(partition);
+      Config config = replicas == null ? storedConfigOf(partition) : replicas.configOf(partition);
       if (config == null || config.solo() == Config.Solo.PLANNED) {
         return false;
       }

@@ -122,7 +122,7 @@ class KitVerdictsTest {
 
     @Override
     public boolean tag(String key, String tag) {
-      tags = tags == null ? new HashSet<>() : tags;
+      tags = tags == null ? new HashSet<>() : new HashSet<>(tags);
       return tags.add(tag);
     }
 
@@ -138,7 +138,8 @@ class KitVerdictsTest {
 
     @Override
     public void load(Set<String> saved) {
-      tags = new HashSet<>(saved);
+      tags = new HashSet<>(4096);
+      tags.addAll(saved);
     }
   }
 
@@ -164,7 +165,7 @@ class KitVerdictsTest {
   public static class Tagging implements Application<Tags> {
     @Override
     public void act(Actor<Tags> actor) {
-      for (String tag : List.of("BB", "Aa")) {
+      for (String tag : List.of("pear", "fig", "plum", "lime")) {
         try {
           actor.service().tag(actor.key(), tag);
         } catch (ServiceException tooLong) {

@@ -246,6 +246,33 @@ class ReadinessTest {
   }
 
   @Test
+  void aNodeThatWasCutOffIsUnreadyUntilALeaderAnswers() {
+    try (Story story = withSlowCopies(2, "fleet.replicas", 2)) {
+      int behind = story.backups().get(0);
+      story.world.cut(List.of(story.node(behind)), story.managers());
+      Runnable heal = story.world.cut(List.of(story.node(0)), List.of(story.node(1)));
+      story.client.append("missed");
+      heal.run();
+
+      assertFalse(story.world.runUntil(story.cluster.nodes.get(behind)::isReady, ofSeconds(20)));
+    }
+  }
+
+  @Test
+  void aLastCopyIsAnnouncedBeforeItsNodeHasMetTheManagers() {
+    try (Story story = withSlowCopies(2, "fleet.replicas", 2)) {
+      story.stop(0, Machine::kill);
+      story.client.append("alone");
+      story.cluster.managers.forEach(host -> host.hold(Machine::powerLoss));
+      story.stop(1, Machine::powerLoss);
+      story.start(1);
+      story.run(ofSeconds(6));
+
+      assertEquals(1, stop(story, story.cluster.nodes.subList(1, 2)));
+    }
+  }
+
+  @Test
   void aLastCopyIsAnnouncedWithoutALeaderToo() {
     try (Story story = withSlowCopies(3)) {
       story.cluster.managers.forEach(host -> host.hold(Machine::kill));

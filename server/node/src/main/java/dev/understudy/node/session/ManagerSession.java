@@ -148,6 +148,9 @@ public final class ManagerSession implements Managers {
   public void suspect(List<Suspicion> suspicions, boolean isNews) {
     petitions.suspect(suspicions, isNews);
     leave.onSuspicions(suspicions);
+    if (!suspicions.isEmpty()) {
+      reporter.readiness().onTrouble();
+    }
   }
 
   @Override
@@ -223,7 +226,7 @@ public final class ManagerSession implements Managers {
   @Override
   public boolean isReady(boolean serving) {
     return feed.isRegistered()
-        ? reporter.readiness().isReady(serving)
+        ? reporter.readiness().isReady(serving, env.nanos())
         : coldStart.isUnderWay()
             && reporter.readiness().stage() != Stage.NEW
             && group.all().stream().noneMatch(ManagerLink::isRejected);

@@ -4,7 +4,10 @@ import dev.understudy.env.Disk;
 import dev.understudy.protocol.report.Debt;
 import dev.understudy.protocol.report.Stage;
 
-/** Whether a supervisor may go on to the next node. Without a leader, its last word stands. */
+/**
+ * Whether a supervisor may go on to the next node. While no leader answers, its last word stands
+ * unless something has happened for which this node may have been dropped.
+ */
 final class Readiness {
   /** An empty file, which keeps a directory {@link Stage#NEW} across restarts. */
   private static final String NEW_MARK = "never-ready";
@@ -12,6 +15,9 @@ final class Readiness {
   private final Disk disk;
   private Stage stage;
   private Debt debt = Debt.COPIES;
+  private long nextWordNanos;
+  private boolean hasAsked;
+  private boolean mayBeDropped;
 
   Readiness(Disk disk, boolean blank) {
     this.disk = disk;
@@ -23,8 +29,26 @@ final class Readiness {
   }
 
   /** A node that waits for its peers cannot serve, and they may start only once it is ready. */
-  boolean isReady(boolean serving) {
-    return debt == Debt.DEFERRED || (debt == Debt.NONE && serving);
+  boolean isReady(boolean serving, long nanos) {
+    boolean isStale = nanos > nextWordNanos && (mayBeDropped || !hasAsked);
+    return debt == Debt.DEFERRED || (debt == Debt.NONE && serving && !isStale);
+  }
+
+  void onTrouble() {
+    mayBeDropped = true;
+  }
+
+  /** Only a node that was paused asks so late. */
+  void onAsked(long nanos) {
+    mayBeDropped |= !hasAsked && nanos > nextWordNanos;
+    hasAsked = true;
+  }
+
+  /** The latest report has its answer, and the next is due by that time. */
+  void onCurrent(long dueNanos) {
+    nextWordNanos = dueNanos;
+    hasAsked = false;
+    mayBeDropped = false;
   }
 
   /** The managers may be a new cluster, in which a replacement would be ready with no data. */

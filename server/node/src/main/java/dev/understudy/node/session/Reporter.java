@@ -133,6 +133,7 @@ final class Reporter {
                 interval,
                 Math.max(group.spreadNanos(), UNSETTLED_INTERVAL_NANOS * unsettledReports));
       }
+      readiness.onCurrent(env.nanos() + interval + PATIENCE_NANOS);
       // The spread keeps nodes that started together from reporting together for ever.
       reportAfter(interval - env.random().nextLong(interval / 8 + 1));
     }
@@ -180,6 +181,10 @@ final class Reporter {
     group.reach().check();
     (unanswered > 0 ? group.all() : group.leaderOrAll()).forEach(link -> link.ask(report));
     unanswered++;
+    readiness.onAsked(env.nanos());
+    if (vitals.diskStopped()) {
+      readiness.onTrouble();
+    }
     reportedNanos = env.nanos();
     lastSequenceWithDamage = damaged.isEmpty() ? lastSequenceWithDamage : sequence;
     // The first retry finds a new leader. Later ones must not add up to a herd while there is none.
