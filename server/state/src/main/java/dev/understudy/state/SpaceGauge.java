@@ -146,13 +146,15 @@ public final class SpaceGauge {
             .limit(MOST_LISTED)
             .map(each -> new Size(each.partition(), (long) (scale * each.bytes())))
             .toList();
+    // On a roomy disk, rows can stay in the log for long. A small one would have to save them.
+    long onlyInLog = Math.max(0, Math.min(engine.bytesOnceSaved(), space.usedBytes()) - besideLog);
     return new DiskUse(
         room,
         space.usedBytes(),
         space.freeBytes(),
         reserveBytes,
-        Math.max(1, besideLog + (space.freeBytes() - reserveBytes) / loops),
-        (long) (scale * weight),
+        Math.max(1, besideLog + onlyInLog + (space.freeBytes() - reserveBytes) / loops),
+        (long) (scale * weight) + onlyInLog,
         counted.size(),
         largest);
   }

@@ -22,7 +22,6 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Disks have a size. */
 class DiskSpaceTest {
@@ -213,9 +212,6 @@ class DiskSpaceTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "what is only in the peers' logs counts in no replica's size",
-      withExceptions = AssertionError.class)
   void soDoesOneWithTheMemoryStore() {
     assertNothingIsRefused("memory", LONG_ABSENCE);
   }

@@ -39,6 +39,11 @@ public interface Engine {
     return 0;
   }
 
+  /** About what all states would take if they were saved now, or 0 if their files keep up. */
+  default long bytesOnceSaved() {
+    return 0;
+  }
+
   /**
    * Asks for the space that no state needs, even if that takes work. It is asked again and again
    * while the disk is short of space, and for a while after an erasure.

@@ -1,11 +1,11 @@
 package dev.understudy.state.memory;
 
+import dev.understudy.protocol.Entry;
 import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.GroupTable;
-import dev.understudy.state.rows.Slabs;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,8 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
   final PartitionMachine machine;
   private final long tableSeed;
   private @Nullable GroupTable table;
-  private @Nullable Slabs slabs;
+  private @Nullable MemoryEngine keeper;
+  private long countedBytes;
 
   /** The empty state. */
   Contents(Host host, long tableSeed) {
@@ -48,18 +49,18 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
   public GroupTable get() {
     if (table == null) {
       table = new GroupTable(tableSeed);
-      if (slabs != null) {
-        table.use(slabs);
+      if (keeper != null) {
+        table.use(keeper.slabs);
       }
     }
     return table;
   }
 
-  /** Hands these contents to the worker that has those slabs, which must {@link #end} them. */
-  Contents keptIn(Slabs shared) {
-    slabs = shared;
+  /** Hands these contents to that engine's worker, which must {@link #end} them. */
+  Contents keptIn(MemoryEngine engine) {
+    keeper = engine;
     if (table != null) {
-      table.use(shared);
+      table.use(engine.slabs);
     }
     return this;
   }
@@ -73,7 +74,22 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
     return GroupTable.warm(tables, names, count);
   }
 
+  @Override
+  public void afterApplying(Entry entry) {
+    if (table != null && table.memoryBytes() != countedBytes) {
+      count(table.memoryBytes());
+    }
+  }
+
+  private void count(long bytes) {
+    if (keeper != null) {
+      keeper.rowBytes += bytes - countedBytes;
+      countedBytes = bytes;
+    }
+  }
+
   void end() {
+    count(0);
     if (table != null) {
       table.clear();
     }

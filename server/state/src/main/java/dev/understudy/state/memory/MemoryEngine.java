@@ -34,12 +34,16 @@ public final class MemoryEngine implements Engine {
   /** For the worker only. */
   final Slabs slabs = new Slabs();
 
+  /** So is this, the size of the rows of the states that have applied an entry. */
+  long rowBytes;
+
   final long tableSeed;
   final WorkQueue queue;
   final CallHost callHost;
   final Backpressure busy;
   final Backpressure behind;
   private boolean failing;
+  private long toldRowBytes;
 
   public MemoryEngine(Host host) {
     this.host = host;
@@ -76,6 +80,11 @@ public final class MemoryEngine implements Engine {
   @Override
   public void syncErasures(Completion done) {
     files.packs.syncRemovals(done);
+  }
+
+  @Override
+  public long bytesOnceSaved() {
+    return toldRowBytes;
   }
 
   @Override
@@ -129,7 +138,9 @@ public final class MemoryEngine implements Engine {
 
     @Override
     public Runnable end() {
+      long bytes = rowBytes;
       return () -> {
+        toldRowBytes = bytes;
         busy.wake();
         behind.wake();
       };

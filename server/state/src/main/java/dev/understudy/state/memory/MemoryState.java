@@ -74,7 +74,7 @@ final class MemoryState implements LiveState {
   }
 
   private void keep(Contents whole) {
-    contents = whole.keptIn(engine.slabs);
+    contents = whole.keptIn(engine);
     calls = new StoreCalls(engine.callHost, partition, new Track(), whole);
   }
 
