@@ -24,3 +24,13 @@ Seed 61321814 of 6434e623 is of this kind too. Its links lose 2%, one partition 
 Four of 1,000 seeds broke P4, so a change of timing fails its 40 seeds about one time in seven. Each has a backlog from repeated restarts on the link of the last two nodes.
 One only waited for that link. Two had a swap of roles on top, and one a takeover of 7 s and a stand-in that was dropped as overdue.
 With the limit lowered to 11 s, 5 of 200 seeds failed. Letting a node's only link raise its patience made that 7, and also swapping only after two missed surveys left it at 7. Neither was kept.
+
+## Its two causes
+
+**A backlog of small writes passed for a cut.** Only the pieces of long frames showed that a link was congested. Behind 2 s of small frames, heartbeats went unanswered, and the stand-in was dropped with its share of the backlog. Now any entries that arrive while the heartbeats lag by a setback count too. `GoingAloneTest.neitherIsOneThatIsFullOfSmallWrites` shows it. A peer that pauses in such a backlog is complained of after 2.1 s.
+
+**The rest is the link.** The scenario's outage lasts up to 30 s, in which 2.5 to 3.5 MB of writes pile up. In three traced runs, entries spent up to 6 s in the connection's queue, hardly any was sent twice, and about 200 KB arrived each second. That makes 12 to 17 s. The formula of Mathis gives real TCP 110 KB/s there.
+
+With the limit lowered to 11 s, 14 of 200 seeds failed before. With the fix above and taking writes while a stand-in logs them, 12 did, and 11 if a congested link refused none. So those two were not kept.
+
+The test now accepts a request's longer wait only if the cluster has saved over 110 KB/s in its first 15 s. Any other failure, such as a partition that commits nothing for 15 s, still fails it.

@@ -176,6 +176,15 @@ public record Config(
     return count;
   }
 
+  /** How many of those have not been dismissed for failing or leaving. */
+  public int lastingMembers() {
+    int count = completeMembers();
+    for (int i = 0; i < dismissed.size(); i++) {
+      count -= isComplete(dismissed.get(i)) ? 1 : 0;
+    }
+    return count;
+  }
+
   /** Whether a log has committed entries that this history has lost, unasked. */
   public boolean hasLostWritesOf(LogSummary log, long commitIndex) {
     long index = Math.max(log.baseIndex(), Math.min(commitIndex, log.lastIndex()));

@@ -12,6 +12,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.report.ReportMessage;
@@ -48,7 +49,8 @@ class GoingAloneTest {
           IntStream.range(0, 40)
               .mapToObj(user -> story.client.send("append", "u" + user, "x".repeat(2 << 20)))
               .toList();
-      story.run(ofSeconds(15));
+      // Counted only from the managers' offer, the wait would end after 13 s.
+      story.run(ofSeconds(12));
       assertEquals(0, writes.stream().filter(write -> write.outcome == null).count());
     }
   }
@@ -227,6 +229,20 @@ class GoingAloneTest {
         story.run(ofSeconds(1));
         assertNotEquals(Config.Solo.TAKEN, story.config().solo());
       }
+    }
+  }
+
+  @Test
+  void neitherIsOneThatIsFullOfSmallWrites() {
+    try (Story story = new Story(1, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
+      story.client.append("before");
+      story.node(story.backups().get(0)).limitNetwork(1);
+      for (int write = 0; write < 150; write++) {
+        story.client.sendAppend("x".repeat(4000));
+        story.run(Duration.ofNanos(100_000));
+      }
+      story.run(ofSeconds(10));
+      assertEquals(0, story.count(Seen.decided(Event.Kind.CUT)));
     }
   }
 

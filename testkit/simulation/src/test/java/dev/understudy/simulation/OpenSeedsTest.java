@@ -77,13 +77,11 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "no primary is appointed", withExceptions = AssertionError.class)
   void aRecoveredPartitionGoesOnBesideItsPausedPrimary() {
     assertNeverShows("for 15 s no primary has committed", 6_000_129_080L, 50);
   }
 
   @Test
-  @ExpectedToFail(value = "a partition waits over 15 s", withExceptions = AssertionError.class)
   void aBackupThatIsCutOffAfterAZonesLossAndAWipeCostsUnder15Seconds() {
     assertNeverShows("P4 in partition", 6_000_022_831L, 400);
   }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
@@ -271,6 +272,38 @@ class StandInTest {
       PartitionStatus status = operator.ask(new AskPartition(0), PartitionStatus.class);
       assertEquals(List.of(), status.backups());
       assertEquals(story.standIn(), status.standIn());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void theOnlyWholeCopyIsNotDeposedForItsCutsAgainAndAgain(long seed) {
+    try (Story story =
+        new Story(seed, "fleet.replicas", 2, "fleet.nodes", 8, "fleet.ballast", "20GB")) {
+      story.client.append("before");
+      story.stop(story.backups().get(0), Machine::kill);
+      story.standIn();
+      int whole = story.primary();
+      long terms = story.count(became(Activity.FENCING));
+      story.world.cut(
+          List.of(story.node(whole)),
+          everyNodeBut(story, List.of(whole)).stream().map(story::node).toList());
+      assertEquals(2L, story.client.append("alone"));
+      terms = story.count(became(Activity.FENCING)) - terms;
+      assertTrue(terms <= 4, terms + " terms");
+    }
+  }
+
+  @Test
+  void aPartitionThatWaitsForOneSaysSo() {
+    try (Story story =
+        new Story(1, "fleet.replicas", 2, "fleet.ballast", "20GB", "settings.min_copies", 2)) {
+      story.stop(story.backups().get(0), Machine::kill);
+      story.run(ofSeconds(2));
+      var status = new StoryOperator(story).status();
+      assertEquals(0, status.serving());
+      assertEquals(1, status.underReplicated());
+      assertTrue(status.warnings().toString().contains("1 partitions take no writes"));
     }
   }
 

@@ -144,6 +144,19 @@ class ZonesTest {
   }
 
   @Test
+  void threeZonesThatFallApartCostNoNodeItsRoles() {
+    try (Story story = inThreeZones(1)) {
+      for (int zone = 0; zone < 3; zone++) {
+        story.world.cut(zone(story, zone).subList(0, 6), zone(story, (zone + 1) % 3).subList(0, 6));
+      }
+      story.run(ofSeconds(3));
+
+      assertEquals(0, story.count(decided(Event.Kind.NODE_STALLED)));
+      assertEquals(96, new StoryOperator(story).status().serving());
+    }
+  }
+
+  @Test
   void aLostZoneKeepsItsReplicasThoughStandInsHaveMadeThePartitionsWhole() {
     try (Story story = inThreeZones(1)) {
       zone(story, 2).forEach(Machine::isolate);

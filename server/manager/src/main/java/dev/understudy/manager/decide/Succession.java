@@ -237,7 +237,8 @@ final class Succession {
                 && !isCutFromEverySureMember(each, draft);
     replace(draft, informed, "manager: a primary that is cut off is replaced");
     if (!draft.hasNewTerm() && StandIns.isNeeded(draft)) {
-      List<Member> others = Facts.those(otherHolders(draft), informed);
+      List<Member> others =
+          Facts.those(otherHolders(draft), informed.and(each -> mayHaveTheState(each, draft)));
       if (!others.isEmpty()) {
         draft.appoint(facts.choosePrimary(draft, others), false);
       }
@@ -246,6 +247,13 @@ final class Succession {
     if (draft.hasNewTerm()) {
       facts.yields.onBlamed(draft, blamed.node());
     }
+  }
+
+  /** Any other would only keep the last whole copy from going on alone. */
+  private boolean mayHaveTheState(Member life, Draft draft) {
+    return draft.base.isComplete(life.node())
+        || ((draft.isMember(life.node()) || draft.isIntactFormer(life.node()))
+            && facts.yields.count(draft, life.node()) == 0);
   }
 
   /** Such a node could not take over (rule 4), and would only keep a sure one from the role. */

@@ -151,10 +151,19 @@ final class Yields {
             ? null
             : byPartition.getOrDefault(draft.partition, Map.of()).get(node);
     return pause != null
-            && pause.present.containsAll(present(draft))
+            && !hasHelpCome(draft, pause)
             && (!draft.isFilling(node) || pause.copies == copiesOf(node))
         ? pause
         : null;
+  }
+
+  /** The learners that a primary goes through have nothing but what it has given them. */
+  private boolean hasHelpCome(Draft draft, Pause pause) {
+    boolean isLed = draft.isMember(draft.primary().node());
+    return present(draft).stream()
+        .filter(life -> !pause.present.contains(life))
+        .anyMatch(
+            life -> !isLed || !draft.isLearner(life.node()) || draft.isIntactFormer(life.node()));
   }
 
   private long copiesOf(int node) {

@@ -218,15 +218,23 @@ public final class Suspicions {
       return false;
     }
     open.forEach(complaint -> cuts.onSeen(complaint.accuser, suspect));
-    if (!isJustBack(suspect)
-        && isMostPeers(all.size(), suspect)
-        && spanMachines(all)
-        && !areOfOneFarZone(all, suspect)) {
+    if (!isJustBack(suspect) && outvote(all, suspect) && !areAllOutvotedToo(all)) {
       agenda.reached("manager: a live node is outvoted by its peers");
       fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_STALLED, "is alive but stalled" + count);
       return true;
     }
     return recordCuts(suspect, open);
+  }
+
+  private boolean outvote(List<Complaint> complaints, NodeView suspect) {
+    return isMostPeers(complaints.size(), suspect)
+        && spanMachines(complaints)
+        && !areOfOneFarZone(complaints, suspect);
+  }
+
+  /** When three zones fall apart, every node is outvoted, and none would do better. */
+  private boolean areAllOutvotedToo(List<Complaint> complaints) {
+    return complaints.stream().allMatch(each -> outvote(standing(each.accuser), each.accuser));
   }
 
   /** Whether several nodes complain, other than a few that one bad switch would explain. */

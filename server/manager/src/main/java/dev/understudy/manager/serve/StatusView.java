@@ -76,6 +76,8 @@ public final class StatusView {
     List<Wait> waits = unavailable.stream().map(this::waitOf).toList();
     Set<Integer> inDoubt = new TreeSet<>();
     unavailable.forEach(config -> inDoubt.add(config.primary().node()));
+    List<Config> lackingMachine = unsettled.stream().filter(this::lacksSecondMachine).toList();
+    lackingMachine.forEach(config -> inDoubt.add(config.primary().node()));
     int replicas = state.hasPlan() ? state.plan().replicas() : 0;
     int alone = replicas == 1 ? 0 : (int) unsettled.stream().filter(Config::savesOneCopy).count();
     CopySlots slots = planner == null ? null : planner.slots();
@@ -113,7 +115,7 @@ public final class StatusView {
         nodes.stream().filter(node -> !node.state().equals("up")).limit(SAMPLE).toList(),
         unavailable.stream().limit(SAMPLE).map(this::partition).toList(),
         unsettled.stream()
-            .filter(config -> config.completeMembers() < replicas)
+            .filter(config -> config.lastingMembers() < replicas)
             .sorted(Comparator.comparingInt(config -> config.members().size()))
             .limit(SAMPLE)
             .map(this::partition)
@@ -121,7 +123,7 @@ public final class StatusView {
         copies.stream().limit(SAMPLE).toList(),
         hotPartitions(),
         machinesOf(waits.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
-        warnings(waits, (int) unsettled.stream().filter(this::lacksSecondMachine).count(), alone),
+        warnings(waits, lackingMachine.size(), alone),
         state.level(),
         laterCalls(),
         disks.total(),
@@ -209,11 +211,12 @@ public final class StatusView {
         : List.of();
   }
 
-  /** Whether its writes wait until another machine is up, as they must with min_copies = 2. */
+  /**
+   * Whether its writes wait until another machine has the state, as they must with min_copies = 2.
+   */
   private boolean lacksSecondMachine(Config config) {
     return state.plan().minCopies() > 1
         && !isUnavailable(config)
-        && config.learners().isEmpty()
         && !Member.spanTwoMachines(
             config.members().stream()
                 .filter(each -> state.entry(each.node()).record().health().isAlive())
@@ -249,7 +252,7 @@ public final class StatusView {
     return new PartitionStatus(
         config.partition(),
         config.version(),
-        isServing(config) && !isClosed(config),
+        takesWrites(config) && !isClosed(config),
         primary,
         config.members().stream()
             .map(Member::node)
@@ -274,13 +277,15 @@ public final class StatusView {
   }
 
   private String note(Config config) {
-    int missing = state.plan().replicas() - config.completeMembers();
+    int missing = state.plan().replicas() - config.lastingMembers();
     if (isUnavailable(config)) {
       return waitOf(config).describe();
     } else if (isClosed(config)) {
       return standby().equals(Standby.NONE)
           ? "a restore has closed it"
           : "another cluster serves it";
+    } else if (lacksSecondMachine(config)) {
+      return "writes wait until a second machine has its state";
     } else if (missing <= 0) {
       return "";
     }
@@ -304,6 +309,10 @@ public final class StatusView {
         && Collections.binarySearch(report.notServing(), config.partition()) < 0;
   }
 
+  private boolean takesWrites(Config config) {
+    return isServing(config) && !lacksSecondMachine(config);
+  }
+
   private boolean isClosed(Config config) {
     ReportMessage.Report report = reportOf(config.primary().node());
     return report != null && Collections.binarySearch(report.restoring(), config.partition()) >= 0;
@@ -318,7 +327,7 @@ public final class StatusView {
             .distinct()
             .filter(state::hasPartition)
             .map(state::config)
-            .filter(config -> isServing(config) && isClosed(config))
+            .filter(config -> takesWrites(config) && isClosed(config))
             .count();
   }
 
@@ -337,7 +346,7 @@ public final class StatusView {
     return (int)
         Arrays.stream(entry.partitions())
             .mapToObj(state::config)
-            .filter(config -> config.primary().node() == node && isServing(config))
+            .filter(config -> config.primary().node() == node && takesWrites(config))
             .count();
   }
 
@@ -439,7 +448,7 @@ public final class StatusView {
     if (lackingMachine > 0) {
       warnings.add(
           lackingMachine
-              + " partitions take no writes until a second machine is up, as min_copies is 2");
+              + " partitions take no writes until a second machine is up and has their state, as min_copies is 2");
     }
     int restoring = restoring();
     Standby standby = standby();

@@ -25,7 +25,7 @@ final class Shortfalls {
 
   void classify(Config config) {
     int partition = config.partition();
-    if (underReplicated.set(partition, config.completeMembers() < state.plan().replicas())) {
+    if (underReplicated.set(partition, config.lastingMembers() < state.plan().replicas())) {
       shortSinceNanos[partition] = clock.getAsLong();
     }
     boolean whole =

@@ -247,6 +247,10 @@ public final class Link implements Channel.Handler<PeerMessage> {
       links.goBetween.onMessage(this, errand);
     } else {
       heartbeats.onDataReceived();
+      if (message instanceof PeerMessage.Prepare && lagNanos() > links.timing.setbackNanos()) {
+        // A backlog of small writes holds heartbeats up just as a long frame does.
+        onPiece();
+      }
       links.listener.onMessage(this, (PeerMessage.ToReplica) message);
     }
   }

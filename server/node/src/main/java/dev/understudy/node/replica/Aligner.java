@@ -132,14 +132,8 @@ final class Aligner {
       replica.applyCommitted();
     } else if (!state.exists() && copy != Copy.ON_ITS_WAY) {
       setCopy(Copy.ON_ITS_WAY);
-      state.copy(log.baseIndex(), this::copySources, isCopyUrgent());
+      state.copy(log.baseIndex(), this::copySources, replica.config().lastingMembers() < 2);
     }
-  }
-
-  private boolean isCopyUrgent() {
-    Config config = replica.config();
-    return config.completeMembers() - config.dismissed().stream().filter(config::isComplete).count()
-        < 2;
   }
 
   /** A copy counts only once the committed log has its last entry, by index and term (rule 5). */

@@ -79,9 +79,16 @@ final class CommitWait {
     }
   }
 
-  /** Whether nothing commits until something has waited for long enough (rule 1). */
+  /**
+   * Whether nothing may commit until something has waited for long enough (rule 1). The managers'
+   * offer comes seconds after the failure, too late for the wait to begin only then.
+   */
   boolean decidesOnGoingAlone() {
-    return replica.config().solo() == Config.Solo.OFFERED;
+    Config config = replica.config();
+    return config.solo() == Config.Solo.OFFERED
+        || (config.solo() == Config.Solo.FORBIDDEN
+            && primary.followers.isShortOfAMachine()
+            && !primary.canCommit());
   }
 
   void noteUnloggedCall() {

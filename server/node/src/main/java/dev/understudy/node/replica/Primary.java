@@ -151,7 +151,7 @@ final class Primary implements Role {
   }
 
   /** Whether nothing is known to keep a new write from committing. */
-  private boolean canCommit() {
+  boolean canCommit() {
     return isServing() && allowedToCommit && followers.areRequiredWell();
   }
 

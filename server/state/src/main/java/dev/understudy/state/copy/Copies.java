@@ -137,15 +137,6 @@ public final class Copies {
     startWaiting();
   }
 
-  /** Makes a partition's copy urgent, if it is being fetched. */
-  public void hurry(int partition) {
-    Transfer transfer = transfers.get(partition);
-    if (transfer != null) {
-      transfer.hurry();
-      startWaiting();
-    }
-  }
-
   /** Stops fetching a partition, if it is being fetched, and abandons its import. */
   public void cancel(int partition) {
     Transfer transfer = transfers.remove(partition);

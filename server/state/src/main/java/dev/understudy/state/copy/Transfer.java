@@ -80,11 +80,6 @@ final class Transfer {
     }
   }
 
-  /** An attempt that is under way goes on, since its source would have to begin again. */
-  void hurry() {
-    aim(minIndex, sources, true, done);
-  }
-
   /** Tries the source after the last one that brought nothing new, or else the best. */
   void start() {
     List<Address> candidates = sources.get();
