@@ -1,6 +1,9 @@
 package dev.understudy.api;
 
-/** What a service's method threw, as its caller sees it. The call did run. */
+/**
+ * What a service's method threw, as its caller sees it. The call did run, unless it {@linkplain
+ * #wasDropped was dropped}.
+ */
 public final class ServiceException extends RuntimeException {
   /** The {@link #type} of a call that the framework ended. */
   public static final String DROPPED = "CallDropped";

@@ -16,7 +16,8 @@ import java.lang.annotation.Target;
  *
  * <p>An exception is the write's result, and changes made before it stay. A write that throws an
  * {@link Error} or breaks a limit is {@linkplain ServiceException#wasDropped dropped}: none of its
- * changes are kept.
+ * changes are kept. Nor are they after any exception, if a timer, a message or {@code for-each}
+ * made the call.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
