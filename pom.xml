@@ -35,6 +35,7 @@
     <module>examples/inbox</module>
     <module>examples/chat</module>
     <module>cli</module>
+    <module>checks/marks</module>
     <module>checks/architecture</module>
   </modules>
 
@@ -73,6 +74,7 @@
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-simulation</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-gateway</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-cli</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.understudy</groupId><artifactId>understudy-marks</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.netty</groupId><artifactId>netty-bom</artifactId><version>4.2.22.Final</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>org.junit</groupId><artifactId>junit-bom</artifactId><version>6.1.3</version><type>pom</type><scope>import</scope></dependency>
       <dependency><groupId>com.fasterxml.jackson</groupId><artifactId>jackson-bom</artifactId><version>2.23.1</version><type>pom</type><scope>import</scope></dependency>

@@ -12,6 +12,7 @@ import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Partitioning;
 import java.nio.file.Files;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backup is one history, with the service that wrote it, and no worse one replaces it. */
 @Timeout(600)
@@ -165,7 +165,7 @@ class BackupHistoryTest {
   @Test
   @ExpectedToFail(
       value = "only a term's primary can tell which version it runs",
-      withExceptions = AssertionError.class)
+      with = "(?s)gild.*has no such method.*expected: <0>")
   void soIsOneOfATermThatTheArchiveMissedWhole() throws Exception {
     assertRestoresAWriteThatWasArchivedLate(true);
   }

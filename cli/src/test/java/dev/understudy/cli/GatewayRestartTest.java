@@ -12,6 +12,7 @@ import dev.understudy.cli.calling.ServingCluster;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.cli.cluster.LocalProcess;
 import dev.understudy.inbox.Inbox;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.process.support.Waiting;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisCommandExecutionException;
@@ -45,7 +46,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import redis.clients.jedis.Response;
 import redis.clients.jedis.UnifiedJedis;
 import redis.clients.jedis.exceptions.JedisException;
@@ -208,7 +208,7 @@ class GatewayRestartTest {
   @Test
   @ExpectedToFail(
       value = "ioredis drops the rest of a partly answered pipeline, and resends what follows",
-      withExceptions = AssertionError.class)
+      with = "but was: <1 AbortError 2>")
   void noWritePassesTheRestOfAnIoredisPipeline() throws IOException {
     assertNotEquals("1 AbortError 2", repliesAcrossACut("pipeline"));
   }

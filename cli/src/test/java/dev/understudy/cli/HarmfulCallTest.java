@@ -2,6 +2,7 @@ package dev.understudy.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.marks.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Calls that could end the process of a real node. */
 class HarmfulCallTest {
@@ -95,7 +95,9 @@ class HarmfulCallTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Nothing frees a static field", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "Nothing frees a static field",
+      with = "OutOfMemoryError|was filling the heap")
   void aCacheInAStaticFieldDoesNotFillTheHeap() throws Exception {
     for (int megabytes = 0; megabytes < 600; megabytes += 30) {
       act("hoard").exits(0);

@@ -3,6 +3,7 @@ package dev.understudy.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.marks.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Messages between keys, on real processes. */
 class MessagesTest {
@@ -146,7 +146,9 @@ class MessagesTest {
   }
 
   @Test
-  @ExpectedToFail(value = "No history holds the deliveries", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "No history holds the deliveries",
+      with = "^undecided: this answer may depend on a message")
   void aRightOneIsCalledRight() throws Exception {
     check(
             """

@@ -15,12 +15,12 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** The known issues name the very test classes that expect a failure. */
+/** The known issues name the very test methods that expect a failure. */
 class KnownIssuesTest {
   private static final Path ROOT = Path.of("../..");
   private static final Set<String> NO_SOURCES = Set.of(".git", "target", "node_modules");
-  private static final Pattern MARK = Pattern.compile("(?m)^ *@ExpectedToFail");
-  private static final Pattern NAME = Pattern.compile("`(\\w+Test)\\b");
+  private static final Pattern MARK = Pattern.compile("(?ms)^ *@ExpectedToFail.*?^ *void (\\w+)");
+  private static final Pattern NAME = Pattern.compile("`(\\w+Test(\\.\\w+)?)`");
 
   @Test
   void eachMarkedTestIsNamed() throws IOException {
@@ -61,8 +61,10 @@ class KnownIssuesTest {
           public FileVisitResult visitFile(Path file, BasicFileAttributes unused)
               throws IOException {
             String name = file.toFile().getName();
-            if (name.endsWith("Test.java") && MARK.matcher(Files.readString(file)).find()) {
-              marked.add(name.replace(".java", ""));
+            if (name.endsWith("Test.java")) {
+              MARK.matcher(Files.readString(file))
+                  .results()
+                  .forEach(mark -> marked.add(name.replace(".java", "." + mark.group(1))));
             }
             return FileVisitResult.CONTINUE;
           }

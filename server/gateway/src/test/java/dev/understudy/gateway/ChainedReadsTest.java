@@ -2,6 +2,7 @@ package dev.understudy.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Reads among a key's writes are logged with their results, which may be large without warning. */
 class ChainedReadsTest extends GatewayFixture {
@@ -44,7 +44,7 @@ class ChainedReadsTest extends GatewayFixture {
   @Test
   @ExpectedToFail(
       value = "a result's size is known only once its read has run",
-      withExceptions = AssertionError.class)
+      with = "were logged")
   void fewAreLoggedThatGrowLargeInTheMiddleOfAPipeline() throws Exception {
     Set<Object> keysRead = new HashSet<>();
     run(key -> !keysRead.add(key));

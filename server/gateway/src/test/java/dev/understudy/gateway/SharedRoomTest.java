@@ -2,6 +2,7 @@ package dev.understudy.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.marks.ExpectedToFail;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -9,7 +10,6 @@ import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What one connection holds of the gateway's memory must not fail another's commands. */
 class SharedRoomTest extends GatewayFixture {
@@ -100,7 +100,7 @@ class SharedRoomTest extends GatewayFixture {
   @Test
   @ExpectedToFail(
       value = "a result's size is known only once its write has run",
-      withExceptions = AssertionError.class)
+      with = "expected: <20> but was: <1")
   void writesThatStartTogetherAllKeepTheirUnexpectedlyLargeResults() throws Exception {
     warmUp();
     RespClient client = connect();

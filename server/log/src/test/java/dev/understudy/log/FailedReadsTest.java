@@ -4,11 +4,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Member;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A read that fails shows nothing about what is stored. */
 class FailedReadsTest {
@@ -149,7 +149,7 @@ class FailedReadsTest {
   @Test
   @ExpectedToFail(
       value = "without its newest segment, a node cannot know what it has acknowledged",
-      withExceptions = AssertionError.class)
+      with = "but was: <cannot read 'log-")
   void aNodeStartsThoughItsNewestSegmentCannotBeRead() {
     List<String> segments = host.segments();
     host.machine.kill();

@@ -8,6 +8,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
@@ -29,7 +30,6 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ArchiveTest implements LogTail.Listener {
   private static final int WRITES_WITHIN_LIMIT = 1500;
@@ -252,7 +252,8 @@ class ArchiveTest implements LogTail.Listener {
   @Test
   @ExpectedToFail(
       value = "it asks only the route's members and its last primary",
-      withExceptions = AssertionError.class)
+      with = "but was: <0>",
+      at = "archivedIndex")
   void itFindsAPrimaryThatNoRouteLists() {
     try (Story story = new Story(1)) {
       members = story.backups().stream().map(node -> story.node(node).address()).toList();

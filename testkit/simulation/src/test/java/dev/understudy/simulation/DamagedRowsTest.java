@@ -12,6 +12,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.env.Environment.Level;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.runs.StoreFiles;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the disk store is found early and told at once, and costs only the damaged rows. */
 class DamagedRowsTest {
@@ -274,7 +274,8 @@ class DamagedRowsTest {
   @Test
   @ExpectedToFail(
       value = "a copy comes from one source, and is all or nothing",
-      withExceptions = AssertionError.class)
+      with = "still waiting",
+      at = "awaitWhole")
   void soDoTwoWhoseParityIsOfNoHelp() {
     try (Story story = storyWithNoSoundCopy(false)) {
       story.awaitWhole(3);

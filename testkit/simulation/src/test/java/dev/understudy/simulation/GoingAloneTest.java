@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** When a partition may save writes on one machine (rule 1). */
 class GoingAloneTest {
@@ -189,7 +189,8 @@ class GoingAloneTest {
   @Test
   @ExpectedToFail(
       value = "greetings are too short to show such a path",
-      withExceptions = AssertionError.class)
+      with = "still waiting",
+      at = "20_000")
   void aMachineBehindAPathThatDropsJumboFramesCountsAsAbsent() {
     try (Story story = new Story(1)) {
       story.stop(story.backups().get(0), Machine::kill);

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.workload.history.HistoryFile;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.scenario.Scenario;
@@ -20,7 +21,6 @@ import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Failures from exploration that have no story yet. A seed fits one build, so a rare failure is
@@ -41,9 +41,7 @@ class OpenScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the links carry less than is offered",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "the links carry less than is offered", with = "BROKEN: P4")
   void largeWritesOnLossyLinksAreSavedInTime() {
     assertHolds("alone-on-lossy-links", 940003239);
   }
@@ -94,15 +92,13 @@ class OpenScenariosTest {
   @Test
   @ExpectedToFail(
       value = "recoveries, and the crashes after them, meet a disk that takes 800 ms for a sync",
-      withExceptions = AssertionError.class)
+      with = "BROKEN: P4")
   void aSlowStandInServesInTimeJustAfterARecovery() {
     assertEquals(List.of(), longWaits("slow-stand-in-after-a-recovery", 1, 60).toList());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "going on alone takes many syncs, of 800 ms each",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "going on alone takes many syncs, of 800 ms each", with = "BROKEN: P4")
   void aLastMemberWithASlowDiskGoesOnInTime() {
     assertHolds("last-member-with-a-slow-disk", 1345, 30);
   }
@@ -110,7 +106,7 @@ class OpenScenariosTest {
   @Test
   @ExpectedToFail(
       value = "a restart and syncs of 200 ms come on top of the wait to go on alone",
-      withExceptions = AssertionError.class)
+      with = "BROKEN: P4")
   void aRestartedMemberBesideTwoHungDisksGoesOnInTime() {
     assertHolds("restarted-beside-hung-disks", 4_100_004_022L, 30);
   }

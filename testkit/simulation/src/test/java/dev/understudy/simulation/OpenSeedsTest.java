@@ -2,11 +2,11 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.marks.ExpectedToFail;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Failures from exploration, as drawn. A change of timing can hide one without mending it. */
 class OpenSeedsTest {
@@ -16,9 +16,7 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the archive stands still for 33 s",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "the archive stands still for 33 s", with = "the archive has stood still")
   void anArchiveKeepsUpOverLinksThatLoseTwoPacketsInFive() {
     assertNeverShows("the archive has stood still", 2_100_044_841, 10);
   }
@@ -29,9 +27,7 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "about one timing in 50 takes up to 1.4 s",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "about one timing in 50 takes up to 1.4 s", with = "settled_s")
   void anOverloadOfSlowCallsOnFewPartitionsEndsWithinASecond() {
     long drawn = 3_100_028_695L;
     String known = "expect: settled_s is 1\\.[0-4]\\d*, and the limit is 1";

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a supervisor may do that knows only the readiness probe, SIGTERM and the exit code. */
 class ReadinessTest {
@@ -290,7 +290,7 @@ class ReadinessTest {
   @Test
   @ExpectedToFail(
       value = "it looks like an old cluster that is losing its disks",
-      withExceptions = AssertionError.class)
+      with = "^the partitions serve")
   void soDoANewClustersIfItsNodesStartOneByOneToo() {
     assertANewClusterComesUp(1);
   }
@@ -305,7 +305,8 @@ class ReadinessTest {
       startInTurn(world, cluster.managers, 1);
       startInTurn(world, cluster.nodes, nodesAtOnce);
 
-      assertTrue(world.runUntil(watch.checkers::allHaveStarted, ofMinutes(1)));
+      assertTrue(
+          world.runUntil(watch.checkers::allHaveStarted, ofMinutes(1)), "the partitions serve");
     }
   }
 

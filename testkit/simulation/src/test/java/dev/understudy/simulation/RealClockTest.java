@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Setting;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Clock;
 import java.time.Instant;
@@ -28,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.engine.reporting.ReportEntry;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Answers that go by the real clock, however coarsely, have no model, and are not blamed. */
 public class RealClockTest {
@@ -139,7 +139,9 @@ public class RealClockTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The JDK cannot be loaded again", withExceptions = AssertionError.class)
+  @ExpectedToFail(
+      value = "The JDK cannot be loaded again",
+      with = "<undecided_keys> but was: <history>")
   void soAreThoseOfAClockInTheJdk() {
     assertUndecided(run("jdk"));
   }
@@ -152,7 +154,7 @@ public class RealClockTest {
   @Test
   @ExpectedToFail(
       value = "All runs and nodes share the field",
-      withExceptions = AssertionError.class)
+      with = "^expected: .*P2 not linearizable")
   void aServiceWithStateInAStaticFieldReplays() {
     assertEquals(
         run(CountsInAStaticField.class, Map.of()).report().violations(),

@@ -4,10 +4,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Where P4 gives way to P1. A rebooted machine cannot show that its disk is no old image, and the
@@ -17,7 +17,8 @@ class RebootBesideAnAbsenceTest {
   @Test
   @ExpectedToFail(
       value = "rebooted members wait for the absent one",
-      withExceptions = AssertionError.class)
+      with = "still waiting",
+      at = "after")
   void twoOfThreeMembersGoOnAfterAPowerLoss() {
     try (Story story = new Story(1)) {
       story.client.append("before");
@@ -31,7 +32,8 @@ class RebootBesideAnAbsenceTest {
   @Test
   @ExpectedToFail(
       value = "rebooted members wait for the copy that an image has replaced",
-      withExceptions = AssertionError.class)
+      with = "still waiting",
+      at = "after")
   void twoOfThreeMembersGoOnBesideAnExposedImage() {
     try (Story story = new Story(1)) {
       int old = story.backups().get(0);
@@ -48,7 +50,8 @@ class RebootBesideAnAbsenceTest {
   @Test
   @ExpectedToFail(
       value = "rebooted managers wait for the absent one",
-      withExceptions = AssertionError.class)
+      with = "still waiting",
+      at = "after")
   void twoOfThreeManagersReplaceAPrimaryAfterAPowerLoss() {
     try (Story story = new Story(1)) {
       story.client.append("before");

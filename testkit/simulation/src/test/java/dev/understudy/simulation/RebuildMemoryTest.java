@@ -13,6 +13,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.inbox.StoredInbox;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rebuild of the managers forgets nothing that a node or a manager still knows. */
 class RebuildMemoryTest {
@@ -270,7 +270,8 @@ class RebuildMemoryTest {
   @Test
   @ExpectedToFail(
       value = "nobody who answers knows of the nodes that joined later",
-      withExceptions = AssertionError.class)
+      with = "answered without a saved write",
+      at = "assertWaits")
   void norDoesOneThatHasMissedThoseNodesToo() {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       Host away = story.cluster.managers.get(2);
@@ -295,7 +296,7 @@ class RebuildMemoryTest {
   @Test
   @ExpectedToFail(
       value = "a node keeps its copy of another history, and so cannot stand in",
-      withExceptions = AssertionError.class)
+      with = "it went on alone")
   void aNodeWithAConflictingCopyStandsIn() {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       List<Integer> late = forgetARecovery(story);

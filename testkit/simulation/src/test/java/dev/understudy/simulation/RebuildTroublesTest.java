@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
@@ -30,7 +31,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rebuild is refused when it is not needed, works when it is, and comes to an end. */
 class RebuildTroublesTest {
@@ -51,7 +51,8 @@ class RebuildTroublesTest {
   @Test
   @ExpectedToFail(
       value = "a late repeat is taken for a new order",
-      withExceptions = AssertionError.class)
+      with = "but was: <.*Refused>",
+      at = "end(true)")
   void aCommandThatWasHeldUpHearsThatItsRebuildWorked() {
     try (Story story = new Story(1)) {
       story.client.append("before");
@@ -267,7 +268,8 @@ class RebuildTroublesTest {
   @Test
   @ExpectedToFail(
       value = "the lost node may have gone on alone, with the lost managers",
-      withExceptions = AssertionError.class)
+      with = "still waiting",
+      at = "bodies()")
   void twoIntactReplicasServeAfterItThoughTheThirdIsLost() {
     try (Story story = new Story(1)) {
       story.client.append("before");
@@ -327,7 +329,7 @@ class RebuildTroublesTest {
   @Test
   @ExpectedToFail(
       value = "nothing shows which of the nodes' lists is the later",
-      withExceptions = AssertionError.class)
+      with = "the rebuild waits for node:3,")
   void norOnceNoManagerIsLeft() {
     try (Story story = new Story(1, "fleet.nodes", 4)) {
       story.client.append("before");

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.AskStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Leaderless;
@@ -22,7 +23,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Managers that have all rebooted may run on old images, and only the nodes can tell. */
 class RestoredManagersTest {
@@ -346,7 +346,8 @@ class RestoredManagersTest {
   @Test
   @ExpectedToFail(
       value = "the rebooted managers may have forgotten that the absent node went on alone",
-      withExceptions = AssertionError.class)
+      with = "still waiting",
+      at = "after")
   void membersThatRanOnServeThoughMostManagersRebootedAndTheThirdIsAbsent() {
     try (Story story = new Story(1)) {
       story.client.append("before");

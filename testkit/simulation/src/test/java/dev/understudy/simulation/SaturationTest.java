@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.client.Callback;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.Event;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What happens when machines are too slow for their share of a steady stream of writes. */
 class SaturationTest {
@@ -185,7 +185,8 @@ class SaturationTest {
   @Test
   @ExpectedToFail(
       value = "a turn handles whole frames, and one of them can be seconds of work",
-      withExceptions = AssertionError.class)
+      with = "expected: <0>",
+      at = "NODE_SILENT")
   void turnsOfSeveralSecondsCauseNoFailover() {
     start(1);
     story.nodes().forEach(node -> node.scaleProcessorTime(20_000));

@@ -9,6 +9,7 @@ import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
@@ -19,10 +20,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the 15 s run out when every sync takes a second, or every link loses a fifth. */
 class SlowHardwareTest {
+  /** Matches a report whose violations are all long waits. */
+  static final String ONLY_LONG_WAITS =
+      "(?s)^(?!.*BROKEN: (?!P4|expect: longest_write_wait_ms)).*BROKEN: ";
+
   private static final Duration SYNC = ofSeconds(1);
   private static final String SLOW_DISKS =
       """
@@ -87,9 +91,7 @@ class SlowHardwareTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it looks like a disk that has stopped",
-      withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "it looks like a disk that has stopped", with = "^the term")
   void norDoesOneOfASecond() {
     assertPrimaryOutlastsAStallOf(ofSeconds(1));
   }
@@ -105,12 +107,12 @@ class SlowHardwareTest {
       story.run(stall);
       primary.drive().stall(false);
       write.result();
-      assertEquals(term, story.config().term());
+      assertEquals(term, story.config().term(), "the term");
     }
   }
 
   @Test
-  @ExpectedToFail(value = "each store syncs on its own", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "each store syncs on its own", with = ONLY_LONG_WAITS)
   void nodesWithFiveDiskStoresRestartInTime() {
     run(
         SLOW_DISKS.formatted(12, "disk", "2KB")
@@ -119,7 +121,7 @@ class SlowHardwareTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the 8 s begin after the start", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "the 8 s begin after the start", with = ONLY_LONG_WAITS)
   void theLastMachineRestartsAndGoesOnAloneInTime() {
     run(
         SLOW_DISKS.formatted(1, "memory", "1MB")
@@ -129,7 +131,7 @@ class SlowHardwareTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it is told apart late", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "it is told apart late", with = ONLY_LONG_WAITS)
   void aHungDiskAmongSlowOnesIsLeftInTimeForTheLastMachineToGoOn() {
     run(
         SLOW_DISKS.formatted(1, "memory", "1MB")
@@ -158,7 +160,7 @@ class SlowHardwareTest {
   @Test
   @ExpectedToFail(
       value = "the first slow write moves the leadership, which ends the dry run",
-      withExceptions = AssertionError.class)
+      with = "has changed since the dry run")
   void aRecoveryIsCarriedOutWhileTheManagersAreSlowToo() {
     for (long seed = 1; seed <= 40; seed++) {
       recover(seed, SlowHardwareTest::slowDown);
@@ -188,7 +190,7 @@ class SlowHardwareTest {
   }
 
   @Test
-  @ExpectedToFail(value = "a read waits for others' writes", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "a read waits for others' writes", with = "^.(REFUSED, )+REFUSED. ==>")
   void aClientWhoseTimeOutIsShorterThanASyncCanRead() {
     try (Story story = new Story(1)) {
       Client impatient =
@@ -213,7 +215,7 @@ class SlowHardwareTest {
 
   /** {@code NetworkTest} measures that such a link carries less than this offers. */
   @Test
-  @ExpectedToFail(value = "more than the link carries", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "more than the link carries", with = ONLY_LONG_WAITS)
   void aBusyPartitionKeepsUpWhileEveryLinkLosesAFifth() {
     run(
         """

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -18,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes that take a link seconds to carry, with heartbeats waiting behind them. */
 class SlowLinksTest {
@@ -190,7 +190,7 @@ class SlowLinksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it looks as if all were slow", withExceptions = AssertionError.class)
+  @ExpectedToFail(value = "it looks as if all were slow", with = "^open ==>")
   void aPrimaryBehindTheOnlySlowLinkGivesWay() {
     try (Story story = new Story(1)) {
       story.node(story.primary()).limitNetwork(4);

@@ -6,13 +6,13 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A machine that cannot carry its share gets only what it has shown that it can. */
 class SlowMachineTest {
@@ -146,7 +146,7 @@ class SlowMachineTest {
   @Test
   @ExpectedToFail(
       value = "its queue grows for as long as it takes to tell it from a passing stall",
-      withExceptions = AssertionError.class)
+      with = "^a write waited [0-9]{3,4} ms")
   void oneThatTurnsSlowCostsNoMoreThanOneThatDies() {
     for (long seed = 1; seed <= 20; seed++) {
       try (BusyFleet fleet = new BusyFleet(seed, 9)) {

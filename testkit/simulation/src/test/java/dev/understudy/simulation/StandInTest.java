@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.NodeIds;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A member whose log starts at a base, and the formers that hold what lies before it. The ballast
@@ -230,7 +230,8 @@ class StandInTest {
   @Test
   @ExpectedToFail(
       value = "the partition has gone on alone, since the copy takes longer than a write may wait",
-      withExceptions = AssertionError.class)
+      with = "still waiting",
+      at = "bodies()")
   void byDefaultItSurvivesALongCopyToo() {
     try (Story story = withTwoReplicas(1)) {
       story.client.append("in the copy");

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Store;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
@@ -30,7 +31,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a call that is dropped leaves of the classes that it was the first to use. */
 @Timeout(120)
@@ -135,7 +135,7 @@ public class LeashedLoaderTest {
   @Test
   @ExpectedToFail(
       value = "The JDK's own loops have no checks, and a thread cannot be stopped",
-      withExceptions = AssertionError.class)
+      with = "but was: <1000000>")
   void aDroppedCallEndsInAnyLoopOfTheJdk() throws Exception {
     assertEquals(
         "the call has been dropped",

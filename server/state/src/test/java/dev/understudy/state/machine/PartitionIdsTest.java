@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Effect.Kind;
 import dev.understudy.protocol.Entry;
@@ -22,7 +23,6 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The request ids of a partition whose entries are made as a primary makes them. */
 class PartitionIdsTest {
@@ -49,7 +49,8 @@ class PartitionIdsTest {
   @Test
   @ExpectedToFail(
       value = "a fresh id cannot be told from a forgotten one of the same time",
-      withExceptions = AssertionError.class)
+      with = "but was: <EXPIRED>",
+      at = "Kind.RAN")
   void freshIdsWorkWhenClocksGoBackIntoATimeThatThePartitionHasForgotten() {
     open();
     writeFor(10 * WINDOW);
@@ -89,7 +90,7 @@ class PartitionIdsTest {
   @Test
   @ExpectedToFail(
       value = "a partition keeps results in memory, and at most 16 MB of them",
-      withExceptions = AssertionError.class)
+      with = "<REPEATED> but was: <EXPIRED>")
   void aLargeResultLastsTheWholeWindow() {
     open();
     Write first = newWrite();
