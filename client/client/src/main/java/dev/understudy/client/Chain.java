@@ -42,7 +42,7 @@ public final class Chain {
   final class Member {
     private final long position;
     final boolean reads;
-    private final @Nullable Condition condition;
+    private @Nullable Condition condition;
     private boolean settled;
 
     private Member(long position, boolean reads, @Nullable Condition condition) {
@@ -57,6 +57,15 @@ public final class Chain {
               ? condition.behindExpiry(yieldsToExpiry)
               : condition;
       return new Place(id, keyHash, position, lastAnswered >= position - 1, reads, now);
+    }
+
+    /** Returns whether it must go once more, to close its key before its expiry is told. */
+    boolean beginClosing() {
+      if (position > firstExpired || condition == null || condition.closesKey() || reads) {
+        return false;
+      }
+      condition = condition.closingKey();
+      return true;
     }
 
     void onExpired() {

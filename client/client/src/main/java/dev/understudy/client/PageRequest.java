@@ -156,6 +156,7 @@ public final class PageRequest implements Watches.Request {
   boolean leave() {
     boolean hadTopic = topic != null;
     topic = null;
+    onPushesBroken();
     isQueued = false;
     isReading = false;
     return hadTopic;

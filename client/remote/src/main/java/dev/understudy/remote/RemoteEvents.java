@@ -83,12 +83,10 @@ public final class RemoteEvents<E> {
   /** The cursor behind all that any key has emitted so far. It reads in every partition. */
   public CompletableFuture<FeedCursor> feedNow() {
     int partitions = cluster.partitions();
-    return feedEndsOf(partitions)
-        .exceptionallyCompose(
-            failure ->
-                cluster.partitions() == partitions
-                    ? CompletableFuture.failedFuture(failure)
-                    : feedNow());
+    CompletableFuture<FeedCursor> ends = feedEndsOf(partitions);
+    // After a move to more partitions, the reads have failed, or have gone to other keys.
+    return ends.handle((cursor, failure) -> cluster.partitions() == partitions ? ends : feedNow())
+        .thenCompose(right -> right);
   }
 
   /** Like any read, it takes the client along if its cluster has handed over. */

@@ -34,4 +34,15 @@ class HandoutTest {
     assertFalse(next.wasTaken(false));
     assertTrue(next.wasTaken(true));
   }
+
+  @Test
+  void aStageThatAnotherFutureHasEndedTookNothing() {
+    CompletableFuture<String> source = new CompletableFuture<>();
+    Handout<String> next = Handout.of(source);
+    assertEquals(
+        "timer", next.applyToEither(CompletableFuture.completedFuture("timer"), it -> it).join());
+    source.complete("batch");
+
+    assertFalse(next.wasTaken(false));
+  }
 }

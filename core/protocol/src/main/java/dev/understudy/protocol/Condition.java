@@ -14,16 +14,30 @@ import org.jspecify.annotations.Nullable;
  * @param restIsLate whether the later writes of its chain that an expiry makes late say so
  * @param mayBeResent whether its library may have held it on an earlier connection. It is then late
  *     if a write on its key has expired since it was made.
+ * @param closesKey whether its sender is about to be told, if its id has expired. Any other expired
+ *     copy may be a stray one of a write that was answered long ago.
  * @param after the write that must have run before it, in the same partition
  */
 public record Condition(
-    boolean isLate, boolean restIsLate, boolean mayBeResent, @Nullable Predecessor after) {
-  public static final Condition NONE = new Condition(false, false, false, null);
+    boolean isLate,
+    boolean restIsLate,
+    boolean mayBeResent,
+    boolean closesKey,
+    @Nullable Predecessor after) {
+  public static final Condition NONE = byDate(false, false);
 
   private static final byte[] EARLY = {1};
 
   /** The parts of a request id. */
   public record Predecessor(long client, long sequence, long issuedMillis) {}
+
+  public static Condition byDate(boolean isLate, boolean mayBeResent) {
+    return new Condition(isLate, false, mayBeResent, false, null);
+  }
+
+  public static Condition behind(Predecessor after) {
+    return new Condition(false, false, false, false, after);
+  }
 
   /** The effect of a write whose predecessor has not run. It leaves the id unused. */
   public static Effect early() {
@@ -37,11 +51,19 @@ public record Condition(
 
   /** The same behind an expired write of its chain, which may have made it late. */
   public Condition behindExpiry(boolean becameLate) {
-    return new Condition(isLate || becameLate, true, mayBeResent, after);
+    return new Condition(isLate || becameLate, true, mayBeResent, closesKey, after);
+  }
+
+  public Condition closingKey() {
+    return new Condition(isLate, restIsLate, mayBeResent, true, after);
   }
 
   void encode(Encoder out) {
-    out.putBoolean(isLate).putBoolean(restIsLate).putBoolean(mayBeResent).putBoolean(after != null);
+    out.putBoolean(isLate)
+        .putBoolean(restIsLate)
+        .putBoolean(mayBeResent)
+        .putBoolean(closesKey)
+        .putBoolean(after != null);
     if (after != null) {
       out.putLong(after.client).putVar(after.sequence).putLong(after.issuedMillis);
     }
@@ -49,6 +71,7 @@ public record Condition(
 
   static Condition decode(Decoder in) {
     return new Condition(
+        in.getBoolean(),
         in.getBoolean(),
         in.getBoolean(),
         in.getBoolean(),

@@ -30,7 +30,7 @@ class PlaceTest {
             10,
             true,
             false,
-            new Condition(true, false, true, new Condition.Predecessor(1, 2, 3)));
+            new Condition(true, false, true, false, new Condition.Predecessor(1, 2, 3)));
     var read = (CallMessage.WriteRequest) CallMessage.CODEC.fromBytes(requestAt(place));
     assertEquals(place, read.write().place());
   }

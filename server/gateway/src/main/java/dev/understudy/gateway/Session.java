@@ -122,7 +122,6 @@ final class Session extends ChannelInboundHandlerAdapter
 
   private void resetNow(String reason) {
     if (channel.isOpen()) {
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
       reject(reason);
     }
   }
@@ -132,7 +131,7 @@ final class Session extends ChannelInboundHandlerAdapter
     if (!(cause instanceof IOException)) {
       warn(cause.toString());
     }
-    channel.close();
+    abort();
   }
 
   @Override
@@ -159,6 +158,15 @@ final class Session extends ChannelInboundHandlerAdapter
   @Override
   public void reject(String reason) {
     warn(reason);
+    abort();
+  }
+
+  /** An orderly end would say that no unanswered write has run. */
+  private void abort() {
+    if (!channel.isOpen()) {
+      return;
+    }
+    channel.config().setOption(ChannelOption.SO_LINGER, 0);
     // Closing from the first handler skips TLS's farewell, which would wait behind the replies.
     channel.pipeline().firstContext().close();
   }

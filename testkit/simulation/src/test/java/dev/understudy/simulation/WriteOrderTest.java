@@ -2,9 +2,11 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.client.ClientSettings;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.simulation.gateway.Conversation;
+import dev.understudy.simulation.gateway.EmulatedGateway;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -114,6 +116,26 @@ class WriteOrderTest {
       the.story.stop(the.story.config("bob").primary().node(), Machine::kill);
       assertEquals("LATE 3", the.ask(the.connect(), append(behind), append(the.newId())));
       assertEquals("4", the.ask(bystander, append(unrelated)));
+    }
+  }
+
+  @Test
+  void anExpiryThatNoGatewayHearsOfMakesNoWriteLate() {
+    try (GatewayStory the = new GatewayStory("settings.id_window", "5s")) {
+      String old = expiredId(the);
+      String behind = the.newId();
+      the.story.world.cutOneWay(the.story.nodes(), List.of(the.machine));
+      the.connect().send(append(old));
+      the.story.run(Duration.ofSeconds(1));
+
+      var other =
+          new EmulatedGateway(
+              the.story.world.add("other"),
+              the.story.cluster.managerAddresses,
+              ClientSettings.DEFAULTS,
+              1 << 24);
+      the.story.await(other::holdsNothing);
+      assertEquals("3", the.ask(new Conversation(other), append(behind)));
     }
   }
 

@@ -246,20 +246,15 @@ final class ConnectionCalls {
         return Condition.NONE;
       }
       if (invocation.after() == null) {
-        return new Condition(
+        return Condition.byDate(
             overtaken || order.isBehindExpiry(invocation.key(), id.issuedMillis()),
-            false,
-            order.mayBeResent(id.issuedMillis()),
-            null);
+            order.mayBeResent(id.issuedMillis()));
       }
       RequestId after = invocation.after().id();
-      return new Condition(
-          false,
-          false,
-          false,
-          after == null
-              ? null
-              : new Condition.Predecessor(after.client(), after.sequence(), after.issuedMillis()));
+      return after == null
+          ? Condition.NONE
+          : Condition.behind(
+              new Condition.Predecessor(after.client(), after.sequence(), after.issuedMillis()));
     }
 
     @Override

@@ -49,6 +49,8 @@ final class Expiries {
     Condition condition = place.condition();
     if (known == null && condition != null) {
       return condition.mayBeResent() ? Conditions.late() : null;
+    } else if (condition != null && !condition.closesKey()) {
+      return known;
     }
     // A margin would keep out every client that connects anew for each write.
     long latestMade = wallMillis + (condition == null ? CLOCK_ERROR_MILLIS : 0);
