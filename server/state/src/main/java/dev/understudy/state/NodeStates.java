@@ -315,6 +315,11 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
+    public boolean isShortOfSpace() {
+      return space.isShort();
+    }
+
+    @Override
     public Owner owner() {
       return new Owner(log.cluster() == 0 ? clusterOfStates : log.cluster(), log.self().node());
     }

@@ -49,6 +49,7 @@ public final class SpaceGauge {
   private Room room = Room.ENOUGH;
   private @Nullable Space space;
   private long reserveBytes;
+  private volatile boolean isShort;
   private int loops = 1;
   private long readAtNanos;
   private long alarmAtNanos;
@@ -78,6 +79,7 @@ public final class SpaceGauge {
     if (now == null) {
       readAtNanos = nowNanos + SECOND_NANOS / 10;
       room = Room.ENOUGH;
+      isShort = false;
       return room != before;
     }
     long free = now.freeBytes();
@@ -85,7 +87,8 @@ public final class SpaceGauge {
     readAtNanos = nowNanos + Math.max(SECOND_NANOS / 10, pauseNanos);
     log.fitBeside(free / loops);
     reserveBytes = reserveOf(now.usedBytes() * loops, free);
-    if (free < 2 * reserveBytes || nowNanos < reclaimedAtNanos) {
+    isShort = free < 2 * reserveBytes;
+    if (isShort || nowNanos < reclaimedAtNanos) {
       engine.giveBackSpace();
     }
     room = roomWith(free, level);
@@ -115,6 +118,10 @@ public final class SpaceGauge {
 
   public Room room() {
     return room;
+  }
+
+  boolean isShort() {
+    return isShort;
   }
 
   public boolean hasRoomToLearn(long bytes) {

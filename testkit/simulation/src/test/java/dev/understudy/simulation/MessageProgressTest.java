@@ -10,6 +10,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
+import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
@@ -138,11 +139,26 @@ class MessageProgressTest {
   }
 
   @Test
-  void aPartitionThatIsDownHoldsBackCallersThroughAnother() {
+  void aSecondHopToAPartitionThatIsDownDelaysNoOtherMessage() {
+    List<String> keys = keys(3);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
+      rig.nodes.get(rig.primaryOf(2)).kill();
+      rig.call("publish", keys.get(0), keys.get(1), 200, List.of(keys.get(2)));
+      rig.call("send", keys.get(0), List.of(keys.get(1)), 10);
+      rig.run(10);
+      assertEquals(1L, rig.call("taken", keys.get(1)));
+    }
+  }
+
+  @Test
+  void butHoldsBackCallersBeforeItTakesTheRoomOfOtherWrites() {
     List<String> keys = keys(3);
     try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
       int down = rig.primaryOf(2);
       rig.nodes.get(down).kill();
+      Drive between = rig.nodes.get(rig.primaryOf(1)).drive();
+      between.holdBallast(500_000_000L);
+      between.resize(1_050_000_000L);
       List<String> to = List.of(keys.get(2));
       long sent = 0;
       Object answer = null;
@@ -151,6 +167,7 @@ class MessageProgressTest {
         sent += answer == null ? 1 : 0;
       }
       assertTrue(String.valueOf(answer).contains("is not taking messages"), sent + " were sent");
+      assertEquals(null, rig.call("take", keys.get(1), "a new row"));
 
       rig.start(down, RELAY);
       rig.run(14);

@@ -19,9 +19,6 @@ final class Outgoing {
    */
   private static final long STUCK_MILLIS = 3000;
 
-  /** A short outage of one partition should not delay the messages for others. */
-  private static final int LIMITS_IN_AN_OUTAGE = 4;
-
   private List<Parcel.Message> messages = List.of();
   private int bytes;
 
@@ -54,7 +51,7 @@ final class Outgoing {
                 sender.entry(),
                 messages,
                 shared.host.events().partitions(),
-                backlog -> isFull(backlog, sender, shared.limits.backlogBytes()));
+                backlog -> isFull(backlog, sender, shared));
     if (full != null) {
       String what = "met a full backlog for partition " + full.target();
       throw sender.handler() == null && isStuck(full, sender)
@@ -69,13 +66,17 @@ final class Outgoing {
    * A message waits only for a backlog that is larger than the one from which it comes. That cannot
    * hold all the way round a cycle, so the largest always moves.
    */
-  private static boolean isFull(Backlog backlog, Request sender, long limitBytes) {
+  private static boolean isFull(Backlog backlog, Request sender, CallHost shared) {
+    long limitBytes = shared.limits.backlogBytes();
     if (sender.handler() instanceof DeliverHandler message
         && message.deliver().backlogBytes() > 0) {
       long excessBytes = backlog.bytes() - message.deliver().backlogBytes();
-      return isStuck(backlog, sender)
-          ? excessBytes >= LIMITS_IN_AN_OUTAGE * limitBytes
-          : excessBytes >= limitBytes && !message.deliver().isOverdue();
+      // A partition that is down must not delay the messages behind this one, while there is room.
+      boolean mayWait =
+          isStuck(backlog, sender)
+              ? shared.host.events().isShortOfSpace()
+              : !message.deliver().isOverdue();
+      return mayWait && excessBytes >= limitBytes;
     }
     return sender.handler() == null && backlog.bytes() >= limitBytes;
   }

@@ -89,6 +89,11 @@ public record Host(
       return false;
     }
 
+    /** Whether the disk is close to its reserve, or into it. It is asked on any thread. */
+    default boolean isShortOfSpace() {
+      return false;
+    }
+
     default Holdbacks holdbacks() {
       return new Holdbacks();
     }
