@@ -317,6 +317,8 @@ final class Leadership implements NodeLinks.Listener {
       planner.adopt(newer.held());
     } else if (message instanceof ReportMessage.Holding holding) {
       operations.onHolding(view, holding);
+    } else if (message instanceof ReportMessage.Stock stock) {
+      operations.onStock(view, stock);
     }
   }
 

@@ -75,6 +75,10 @@ public final class Manager {
   private @Nullable ClusterState dropped;
 
   private final Spans timeline = new Spans();
+
+  /** Their tools are too patient to find the next leader by a repeat. */
+  private final List<Consumer<OperatorMessage.Reply>> openRecoveries = new ArrayList<>();
+
   private @Nullable Leadership leadership;
   private long messages;
 
@@ -287,6 +291,8 @@ public final class Manager {
       leadership.end();
       leadership = null;
       links.listen(null);
+      openRecoveries.forEach(reply -> reply.accept(new OperatorMessage.NotLeader(null)));
+      openRecoveries.clear();
     }
   }
 
@@ -426,6 +432,9 @@ public final class Manager {
       } else if (request instanceof OperatorMessage.WriteOff off && !off.managers().isEmpty()) {
         new ManagerWriteOffs(raft)
             .asLeader(off, rest -> leading.operations().answer(off, rest), reply);
+      } else if (request instanceof OperatorMessage.Recover || request instanceof OperatorMessage.RecoverAll) {
+        openRecoveries.add(reply);
+        leading.operations().answer(request, reply.andThen(sent -> openRecoveries.remove(reply)));
       } else {
         leading.operations().answer(request, reply);
       }

@@ -58,7 +58,11 @@ public final class Operator {
 
   /** Calls back once: with the leader's reply, or with {@link Refused} if none came in time. */
   public void ask(Request request, long timeoutNanos, Consumer<Reply> then) {
-    new Call(request, env.nanos() + timeoutNanos, then).attempt();
+    Call call = new Call(request, env.nanos() + timeoutNanos, then);
+    call.attempt();
+    if (request instanceof OperatorMessage.RecoverAll) {
+      call.followTheLead();
+    }
   }
 
   private static long patienceFor(Request request) {
@@ -77,8 +81,10 @@ public final class Operator {
     private Timer timer = () -> {};
     private Address asked = target;
     private boolean reachedFollower;
+    private boolean isSent;
     private @Nullable Leaderless leaderless;
     private int leaderlessAnswers;
+    private boolean isFinished;
 
     Call(Request request, long deadlineNanos, Consumer<Reply> then) {
       this.request = request;
@@ -103,6 +109,7 @@ public final class Operator {
       // A manager that is in no cluster yet has nothing of another's to show or to change.
       if (hello.cluster() == 0 || hello.cluster() == switchboard.cluster()) {
         channel.send(request);
+        isSent = true;
         giveUpAfter(patienceFor(request), channel);
         return;
       }
@@ -113,6 +120,24 @@ public final class Operator {
                 env, switchboard, managers, found -> switchboard.identify(found, Member.NOBODY));
       }
       awaitCluster(finder);
+    }
+
+    /** A leader that has frozen or lost its power looks like one that is still at work. */
+    void followTheLead() {
+      Consumer<Reply> onAnswer =
+          reply -> {
+            if (!isFinished && isSent && reply instanceof OperatorMessage.History && !target.equals(asked)) {
+              retry(target, "it no longer leads");
+            }
+            followTheLead();
+          };
+      env.schedule(
+          ATTEMPT_NANOS,
+          () -> {
+            if (!isFinished) {
+              ask(new OperatorMessage.AskHistory(0, 1), RECOVERY_NANOS, onAnswer);
+            }
+          });
     }
 
     private void awaitCluster(ClusterFinder asking) {
@@ -130,6 +155,7 @@ public final class Operator {
       timer = env.schedule(patience, () -> retry(null, "no answer"));
       endAttempt =
           () -> {
+            isSent = false;
             timer.cancel();
             channel.close();
           };
@@ -176,6 +202,7 @@ public final class Operator {
     }
 
     private void finish(Reply reply) {
+      isFinished = true;
       endAttempt.run();
       then.accept(reply);
     }

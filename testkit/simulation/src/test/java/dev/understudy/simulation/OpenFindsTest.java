@@ -15,7 +15,6 @@ class OpenFindsTest {
   private static final class Shown extends AssertionError {}
 
   @Test
-  @ExpectedToFail(value = "that learner is never asked", withExceptions = Shown.class)
   void aDryRunSeesALearnerThatWasJustLetGo() {
     search("learner-let-go-before-a-dry-run", 2929, "although live disks hold");
   }
@@ -27,7 +26,6 @@ class OpenFindsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the cause is not known", withExceptions = Shown.class)
   void aPrimaryCommitsInTimeAfterManyFaults() {
     search("no-commit-after-many-faults", 3169, "P4 in partition");
   }

@@ -162,6 +162,26 @@ class OperationsTest {
     }
   }
 
+  @Test
+  void aRemovedDirectoryStaysRefusedOnceItsNumberIsUsedAgain() {
+    try (Story story = sixNodes()) {
+      StoryOperator operator = new StoryOperator(story);
+      int node = story.primary();
+      story.cluster.nodes.get(node).mayHalt = true;
+      operator.finish(new OperatorMessage.RemoveNode(node));
+      var removed = story.image(node);
+      story.wipe(node);
+      story.start(node);
+      operator.awaitStatus(status -> status.nodes() == 6);
+
+      story.rollBack(node, removed);
+      story.start(node);
+      story.run(Duration.ofSeconds(10));
+
+      assertEquals(List.of(), operator.subjectsOf(Event.Kind.DISK_REPLACED));
+    }
+  }
+
   /** In one of these phases the node's routine report meets the commit of its removal. */
   @ParameterizedTest
   @ValueSource(ints = {0, 150, 300, 450, 600, 750, 900})

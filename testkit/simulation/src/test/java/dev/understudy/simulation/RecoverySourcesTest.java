@@ -1,4 +1,9 @@
 package dev.understudy.simulation;
+import dev.understudy.protocol.operations.OperatorMessage.RecoverAll;
+import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
+import static java.time.Duration.ofMillis;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 import static dev.understudy.simulation.RebuildTest.wipeManagers;
 import static java.time.Duration.ofSeconds;
@@ -28,6 +33,24 @@ class RecoverySourcesTest {
       story.node(away).resume();
 
       assertEquals(away, new StoryOperator(story).ask(new Recover(0, 0), Recovery.class).source());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDryRunGoesOnWithTheNextLeader(boolean resumes) {
+    try (Story story = new Story(1)) {
+      story.client.append("kept");
+      List.of(0, 1, 2).forEach(node -> story.stop(node, Machine::powerLoss));
+      story.start(0);
+      story.run(ofSeconds(10));
+      Machine leader = story.managers().get(story.cluster.managerLeader());
+      story.world.after(ofMillis(300), leader::pause);
+      if (resumes) {
+        story.world.after(ofSeconds(3), leader::resume);
+      }
+
+      assertEquals(1, new StoryOperator(story).ask(new RecoverAll(0), RecoveryOfAll.class).remaining());
     }
   }
 

@@ -308,6 +308,12 @@ public sealed interface ReportMessage {
   /** An operator says that the time to which most clocks have jumped is right. It needs level 2. */
   record AcceptClocks() implements ReportMessage {}
 
+  /** Asks for a {@link Stock}. It needs level 2. */
+  record AskStock() implements ReportMessage {}
+
+  /** The partitions of which a node has a log, whether they name it or not. */
+  record Stock(List<Integer> partitions) implements ReportMessage {}
+
   /** Asks for a {@link Holding}. */
   record Inspect(int partition) implements ReportMessage {}
 
@@ -402,5 +408,7 @@ public sealed interface ReportMessage {
           .with(46, Cleared.class)
           .with(47, Rival.class)
           .with(48, Replaced.class)
+          .with(90, AskStock.class)
+          .with(91, Stock.class)
           .with(80, Steps.class);
 }

@@ -92,11 +92,6 @@ final class Holds {
     parkedCopies.computeIfAbsent(partition, unused -> new ArrayList<>()).add(life);
   }
 
-  /** The nodes with copies that the partition cannot name yet. */
-  List<Integer> unnamedKeepers(int partition) {
-    return parkedCopies.getOrDefault(partition, List.of()).stream().map(Member::node).toList();
-  }
-
   /** For a partition that is not held. */
   void nameCopies(Draft draft) {
     for (Member life :

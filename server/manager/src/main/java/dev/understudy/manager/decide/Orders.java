@@ -27,7 +27,7 @@ public final class Orders {
    * A new start of a partition from one node's copy.
    *
    * @param version at which the partition must still be
-   * @param forgotten whether the source keeps its copy even if the partition does not name it
+   * @param unnamed whether the source kept its copy although the partition did not name it
    * @param logSource the source, or a stand-in whose log goes on from it
    * @param others the lives that have told what they hold, and so give it up
    * @param by who has decided it
@@ -36,7 +36,7 @@ public final class Orders {
       int partition,
       long version,
       Member source,
-      boolean forgotten,
+      boolean unnamed,
       Member logSource,
       EntryId kept,
       List<Member> others,
@@ -124,12 +124,7 @@ public final class Orders {
 
   public void force(Restart restart) {
     errands.accept(
-        round -> Overrides.force(round.draft(restart.partition()), restart, holds, facts));
-  }
-
-  /** See {@link Holds#unnamedKeepers}. */
-  public List<Integer> unnamedKeepers(int partition) {
-    return holds.unnamedKeepers(partition);
+        round -> Overrides.force(round.draft(restart.partition()), restart, facts));
   }
 
   /** Forgets those of the nodes that drain and that nothing names, then calls back. */

@@ -45,7 +45,7 @@ final class Overrides {
     round.raiseVersionFloor(held.version());
   }
 
-  static void force(Draft draft, Orders.Restart restart, Holds holds, Facts facts) {
+  static void force(Draft draft, Orders.Restart restart, Facts facts) {
     Fleet fleet = facts.fleet;
     Member source = restart.source();
     EntryId kept = restart.kept();
@@ -57,8 +57,7 @@ final class Overrides {
         // A learner that was let go since it answered has deleted its copy.
         || (kept.index() > 0
             && !draft.names(source.node())
-            && !holds.unnamedKeepers(draft.partition).contains(source.node())
-            && !restart.forgotten())) {
+            && !restart.unnamed())) {
       return;
     }
     restart.others().stream()

@@ -100,7 +100,7 @@ final class Registrar {
       replies.invite(link);
       return true;
     }
-    if (view == null && state.bygones().wasRemoved(link.life(), form.again())) {
+    if (state.bygones().wasRemoved(link.life(), form.again())) {
       reject(link, Orders.REMOVED, round);
       return true;
     }

@@ -345,7 +345,7 @@ final class Census {
       }
     }
     remembered.bygones().replacedDisks().stream()
-        .filter(disk -> everyone.contains(disk.record().node()))
+        .filter(disk -> disk.isRemoved() || everyone.contains(disk.record().node()))
         .forEach(batch.replacedDisks::add);
     if (role.isKnown()) {
       batch.role = role;

@@ -15,9 +15,8 @@ import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
- * Notes the nodes that turn up with a history that rebuilt managers did not know of, so that a
- * recovery asks them. A partition that has waited ever since the rebuild goes on from that history
- * once all its witnesses have answered.
+ * A node may turn up with a history that rebuilt managers did not know of. A partition that has
+ * waited ever since the rebuild goes on from that history once all its witnesses have answered.
  */
 final class ForgottenHistories {
   private final ClusterState state;
@@ -31,15 +30,11 @@ final class ForgottenHistories {
     this.inspector = inspector;
   }
 
-  void onReport(NodeView node, ReportMessage.Report report) {
-    List<Integer> partitions =
+  void onReport(ReportMessage.Report report) {
+    List<Integer> due =
         report.diverged().stream()
             .filter(state::hasPartition)
             .filter(each -> !state.config(each).evidence().gaps().isEmpty())
-            .toList();
-    partitions.forEach(each -> inspector.alsoAsk(each, List.of(node.node())));
-    List<Integer> due =
-        partitions.stream()
             .filter(each -> hasWaitedSinceRebuild(each) && !inspecting.contains(each))
             .toList();
     if (inspecting.addAll(due)) {

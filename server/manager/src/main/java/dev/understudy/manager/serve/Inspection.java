@@ -1,4 +1,5 @@
 package dev.understudy.manager.serve;
+import dev.understudy.protocol.LogSummary;
 
 import dev.understudy.manager.decide.Orders;
 import dev.understudy.protocol.Config;
@@ -31,18 +32,14 @@ final class Inspection {
 
   private final Map<Member, Holding> answers = new LinkedHashMap<>();
 
-  /** The nodes that the partition names, or will once it may change. */
-  private final List<Integer> named;
-
-  Inspection(Config config, List<Integer> named) {
-    this.named = named;
+  Inspection(Config config) {
     this.config = config;
   }
 
-  /** A copy that the partition does not name counts only if the history may have missed it. */
   void add(Member life, Holding holding) {
     answers.put(life, holding);
-    if (named.contains(life.node()) || isForgotten(life)) {
+    LogSummary log = holding.log();
+    if (config.names(life.node()) || holding.lastIndex() > 0 || (log != null && log.lastIndex() > 0)) {
       holdings.put(life, holding);
     }
   }
@@ -91,7 +88,7 @@ final class Inspection {
         config.partition(),
         version,
         host,
-        isForgotten(host),
+        !config.names(host.node()),
         way.logSource(),
         way.kept(),
         List.copyOf(holdings.keySet()),

@@ -1,4 +1,7 @@
 package dev.understudy.manager.serve;
+import java.util.stream.Stream;
+import dev.understudy.protocol.wire.Levels;
+import java.util.Objects;
 
 import dev.understudy.manager.decide.Orders;
 import dev.understudy.manager.health.Fleet;
@@ -31,19 +34,17 @@ final class Inspector {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Orders orders;
   private final Pusher pusher;
   private final long ledSinceNanos;
 
   /** For each inspection that is under way, by node. */
   private final List<Map<Integer, Interview>> inspecting = new ArrayList<>();
 
-  /** For each partition, the nodes that may hold a forgotten history of it, named or not. */
-  private final Map<Integer, Set<Integer>> keepers = new TreeMap<>();
+  /** By node, the partitions that it is asked about even if it holds nothing of them. */
+  private final Map<Integer, Set<Integer>> witnessed = new TreeMap<>();
 
-  Inspector(ClusterState state, Agenda agenda, Fleet fleet, Orders orders, Pusher pusher) {
+  Inspector(ClusterState state, Agenda agenda, Fleet fleet, Pusher pusher) {
     this.pusher = pusher;
-    this.orders = orders;
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
@@ -51,25 +52,22 @@ final class Inspector {
   }
 
   void alsoAsk(int partition, Collection<Integer> nodes) {
-    keepers.computeIfAbsent(partition, unused -> new TreeSet<>()).addAll(nodes);
+    nodes.forEach(node -> witnessed.computeIfAbsent(node, unused -> new TreeSet<>()).add(partition));
   }
 
   /** Nothing may be decided on an inspection that has {@link Inspection#overdue} nodes. */
   void inspect(Collection<Integer> partitions, Consumer<List<Inspection>> then) {
-    List<Inspection> found = new ArrayList<>();
+    Map<Integer, Inspection> found = new TreeMap<>();
     Map<Integer, Interview> interviews = new TreeMap<>();
+    fleet.views().forEach(view -> interviews.put(view.node(), new Interview(view.node(), found)));
     for (int partition : new TreeSet<>(partitions)) {
-      Config config = state.config(partition);
-      Set<Integer> asked = new TreeSet<>(config.nodes());
-      asked.addAll(orders.unnamedKeepers(partition));
-      Inspection inspection = new Inspection(config, List.copyOf(asked));
-      found.add(inspection);
-      asked.addAll(keepers.getOrDefault(partition, Set.of()));
-      asked.forEach(
-          node -> interviews.computeIfAbsent(node, Interview::new).subjects.add(inspection));
+      Inspection inspection = new Inspection(state.config(partition));
+      found.put(partition, inspection);
+      inspection.config.nodes().stream().map(interviews::get).filter(Objects::nonNull)
+          .forEach(interview -> interview.subjects.add(inspection));
     }
     inspecting.add(interviews);
-    await(interviews, () -> then.accept(found));
+    await(interviews, () -> then.accept(List.copyOf(found.values())));
   }
 
   private void await(Map<Integer, Interview> interviews, Runnable then) {
@@ -86,6 +84,16 @@ final class Inspector {
             await(interviews, then);
           }
         });
+  }
+
+  void onStock(NodeView node, ReportMessage.Stock stock) {
+    for (Map<Integer, Interview> interviews : inspecting) {
+      Interview interview = interviews.get(node.node());
+      if (interview != null) {
+        interview.alsoAskAbout(stock.partitions());
+        interview.ask();
+      }
+    }
   }
 
   void onHolding(NodeView node, ReportMessage.Holding holding) {
@@ -117,17 +125,35 @@ final class Inspector {
     return report != null && report.diskStopped();
   }
 
-  /** The questions for one node, which answers them in order. */
+  /**
+   * The questions for one node, which answers them in order. Only it knows what it still keeps of
+   * partitions that have let it go, or that the managers have forgotten.
+   */
   private final class Interview {
     private final int node;
+    private final Map<Integer, Inspection> all;
     private final List<Inspection> subjects = new ArrayList<>();
     private @Nullable NodeLink askedOn;
     private int asked;
     private int answered;
     private long progressNanos = agenda.now();
 
-    Interview(int node) {
+    private boolean knowsStock;
+
+    Interview(int node, Map<Integer, Inspection> all) {
       this.node = node;
+      this.all = all;
+    }
+
+    void alsoAskAbout(Collection<Integer> partitions) {
+      if (!knowsStock) {
+        knowsStock = true;
+        progressNanos = agenda.now();
+Stream.concat(partitions.stream(), witnessed.getOrDefault(node, Set.of()).stream()).distinct()
+            .map(all::get)
+            .filter(each -> each != null && !each.config.names(node))
+            .forEach(subjects::add);
+      }
     }
 
     void ask() {
@@ -144,6 +170,11 @@ final class Inspector {
         askedOn = link;
         asked = answered;
         pusher.hurry(view);
+        if (state.level() < Levels.SECOND) {
+          alsoAskAbout(all.keySet());
+        } else if (!knowsStock) {
+          link.send(new ReportMessage.AskStock());
+        }
       }
       while (asked < Math.min(subjects.size(), answered + MOST_OPEN_QUESTIONS)) {
         link.send(new ReportMessage.Inspect(subjects.get(asked++).config.partition()));
@@ -165,7 +196,7 @@ final class Inspector {
 
     boolean isOwed() {
       NodeView view = fleet.find(node);
-      return answered < subjects.size() && view != null && isUp(view);
+      return (!knowsStock || answered < subjects.size()) && view != null && isUp(view);
     }
 
     boolean hasStalled() {
@@ -173,6 +204,7 @@ final class Inspector {
     }
 
     void giveUp() {
+      alsoAskAbout(all.keySet());
       subjects.subList(answered, subjects.size()).forEach(each -> each.overdue.add(node));
     }
   }

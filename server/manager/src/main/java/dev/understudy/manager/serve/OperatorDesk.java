@@ -54,7 +54,7 @@ public final class OperatorDesk {
     orders = planner.orders();
     this.raft = raft;
     view = new StatusView(state, raft, fleet, planner, builds);
-    inspector = new Inspector(state, agenda, fleet, orders, pusher);
+    inspector = new Inspector(state, agenda, fleet, pusher);
     recoveries = new Recoveries(state, agenda, fleet, orders, view, inspector);
     forgotten = new ForgottenHistories(state, orders, inspector);
     writeOffs = new WriteOffs(state, agenda, fleet, orders, view);
@@ -66,11 +66,15 @@ public final class OperatorDesk {
   }
 
   public void onReport(NodeView node, ReportMessage.Report report) {
-    forgotten.onReport(node, report);
+    forgotten.onReport(report);
     recoveries.onReport(node);
     if (report.roleNews() != null && state.level() >= Levels.SECOND) {
       orders.onRoleNews(report.roleNews());
     }
+  }
+
+  public void onStock(NodeView node, ReportMessage.Stock stock) {
+    inspector.onStock(node, stock);
   }
 
   public void onHolding(NodeView node, ReportMessage.Holding holding) {

@@ -36,9 +36,6 @@ final class Recoveries {
   /** The managers may be trying another primary just when a partition is forced. */
   private static final int FORCE_ATTEMPTS = 3;
 
-  /** Allows for a question that has to be repeated. */
-  private static final long NAMING_NANOS = 3_000_000_000L;
-
   private static final String NO_SUCH_DRY_RUN =
       "the leading manager knows no such dry run; repeat it";
 
@@ -205,7 +202,7 @@ final class Recoveries {
       long accepted,
       Consumer<Reply> refuse,
       ObjLongConsumer<List<Inspection>> then) {
-    inspectWithLatecomers(
+    inspector.inspect(
         partitions,
         found -> {
           List<Integer> overdue = found.stream().flatMap(each -> each.overdue.stream()).toList();
@@ -221,32 +218,6 @@ final class Recoveries {
             forceWhileStill(found, accepted, latest -> then.accept(latest, accepted));
           } else {
             force(found, accepted, FORCE_ATTEMPTS, () -> then.accept(found, accepted));
-          }
-        });
-  }
-
-  /**
-   * A node that was replaced while it was paused or cut off is named again only once it has asked
-   * to delete its copy. So if one has just returned, the nodes are asked anew after that.
-   */
-  private void inspectWithLatecomers(List<Integer> partitions, Consumer<List<Inspection>> then) {
-    long namedIfBackByNanos = agenda.now() - NAMING_NANOS;
-    inspector.inspect(
-        partitions,
-        found -> {
-          OptionalLong backNanos =
-              fleet.views().stream()
-                  .filter(
-                      node -> node.health().isAlive() && node.changedNanos() > namedIfBackByNanos)
-                  .filter(node -> found.stream().anyMatch(each -> !each.config.names(node.node())))
-                  .mapToLong(NodeView::changedNanos)
-                  .max();
-          if (backNanos.isEmpty()) {
-            then.accept(found);
-          } else {
-            agenda.after(
-                Math.max(0, backNanos.getAsLong() + NAMING_NANOS - agenda.now()),
-                () -> inspector.inspect(partitions, then));
           }
         });
   }

@@ -1,4 +1,5 @@
 package dev.understudy.manager.state;
+import java.util.Objects;
 
 import dev.understudy.protocol.Member;
 import java.util.ArrayList;
@@ -19,13 +20,23 @@ public final class Bygones {
 
   private final Map<Integer, List<KnownDisk>> replacedDisks = new TreeMap<>();
 
-  void onJoined(int node) {
-    removed.remove(node);
+  /** An earlier build may have admitted a removed directory, which then counts again. */
+  void onRegistered(Member life) {
+    NodeRecord last = removed.remove(life.node());
+    if (last != null && last.draining()) {
+      keep(KnownDisk.removed(last));
+    }
+    replacedDisks.getOrDefault(life.node(), new ArrayList<>(0))
+        .removeIf(each -> each.isRemoved() && each.record().life().sameDisk(life));
   }
 
   void onRemoved(NodeRecord last) {
     removed.put(last.node(), last);
-    replacedDisks.remove(last.node());
+    for (KnownDisk disk : Objects.requireNonNullElse(replacedDisks.remove(last.node()), List.<KnownDisk>of())) {
+      if (last.draining() || disk.isRemoved()) {
+        keep(KnownDisk.removed(disk.record()));
+      }
+    }
   }
 
   void keep(KnownDisk disk) {
@@ -33,8 +44,9 @@ public final class Bygones {
         replacedDisks.computeIfAbsent(disk.record().node(), unused -> new ArrayList<>());
     disks.removeIf(each -> each.record().life().sameDisk(disk.record().life()));
     disks.add(disk);
-    if (disks.size() > KEPT_REPLACED_DISKS) {
-      disks.remove(0);
+    List<KnownDisk> mayReturn = disks.stream().filter(each -> !each.isRemoved()).toList();
+    if (mayReturn.size() > KEPT_REPLACED_DISKS) {
+      disks.remove(mayReturn.get(0));
     }
   }
 
@@ -58,6 +70,10 @@ public final class Bygones {
    * @param registered whether it says that managers have admitted it
    */
   public boolean wasRemoved(Member life, boolean registered) {
+    KnownDisk disk = lastOnDisk(life, null);
+    if (disk != null && disk.isRemoved()) {
+      return true;
+    }
     NodeRecord last = removed.get(life.node());
     if (last == null) {
       return false;

@@ -165,8 +165,8 @@ public final class ClusterState {
       entry = new NodeEntry(record);
       nodes.add(record.node(), entry);
       nodesInOrder.put(record.node(), entry);
-      bygones.onJoined(record.node());
     }
+    bygones.onRegistered(record.life());
     if (before != null && !before.life().sameDisk(record.life()) && !before.life().isLost()) {
       bygones.keep(new KnownDisk(before, entry.markPosition));
     }

@@ -420,6 +420,8 @@ public final class ManagerSession implements Managers {
         node.onResume(resume.partition());
       } else if (message instanceof ReportMessage.AcceptClocks) {
         node.onClocksAccepted();
+      } else if (message instanceof ReportMessage.AskStock) {
+        link.send(new ReportMessage.Stock(log.partitions()));
       } else if (message instanceof ReportMessage.Inspect inspect) {
         link.send(holding(inspect.partition()));
 

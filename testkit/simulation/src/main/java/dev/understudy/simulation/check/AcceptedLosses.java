@@ -39,6 +39,7 @@ final class AcceptedLosses {
   /** Where the history leaves another. Recoveries share one until an entry has shown its place. */
   private static final class Fork {
     final long firstForcedAt;
+    long lastForcedAt;
     long forcedNanos;
     long index;
     long term;
@@ -97,6 +98,7 @@ final class AcceptedLosses {
       if (!isAboutToFork()) {
         forks.add(new Fork(forcedAt));
       }
+      lastFork().lastForcedAt = forcedAt;
       lastFork().forcedNanos = nanos;
       accepted = Objects.requireNonNullElse(offered, new Offer(0, 0));
       offered = null;
@@ -115,7 +117,7 @@ final class AcceptedLosses {
 
   /** Whether the history has forked since that term. */
   boolean hasGivenUp(long term) {
-    return forks.stream().anyMatch(fork -> fork.isAfter(term));
+    return forks.stream().anyMatch(fork -> fork.isPlaced() && term < fork.lastForcedAt);
   }
 
   /** Whether only a replica that has not heard of the recovery can be applying this entry. */
@@ -216,9 +218,11 @@ final class AcceptedLosses {
     fork.index = index;
     fork.firstLostTerm = replacedTerm(index);
     giveUp(from(index));
+    from(index).forEach(lost -> lost.writes.forEach(each -> redoneIds.remove(undated(each.id))));
     from(index).clear();
     List<Executed> kept = history.stream().flatMap(each -> each.writes.stream()).toList();
-    kept.forEach(each -> lostIds.remove(undated(each.id)));
+    // A write that was made again may have been answered by the branch that an earlier fork left.
+    kept.stream().map(each -> undated(each.id)).filter(id -> !redoneIds.contains(id)).forEach(lostIds::remove);
     return kept;
   }
 
@@ -226,7 +230,6 @@ final class AcceptedLosses {
     for (Applied lost : entries) {
       for (Executed write : lost.writes) {
         lostIds.add(undated(write.id));
-        redoneIds.remove(undated(write.id));
         lastFork().firstLostNanos = Math.min(lastFork().firstLostNanos, lost.nanos());
       }
     }

@@ -345,6 +345,22 @@ class CheckersTest {
     }
   }
 
+  @Test
+  void aSecondRecoveryDoesNotVouchForAnAnswerThatTheFirstGaveUp() {
+    AcceptedLosses losses = new AcceptedLosses(0, verdicts);
+    List<AcceptedLosses.Executed> write = List.of(new AcceptedLosses.Executed("1-0", 1, 1));
+    losses.onFirstApplied(new AcceptedLosses.Applied(Entry.opening(1, 1, 0, 1), 1, write));
+    for (int index = 1; index <= 2; index++) {
+      forcedAt = 8 + index;
+      losses.onAccepted(new AcceptedLosses.Offer(index - 1, 0));
+      losses.onConfigured(configure(8 + index, 0), index);
+      Entry first = Entry.opening(forcedAt, index, 0, 1);
+      losses.fork(first);
+      losses.onFirstApplied(new AcceptedLosses.Applied(first, index, index == 1 ? write : List.of()));
+    }
+    assertTrue(losses.hasLost("1-0"));
+  }
+
   /** Five writes of term 1, and then a recovery in term 9. */
   private void recoverAfter(long keptIndex) {
     checkers.expectRecoveries();
