@@ -432,7 +432,8 @@ public final class Manager {
       } else if (request instanceof OperatorMessage.WriteOff off && !off.managers().isEmpty()) {
         new ManagerWriteOffs(raft)
             .asLeader(off, rest -> leading.operations().answer(off, rest), reply);
-      } else if (request instanceof OperatorMessage.Recover || request instanceof OperatorMessage.RecoverAll) {
+      } else if (request instanceof OperatorMessage.Recover
+          || request instanceof OperatorMessage.RecoverAll) {
         openRecoveries.add(reply);
         leading.operations().answer(request, reply.andThen(sent -> openRecoveries.remove(reply)));
       } else {

@@ -126,7 +126,10 @@ public final class Operator {
     void followTheLead() {
       Consumer<Reply> onAnswer =
           reply -> {
-            if (!isFinished && isSent && reply instanceof OperatorMessage.History && !target.equals(asked)) {
+            if (!isFinished
+                && isSent
+                && reply instanceof OperatorMessage.History
+                && !target.equals(asked)) {
               retry(target, "it no longer leads");
             }
             followTheLead();

@@ -1,22 +1,22 @@
 package dev.understudy.simulation;
-import dev.understudy.protocol.operations.OperatorMessage.RecoverAll;
-import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
-import static java.time.Duration.ofMillis;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static dev.understudy.simulation.RebuildTest.wipeManagers;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.RecoverAll;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
+import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
 import dev.understudy.simulation.RebuildTest.Command;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery finds the writes on nodes that the partition no longer counts on. */
 class RecoverySourcesTest {
@@ -50,7 +50,8 @@ class RecoverySourcesTest {
         story.world.after(ofSeconds(3), leader::resume);
       }
 
-      assertEquals(1, new StoryOperator(story).ask(new RecoverAll(0), RecoveryOfAll.class).remaining());
+      assertEquals(
+          1, new StoryOperator(story).ask(new RecoverAll(0), RecoveryOfAll.class).remaining());
     }
   }
 

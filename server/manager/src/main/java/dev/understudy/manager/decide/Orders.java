@@ -123,8 +123,7 @@ public final class Orders {
   }
 
   public void force(Restart restart) {
-    errands.accept(
-        round -> Overrides.force(round.draft(restart.partition()), restart, facts));
+    errands.accept(round -> Overrides.force(round.draft(restart.partition()), restart, facts));
   }
 
   /** Forgets those of the nodes that drain and that nothing names, then calls back. */

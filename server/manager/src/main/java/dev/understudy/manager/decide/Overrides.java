@@ -55,9 +55,7 @@ final class Overrides {
         || view == null
         || !view.life().equals(source)
         // A learner that was let go since it answered has deleted its copy.
-        || (kept.index() > 0
-            && !draft.names(source.node())
-            && !restart.unnamed())) {
+        || (kept.index() > 0 && !draft.names(source.node()) && !restart.unnamed())) {
       return;
     }
     restart.others().stream()

@@ -1,7 +1,6 @@
 package dev.understudy.manager.serve;
 
 import dev.understudy.manager.decide.Orders;
-import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.RebuiltState;
 import dev.understudy.protocol.Config;

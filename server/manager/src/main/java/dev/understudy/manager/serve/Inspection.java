@@ -1,9 +1,9 @@
 package dev.understudy.manager.serve;
-import dev.understudy.protocol.LogSummary;
 
 import dev.understudy.manager.decide.Orders;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.report.ReportMessage.Holding;
 import java.util.ArrayList;
@@ -39,7 +39,9 @@ final class Inspection {
   void add(Member life, Holding holding) {
     answers.put(life, holding);
     LogSummary log = holding.log();
-    if (config.names(life.node()) || holding.lastIndex() > 0 || (log != null && log.lastIndex() > 0)) {
+    if (config.names(life.node())
+        || holding.lastIndex() > 0
+        || (log != null && log.lastIndex() > 0)) {
       holdings.put(life, holding);
     }
   }

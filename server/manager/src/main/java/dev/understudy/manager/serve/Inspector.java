@@ -1,24 +1,22 @@
 package dev.understudy.manager.serve;
-import java.util.stream.Stream;
-import dev.understudy.protocol.wire.Levels;
-import java.util.Objects;
 
-import dev.understudy.manager.decide.Orders;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
-import dev.understudy.protocol.Config;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Levels;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the nodes what they hold of some partitions, for as long as any of them is answering. */
@@ -52,7 +50,8 @@ final class Inspector {
   }
 
   void alsoAsk(int partition, Collection<Integer> nodes) {
-    nodes.forEach(node -> witnessed.computeIfAbsent(node, unused -> new TreeSet<>()).add(partition));
+    nodes.forEach(
+        node -> witnessed.computeIfAbsent(node, unused -> new TreeSet<>()).add(partition));
   }
 
   /** Nothing may be decided on an inspection that has {@link Inspection#overdue} nodes. */
@@ -63,7 +62,9 @@ final class Inspector {
     for (int partition : new TreeSet<>(partitions)) {
       Inspection inspection = new Inspection(state.config(partition));
       found.put(partition, inspection);
-      inspection.config.nodes().stream().map(interviews::get).filter(Objects::nonNull)
+      inspection.config.nodes().stream()
+          .map(interviews::get)
+          .filter(Objects::nonNull)
           .forEach(interview -> interview.subjects.add(inspection));
     }
     inspecting.add(interviews);
@@ -149,7 +150,8 @@ final class Inspector {
       if (!knowsStock) {
         knowsStock = true;
         progressNanos = agenda.now();
-Stream.concat(partitions.stream(), witnessed.getOrDefault(node, Set.of()).stream()).distinct()
+        Stream.concat(partitions.stream(), witnessed.getOrDefault(node, Set.of()).stream())
+            .distinct()
             .map(all::get)
             .filter(each -> each != null && !each.config.names(node))
             .forEach(subjects::add);

@@ -16,7 +16,6 @@ import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;

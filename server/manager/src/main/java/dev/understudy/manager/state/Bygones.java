@@ -1,5 +1,4 @@
 package dev.understudy.manager.state;
-import java.util.Objects;
 
 import dev.understudy.protocol.Member;
 import java.util.ArrayList;
@@ -7,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,13 +26,15 @@ public final class Bygones {
     if (last != null && last.draining()) {
       keep(KnownDisk.removed(last));
     }
-    replacedDisks.getOrDefault(life.node(), new ArrayList<>(0))
+    replacedDisks
+        .getOrDefault(life.node(), new ArrayList<>(0))
         .removeIf(each -> each.isRemoved() && each.record().life().sameDisk(life));
   }
 
   void onRemoved(NodeRecord last) {
     removed.put(last.node(), last);
-    for (KnownDisk disk : Objects.requireNonNullElse(replacedDisks.remove(last.node()), List.<KnownDisk>of())) {
+    for (KnownDisk disk :
+        Objects.requireNonNullElse(replacedDisks.remove(last.node()), List.<KnownDisk>of())) {
       if (last.draining() || disk.isRemoved()) {
         keep(KnownDisk.removed(disk.record()));
       }

@@ -222,7 +222,10 @@ final class AcceptedLosses {
     from(index).clear();
     List<Executed> kept = history.stream().flatMap(each -> each.writes.stream()).toList();
     // A write that was made again may have been answered by the branch that an earlier fork left.
-    kept.stream().map(each -> undated(each.id)).filter(id -> !redoneIds.contains(id)).forEach(lostIds::remove);
+    kept.stream()
+        .map(each -> undated(each.id))
+        .filter(id -> !redoneIds.contains(id))
+        .forEach(lostIds::remove);
     return kept;
   }
 

@@ -356,7 +356,8 @@ class CheckersTest {
       losses.onConfigured(configure(8 + index, 0), index);
       Entry first = Entry.opening(forcedAt, index, 0, 1);
       losses.fork(first);
-      losses.onFirstApplied(new AcceptedLosses.Applied(first, index, index == 1 ? write : List.of()));
+      losses.onFirstApplied(
+          new AcceptedLosses.Applied(first, index, index == 1 ? write : List.of()));
     }
     assertTrue(losses.hasLost("1-0"));
   }
