@@ -351,7 +351,7 @@ class CheckersTest {
     List<AcceptedLosses.Executed> write = List.of(new AcceptedLosses.Executed("1-0", 1, 1));
     losses.onFirstApplied(new AcceptedLosses.Applied(Entry.opening(1, 1, 0, 1), 1, write));
     for (int index = 1; index <= 2; index++) {
-      forcedAt = 8 + index;
+      forcedAt = 8L + index;
       losses.onAccepted(new AcceptedLosses.Offer(index - 1, 0));
       losses.onConfigured(configure(8 + index, 0), index);
       Entry first = Entry.opening(forcedAt, index, 0, 1);
