@@ -23,4 +23,24 @@
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-gateway</artifactId><scope>test</scope></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-marks</artifactId><scope>test</scope></dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <!-- The command line's tests restore backups into emulated regions. -->
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <version>3.4.2</version>
+        <executions>
+          <execution>
+            <goals><goal>test-jar</goal></goals>
+            <configuration>
+              <!-- A build without tests resolves it too, and then gets an empty one. -->
+              <skip>false</skip>
+              <includes><include>**/*.class</include></includes>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

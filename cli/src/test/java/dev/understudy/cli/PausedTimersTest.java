@@ -23,20 +23,28 @@ class PausedTimersTest {
       interface Fuses {
         @Write void burn(@Key String key);
         @Write void snuff(@Key String key);
+        @Write void pass(@Key String key, String to);
+        @Write void take(@Key String key);
         @Read long burnt(@Key String key);
       }
       public class Impl implements Fuses {
         private final Store store;
         private final Timers<Fuses> timers;
+        private final Outbox<Fuses> outbox;
         private final Clock clock;
-        public Impl(Store store, Timers<Fuses> timers, Outbox<Fuses> forACommonCut, Clock clock) {
-          this.store = store; this.timers = timers; this.clock = clock;
+        public Impl(Store store, Timers<Fuses> timers, Outbox<Fuses> outbox, Clock clock) {
+          this.store = store; this.timers = timers; this.outbox = outbox; this.clock = clock;
         }
         public void burn(String key) {
           store.own("burnt").put(Rows.key(0), Rows.key(burnt(key) + 1));
           timers.set("fuse", clock.instant().plusMillis(200), it -> it.burn(key));
         }
         public void snuff(String key) { timers.cancel("fuse"); }
+        public void pass(String key, String to) { outbox.send(it -> it.take(to)); }
+        public void take(String key) {
+          if (burnt(key) == 0) throw new IllegalStateException("not lit");
+          burn(key);
+        }
         public long burnt(String key) {
           byte[] row = store.own("burnt").get(Rows.key(0));
           return row == null ? 0 : Rows.number(row);
@@ -78,6 +86,7 @@ class PausedTimersTest {
       source.up("--service=Impl", "--classpath", classes);
       source.run("call", "burn", "kept").exits(0);
       source.run("call", "burn", "snuffed").exits(0);
+      source.run("call", "pass", "kept", "unlit").exits(0);
       Instant at;
       try (Run archiving = source.run("backup", "--to", backup, "--archive=3600")) {
         Instant began = Instant.now();
@@ -98,6 +107,11 @@ class PausedTimersTest {
       target.down();
       target.up();
       target.run("call", "snuff", "snuffed").exits(0);
+      // A message that is tried again is no timer, and later ones wait for it.
+      target.run("call", "burn", "unlit").exits(0);
+      target.run("failed", "--retry").exits(0);
+      target.run("call", "pass", "kept", "unlit").exits(0);
+      await(() -> burnt(target, "unlit").equals("3"));
       assertEquals(kept, burnt(target, "kept"));
 
       target.run("resume-timers").exits(0);

@@ -11,15 +11,18 @@ import dev.understudy.state.archive.LogMessage;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The log that follows a backup, as far as it was last synced or copied. Opening it checks all of
@@ -40,6 +43,8 @@ final class Archive {
 
   private final Path file;
   private final List<List<Leg>> legs = new ArrayList<>();
+  private final List<byte[]> schemas = new ArrayList<>();
+  private final @Nullable ArchiveIndex index;
 
   /**
    * A block of the archive. From format 2 on, an {@link Arrival} follows it in the block. From
@@ -64,7 +69,15 @@ final class Archive {
    */
   record End(long bytes, long throughMillis) {}
 
+  /** One whose entries cannot be read. */
   Archive(BackupDirectory directory, Manifest backup) throws IOException {
+    this(directory, backup, null);
+  }
+
+  /** It fills the index, through which it then reads entries. */
+  Archive(BackupDirectory directory, Manifest backup, @Nullable ArchiveIndex index)
+      throws IOException {
+    this.index = index;
     file = directory.archive(backup);
     for (int at = 0; at < backup.parts().size(); at++) {
       legs.add(
@@ -86,9 +99,8 @@ final class Archive {
         }
         Decoder fields = new Decoder(block);
         Run run = RUN.decode(fields);
-        Arrival arrival = fields.remaining() == 0 ? UNKNOWN : ARRIVAL.decode(fields);
-        schema = arrival.schema.length == 0 ? schema : arrival.schema;
-        Arrival whole = new Arrival(arrival.afterMillis, arrival.byMillis, schema);
+        Arrival whole = arrivalIn(fields, schema);
+        schema = whole.schema;
         if (run.entries.count() == 0) {
           Manifest.Part saved = PART.decode(fields);
           legs.get(run.partition).add(new Leg(saved, saved.position(), whole));
@@ -115,15 +127,35 @@ final class Archive {
     return block;
   }
 
-  private void add(Run run, long offset, Arrival arrival) {
+  private void add(Run run, long offset, Arrival arrival) throws IOException {
     Leg leg = lastLeg(run.partition);
     long before = leg.gap == null ? leg.lastIndex() : leg.lineage.last().index();
     if (before > 0 && run.entries.firstIndex() != before + 1) {
       throw new SnapshotFile.Damaged(
           file, "partition " + run.partition + " has a gap after entry " + before);
     }
-    leg.places.add(new Leg.Place(offset, run.entries.lastIndex(), arrival));
-    leg.lineage.add(run.entries);
+    leg.add(run.entries, arrival);
+    if (index != null) {
+      index.add(leg, new ArchiveIndex.Place(offset, leg.lastIndex(), numberOf(arrival.schema)));
+    }
+  }
+
+  private int numberOf(byte[] schema) {
+    for (int number = schemas.size() - 1; number >= 0; number--) {
+      if (Arrays.equals(schemas.get(number), schema)) {
+        return number;
+      }
+    }
+    schemas.add(schema);
+    return schemas.size() - 1;
+  }
+
+  /** Reads what follows a run, given the schema that it has unless it names one. */
+  private static Arrival arrivalIn(Decoder fields, byte[] schema) {
+    Arrival stored = fields.remaining() == 0 ? UNKNOWN : ARRIVAL.decode(fields);
+    return stored.schema.length > 0
+        ? stored
+        : new Arrival(stored.afterMillis, stored.byMillis, schema);
   }
 
   static byte[] block(Run run, Arrival arrival, long throughMillis) {
@@ -158,29 +190,32 @@ final class Archive {
 
   /** Gives all of a leg's entries in order. */
   void forEach(Leg leg, BiConsumer<Entry, Arrival> taker) throws IOException {
-    for (Leg.Place place : leg.places) {
-      read(place).forEach(entry -> taker.accept(entry, place.arrival()));
+    ArchiveIndex places = Objects.requireNonNull(index);
+    try (FileChannel channel = FileChannel.open(SavedBackup.requirePresent(file))) {
+      for (long page = 0; page < places.pageCount(leg); page++) {
+        for (ArchiveIndex.Place place : places.page(leg, page)) {
+          Decoder fields = read(channel, place);
+          Run run = RUN.decode(fields);
+          Arrival arrival = arrivalIn(fields, schemas.get(place.schema()));
+          LogMessage.entriesOf(run.entries).forEach(entry -> taker.accept(entry, arrival));
+        }
+      }
     }
   }
 
   /**
    * Some entries from an index on, which is at most the last. If it is too early, from the first.
    */
-  List<Entry> readFrom(Leg leg, long index) throws IOException {
-    int found =
-        Collections.binarySearch(
-            leg.places,
-            new Leg.Place(0, index, UNKNOWN),
-            Comparator.comparingLong(Leg.Place::lastIndex));
-    return read(leg.places.get(found < 0 ? -found - 1 : found)).stream()
-        .filter(entry -> entry.index() >= index)
-        .toList();
+  List<Entry> readFrom(Leg leg, long first) throws IOException {
+    try (FileChannel channel = FileChannel.open(SavedBackup.requirePresent(file))) {
+      Run run = RUN.decode(read(channel, Objects.requireNonNull(index).reaching(leg, first)));
+      return LogMessage.entriesOf(run.entries).stream()
+          .filter(entry -> entry.index() >= first)
+          .toList();
+    }
   }
 
-  private List<Entry> read(Leg.Place place) throws IOException {
-    try (InputStream in = open(file)) {
-      in.skipNBytes(place.offset());
-      return LogMessage.entriesOf(RUN.fromBytes(next(in, file)).entries);
-    }
+  private Decoder read(FileChannel channel, ArchiveIndex.Place place) throws IOException {
+    return new Decoder(next(Channels.newInputStream(channel.position(place.offset())), file));
   }
 }

@@ -7,6 +7,7 @@ import dev.understudy.service.Admissions;
 import dev.understudy.state.ids.Restoration;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,15 +35,25 @@ final class ArchiveCut {
 
   private @Nullable Entry firstLater;
 
-  /** Without a time, it keeps every write. */
-  ArchiveCut(SavedBackup backup, int partition, @Nullable Instant at) throws IOException {
+  /**
+   * Without a time, it keeps every write. It shows the archived entries that come before the cut.
+   */
+  ArchiveCut(SavedBackup backup, int partition, @Nullable Instant at, Consumer<Entry> restored)
+      throws IOException {
     this.partition = partition;
     savedIndex = backup.position(partition).index();
     atMillis = at == null ? Long.MAX_VALUE : at.toEpochMilli();
     index = savedIndex;
     throughMillis = Math.min(atMillis, backup.usedThroughMillis());
     schema = backup.savedSchema(partition);
-    backup.forEachArchived(partition, this::take);
+    backup.forEachArchived(
+        partition,
+        (entry, arrival) -> {
+          take(entry, arrival);
+          if (firstLater == null) {
+            restored.accept(entry);
+          }
+        });
     coveredIndex = firstLater == null ? backup.lastIndex(partition) : firstLater.index() - 1;
     // Entries after the last write age the request ids, and an earlier release restored them too.
     index = at == null ? backup.lastIndex(partition) : index;

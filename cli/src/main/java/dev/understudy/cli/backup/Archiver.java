@@ -81,20 +81,13 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private volatile boolean isServing;
 
   // These belong to the loop.
-  private final long[] throughMillis;
-
-  /** The same by this machine's clock alone. */
-  private final long[] ownThroughMillis;
-
+  private final ArchiveWriter writer;
   private final long[] caughtUpNanos;
   private final boolean[] located;
   private final List<ArchivedTerms> lineages;
   private final Map<Integer, Position> saved = new HashMap<>();
-  private final GapTimes gapTimes;
   private final Whereabouts whereabouts;
   private final ObjIntConsumer<Position> tail;
-  private byte[] schema = {};
-  private long bytes;
 
   /** No member of a partition has the entries after that position any more. */
   record Gap(int partition, Position last) {}
@@ -124,15 +117,12 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     this.mender = mender;
     this.directory = directory;
     isServing = earlier == null;
-    gapTimes = new GapTimes(earlier);
     synced =
         earlier == null
             ? new Archive.End(0, Instant.parse(plan.began()).toEpochMilli())
             : earlier.end;
-    bytes = synced.bytes();
     lostThroughMillis = unsaved.isEmpty() ? Long.MIN_VALUE : synced.throughMillis();
     file = new ArchiveFile(directory, plan, synced);
-    throughMillis = new long[partitions.count];
     List<Position> starts =
         earlier == null
             ? plan.starts()
@@ -141,13 +131,14 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
                 .toList();
     lineages = new ArrayList<>(starts.stream().map(ArchivedTerms::new).toList());
     located = new boolean[partitions.count];
-    Arrays.fill(throughMillis, synced.throughMillis());
-    ownThroughMillis = throughMillis.clone();
     caughtUpNanos = new long[partitions.count];
     Arrays.fill(caughtUpNanos, System.nanoTime());
     env =
         RealEnvironment.start(
             RuntimeOptions.client("archiver", partitions.security, Halt::process));
+    writer =
+        new ArchiveWriter(
+            file, partitions.count, new GapTimes(earlier), env::wallMillis, () -> synced);
     Switchboard switchboard = new Switchboard(env, partitions.cluster, Member.NOBODY);
     whereabouts = env.call(() -> new Whereabouts(env, switchboard, partitions.managers)).join();
     tail = env.call(() -> LogTail.start(env, switchboard, List.of(), this)).join();
@@ -189,13 +180,12 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     relyOn(partition, part.position());
     env.execute(
         () -> {
-          long byMillis = Math.max(env.wallMillis(), traced.wallMillis() + ArchiveCut.SKEW_MILLIS);
-          Archive.Arrival gap = arrival(throughMillis[partition], byMillis, traced.schema());
-          gapTimes.add(gap);
-          append(Archive.block(partition, part, gap, synced.throughMillis()));
+          write(
+              () ->
+                  lastGapEndMillis.accumulateAndGet(
+                      writer.beginLeg(partition, part, traced), Math::max));
           lineages.set(partition, new ArchivedTerms(part.position()));
           saved.remove(partition);
-          lastGapEndMillis.accumulateAndGet(byMillis, Math::max);
           tail.accept(part.position(), partition);
         });
   }
@@ -371,9 +361,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   }
 
   private Archive.End written() {
-    long heardMillis =
-        isServing ? Arrays.stream(throughMillis).min().orElseThrow() : synced.throughMillis();
-    return new Archive.End(bytes, gapTimes.lastWholeMoment(heardMillis));
+    return isServing ? writer.end() : writer.endThrough(synced.throughMillis());
   }
 
   @Override
@@ -388,8 +376,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
       lineages.get(partition).add(run);
       compare(partition);
     }
-    Archive.Arrival arrival = arrival(ownThroughMillis[partition], env.wallMillis(), covering);
-    append(Archive.block(new Archive.Run(partition, run), arrival, synced.throughMillis()));
+    write(() -> writer.add(partition, run, covering));
     for (Entry entry : LogMessage.entriesOf(run)) {
       String ending = failure == null ? RoleChanges.endOfArchive(entry) : null;
       if (ending != null) {
@@ -398,18 +385,16 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     }
   }
 
-  private Archive.Arrival arrival(long afterMillis, long byMillis, byte[] covering) {
-    byte[] before = schema;
-    schema = covering;
-    return new Archive.Arrival(
-        afterMillis, byMillis, Arrays.equals(before, schema) ? new byte[0] : schema);
+  @FunctionalInterface
+  private interface Writing {
+    void run() throws IOException;
   }
 
   /** After a failed write, the end stays where it was. */
-  private void append(byte[] block) {
+  private void write(Writing writing) {
     try {
       if (failure == null) {
-        bytes += file.append(block);
+        writing.run();
       }
     } catch (IOException unwritten) {
       failure = new UncheckedIOException(unwritten.getMessage(), unwritten);
@@ -419,8 +404,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   @Override
   public void onCaughtUp(int partition, PollTime time) {
     if (failure == null) {
-      throughMillis[partition] = Math.max(throughMillis[partition], time.earlierMillis());
-      ownThroughMillis[partition] = time.ownMillis();
+      writer.onCaughtUp(partition, time);
       caughtUpNanos[partition] = System.nanoTime();
     }
   }

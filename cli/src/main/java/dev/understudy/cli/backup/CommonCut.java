@@ -63,7 +63,10 @@ final class CommonCut {
           if (entry.index() <= cuts.get(partition).index()) {
             forEachNeed(
                 entry,
-                (other, index) -> {
+                (other, named) -> {
+                  // A recovery that the archive has not seen uses the same indexes for other
+                  // entries.
+                  long index = backup.wasOutOfSight(other, entry, arrival) ? Long.MAX_VALUE : named;
                   if (index > highest.getOrDefault(other, floors[other])) {
                     highest.put(other, index);
                     needing

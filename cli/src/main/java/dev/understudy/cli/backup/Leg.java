@@ -1,8 +1,7 @@
 package dev.understudy.cli.backup;
 
+import dev.understudy.protocol.Entries;
 import dev.understudy.state.machine.Position;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 final class Leg {
   final Manifest.Part saved;
   final ArchivedTerms lineage;
-  final List<Place> places = new ArrayList<>(0);
 
   /**
    * Null for the first. Otherwise the leg before has all writes up to its earlier time, and this
@@ -20,8 +18,8 @@ final class Leg {
    */
   final Archive.@Nullable Arrival gap;
 
-  /** A block of the archive. */
-  record Place(long offset, long lastIndex, Archive.Arrival arrival) {}
+  private long lastIndex;
+  private long lastArrivalMillis = Long.MIN_VALUE;
 
   Leg(Manifest.Part saved, Position start, Archive.@Nullable Arrival gap) {
     this.saved = saved;
@@ -31,7 +29,18 @@ final class Leg {
 
   /** 0 if it has no entry. */
   long lastIndex() {
-    return places.isEmpty() ? 0 : places.get(places.size() - 1).lastIndex;
+    return lastIndex;
+  }
+
+  /** By the archiving machine's clock. */
+  long lastArrivalMillis() {
+    return lastArrivalMillis;
+  }
+
+  void add(Entries run, Archive.Arrival arrival) {
+    lastArrivalMillis = arrival.byMillis();
+    lastIndex = run.lastIndex();
+    lineage.add(run);
   }
 
   boolean hasBegunBy(long millis) {

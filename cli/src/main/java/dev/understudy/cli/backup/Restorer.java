@@ -2,16 +2,10 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.service.Admissions;
-import dev.understudy.service.Setbacks;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
-import dev.understudy.state.owners.Division;
-import dev.understudy.state.owners.Owners;
-import dev.understudy.state.owners.Portion;
-import dev.understudy.state.rows.Changes;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
@@ -25,13 +19,12 @@ import org.jspecify.annotations.Nullable;
 public final class Restorer {
   private final SavedBackup source;
   private final Manifest backup;
-  private final @Nullable Instant time;
+  private final RestoredRows rows;
   private final long id;
   private final RestoredIds requestIds;
   private final Partitions partitions;
   private final int atOnce;
   private final Sweep sweep;
-  private boolean needsTriedVersions = true;
 
   /**
    * What the cluster now holds: the backup of that cluster, with its writes from before that time.
@@ -46,7 +39,7 @@ public final class Restorer {
       boolean forgetsIds,
       int atOnce) {
     this.partitions = partitions;
-    this.time = time;
+    rows = new RestoredRows(source, partitions.schema, partitions.count, time, atOnce);
     this.atOnce = atOnce;
     this.source = source;
     backup = source.manifest;
@@ -55,14 +48,13 @@ public final class Restorer {
     sweep = new Sweep(partitions.count);
   }
 
-  /** Those that have fallen due since might at once delete what the operator wants back. */
   public boolean pausesTimers() {
-    return time != null && partitions.schema.hasTimers();
+    return rows.pausesTimers();
   }
 
   /** An operator accepts that rows of a version which only some nodes had may be unreadable. */
   public void doWithoutTriedVersions() {
-    needsTriedVersions = false;
+    rows.doWithoutTriedVersions();
   }
 
   public Report restore() {
@@ -71,9 +63,7 @@ public final class Restorer {
 
   /** Changes nothing, and returns where each partition of the backup stops. */
   List<ArchiveCut> check() {
-    Owners owners =
-        portionOf(0).isWhole() ? null : new Owners(partitions.schema, backup.parts().size());
-    requireService(backup.schema());
+    rows.requireFit();
     if (Files.exists(source.directory.unfinished())) {
       System.err.println(
           "A later backup here is unfinished. Using that of " + backup.began() + ".");
@@ -81,18 +71,8 @@ public final class Restorer {
     List<Standing> found =
         sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::standing);
     requireEmpty(found);
-    source.aimAt(time, partitions.schema.hasOutbox());
-    Sweep reading = new Sweep(backup.parts().size());
-    List<ArchiveCut> cuts =
-        reading.run("checking the backup", atOnce, at -> check(at, owners, reading));
+    List<ArchiveCut> cuts = rows.check(requestIds::count);
     requestIds.requireRoom(partitions.count / cuts.size());
-    if (partitions.schema.hasOutbox()) {
-      try {
-        CommonCut.lower(source, cuts);
-      } catch (IOException unread) {
-        throw new UncheckedIOException(unread);
-      }
-    }
     return cuts;
   }
 
@@ -107,11 +87,10 @@ public final class Restorer {
         atOnce,
         at -> take(at, RestoreStep.bare(id, lastSteps.get(at), true)));
     requireUnspliced();
-    long throughMillis = cuts.stream().mapToLong(ArchiveCut::throughMillis).min().orElseThrow();
     return new Report(
         backup.cluster(),
         backup.began(),
-        Instant.ofEpochMilli(throughMillis).toString(),
+        RestoredRows.through(cuts).toString(),
         partitions.count,
         backup.bytes());
   }
@@ -147,28 +126,6 @@ public final class Restorer {
     }
   }
 
-  private Portion portionOf(int partition) {
-    return new Portion(partitions.schema, backup.parts().size(), partitions.count, partition);
-  }
-
-  private void requireService(byte[] savedSchema) {
-    String objection = Admissions.objectionToRestore(partitions.schema.encode(), savedSchema);
-    if (objection == null) {
-      objection = Admissions.doubtOfSavedCalls(partitions.schema.encode(), savedSchema);
-    }
-    if (objection != null) {
-      throw new IllegalArgumentException(
-          "this cluster's nodes could not have joined the one that was saved: " + objection);
-    }
-    String lack = Admissions.lackOfTriedVersion(partitions.schema.encode(), savedSchema);
-    if (lack != null && needsTriedVersions) {
-      throw new IllegalArgumentException(
-          ("this cluster's nodes could not have joined the one that was saved, had it finished an upgrade: some of its nodes may have stored %s."
-                  + " Start this cluster with that version, or add --without-tried-versions.")
-              .formatted(lack));
-    }
-  }
-
   /** Callers may have written to the partitions that an interrupted restore had opened. */
   private void requireEmpty(List<Standing> found) {
     boolean isResumed = found.stream().anyMatch(each -> each.stage() == Stage.LOADING);
@@ -189,37 +146,6 @@ public final class Restorer {
             .formatted(partition, what, consequence));
   }
 
-  /** With owners, each group must have one. */
-  private ArchiveCut check(int partition, @Nullable Owners owners, Sweep reading)
-      throws IOException {
-    SnapshotFile.Contents saved =
-        source.readGroups(
-            partition,
-            group -> {
-              if (owners != null) {
-                owners.keyOf(group, partition);
-              }
-            });
-    reading.moved(saved.part().bytes());
-    ArchiveCut cut = source.cut(partition, time);
-    cut.requireWhole(saved.isHalfRestored());
-    if (partitions.schema.hasOutbox()) {
-      source.requireArchivedThroughSaved(partition);
-    }
-    requireService(cut.schema());
-    requestIds.count(source.idsThrough(partition, cut.index(), saved.ids()));
-    if (owners != null) {
-      source.forEachArchived(
-          partition,
-          (entry, arrival) -> {
-            if (entry.effect() != null && entry.index() <= cut.index()) {
-              Changes.forEachRow(entry, (group, key, value) -> owners.keyOf(group, partition));
-            }
-          });
-    }
-    return cut;
-  }
-
   /**
    * Sends the steps that the partition lacks, and returns the number of the last, which opens it.
    */
@@ -236,14 +162,7 @@ public final class Restorer {
               }
               sweep.moved(bytes);
             });
-    Portion portion = portionOf(partition);
-    Division division = new Division(portion, steps);
-    byte[] ids = source.readThrough(portion.parent(), cuts.get(portion.parent()).index(), division);
-    division.end();
-    if (pausesTimers()) {
-      steps.accept(Setbacks.group(), Setbacks.pauseKey(), new byte[0]);
-    }
-    return steps.end(requestIds.of(ids));
+    return steps.end(requestIds.of(rows.read(partition, cuts, steps)));
   }
 
   /** Returns once the step is committed, whether by this call or an earlier one. */

@@ -4,9 +4,7 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.Entry;
 import dev.understudy.runtime.DurableFiles;
 import dev.understudy.service.Admissions;
-import dev.understudy.state.archive.ChangedRows;
 import dev.understudy.state.archive.Sequel;
-import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,6 +25,7 @@ public final class SavedBackup implements AutoCloseable {
   final BackupDirectory directory;
   final Manifest manifest;
   private final @Nullable Archive archive;
+  private final ArchiveIndex places = new ArchiveIndex();
   private final DirectoryLock lock;
 
   /** Of each partition, the last leg that has begun by this time is used. */
@@ -48,7 +47,7 @@ public final class SavedBackup implements AutoCloseable {
       throw new Failure("the backup in " + from + " is just being replaced: try again");
     }
     lock = taken;
-    archive = manifest.archived() ? new Archive(directory, manifest) : null;
+    archive = manifest.archived() ? new Archive(directory, manifest, places) : null;
   }
 
   /**
@@ -106,6 +105,7 @@ public final class SavedBackup implements AutoCloseable {
   @Override
   public void close() throws IOException {
     lock.close();
+    places.close();
   }
 
   static Path requirePresent(Path file) {
@@ -193,6 +193,14 @@ public final class SavedBackup implements AutoCloseable {
     return archive != null && leg(partition).lineage.contradicts(position(partition));
   }
 
+  /** Whether the archive had lost sight of a partition by the time of another's entry. */
+  boolean wasOutOfSight(int partition, Entry other, Archive.Arrival arrival) {
+    long arrivedMillis = arrival.byMillis() - ArchiveCut.SKEW_MILLIS;
+    return arrivedMillis > leg(partition).lastArrivalMillis()
+        && Math.min(arrivedMillis, other.wallMillis() - ArchiveCut.SKEW_MILLIS)
+            > usedThroughMillis();
+  }
+
   void forEachArchived(int partition, BiConsumer<Entry, Archive.Arrival> taker) throws IOException {
     if (archive != null && !isSpliced(partition)) {
       archive.forEach(leg(partition), taker);
@@ -206,8 +214,13 @@ public final class SavedBackup implements AutoCloseable {
 
   /** Where a restore through that time stops. Without a time, it takes all. */
   ArchiveCut cut(int partition, @Nullable Instant at) throws IOException {
+    return cut(partition, at, entry -> {});
+  }
+
+  /** The same, and it shows the archived entries before that point. */
+  ArchiveCut cut(int partition, @Nullable Instant at, Consumer<Entry> restored) throws IOException {
     if (at == null) {
-      return new ArchiveCut(this, partition, null);
+      return new ArchiveCut(this, partition, null, restored);
     } else if (archive == null) {
       throw new IllegalArgumentException("--at needs a backup that was made with --archive");
     } else if (at.isAfter(through()) || at.isBefore(Instant.parse(manifest.began()))) {
@@ -217,37 +230,29 @@ public final class SavedBackup implements AutoCloseable {
     } else if (!isArchivedThroughSaved(partition)) {
       throw ArchiveCut.savedTooLate(partition, at.toEpochMilli());
     }
-    return new ArchiveCut(this, partition, at);
+    return new ArchiveCut(this, partition, at, restored);
   }
 
-  /** What the entries through an index make of a partition's saved request ids. */
-  byte[] idsThrough(int partition, long index, byte[] saved) throws IOException {
-    PartitionMachine machine =
-        Sequel.machineAt(position(partition), saved, group -> new ChangedRows());
-    forEachArchived(
-        partition,
-        (entry, arrival) -> {
-          if (entry.index() > machine.position().index() && entry.index() <= index) {
-            machine.apply(entry);
-          }
-        });
-    return machine.encodeIds();
-  }
-
-  /** Gives a partition's rows as of an entry, in a fixed order, and returns its request ids. */
-  byte[] readThrough(int partition, long index, Sequel.RowTaker taker) throws IOException {
+  /**
+   * Gives a partition's rows as of an entry, in a fixed order, and returns its request ids.
+   *
+   * @param roomBytes about how much of the heap the archived changes may take
+   */
+  byte[] readThrough(int partition, long index, long roomBytes, Sequel.RowTaker taker)
+      throws IOException {
     if (index == position(partition).index()) {
       return read(partition, taker).ids();
     }
-    Sequel sequel =
-        new Sequel(position(partition), read(partition, (group, key, value) -> {}).ids());
-    while (sequel.position().index() < index) {
-      readFrom(partition, sequel.position().index() + 1).stream()
-          .filter(entry -> entry.index() <= index)
-          .forEach(sequel::apply);
+    byte[] savedIds = read(partition, (group, key, value) -> {}).ids();
+    try (LongSequel sequel = new LongSequel(position(partition), savedIds, roomBytes)) {
+      while (sequel.nextIndex() <= index) {
+        for (Entry entry : readFrom(partition, sequel.nextIndex())) {
+          if (entry.index() <= index) {
+            sequel.apply(entry);
+          }
+        }
+      }
+      return sequel.finish(rows -> read(partition, rows), taker);
     }
-    read(partition, sequel.kept(taker));
-    sequel.giveNewRows(taker);
-    return sequel.ids();
   }
 }

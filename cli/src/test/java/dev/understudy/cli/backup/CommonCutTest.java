@@ -28,6 +28,7 @@ class CommonCutTest {
   private final HandmadeArchive archive = new HandmadeArchive();
   private final long[] last = {START.index(), START.index(), START.index()};
   private @Nullable Instant at;
+  private long nowMillis;
 
   @Test
   void aMessageThatWasSentDeliveredAndSettledIsKept() throws IOException {
@@ -73,6 +74,15 @@ class CommonCutTest {
     assertCuts(write(0), delivered, write(2));
   }
 
+  @Test
+  void aReceiptFromAPartitionThatWasOutOfSightMayBeOfARecovery() throws IOException {
+    long reused = write(1);
+    long sent = write(0);
+    nowMillis = 30_000;
+    settle(0, 1, reused);
+    assertCuts(sent, reused, write(2));
+  }
+
   private long write(int partition) throws IOException {
     return log(partition, new byte[1]);
   }
@@ -94,8 +104,10 @@ class CommonCutTest {
 
   private long log(int partition, byte[] command, Effect.Kind kind) throws IOException {
     long index = ++last[partition];
-    Entry entry = new Entry(START.term(), index, BEGAN, 0, new Write(1, index, BEGAN, 0, command));
-    archive.add(partition, entry.withEffect(new Effect(kind, NOTHING)), 0);
+    Entry entry =
+        new Entry(
+            START.term(), index, BEGAN + nowMillis, 0, new Write(1, index, BEGAN, 0, command));
+    archive.add(partition, entry.withEffect(new Effect(kind, NOTHING)), nowMillis);
     return index;
   }
 

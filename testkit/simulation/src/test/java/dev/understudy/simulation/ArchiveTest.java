@@ -8,7 +8,6 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
@@ -250,10 +249,6 @@ class ArchiveTest implements LogTail.Listener {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "it asks only the route's members and its last primary",
-      with = "but was: <0>",
-      at = "archivedIndex")
   void itFindsAPrimaryThatNoRouteLists() {
     try (Story story = new Story(1)) {
       members = story.backups().stream().map(node -> story.node(node).address()).toList();

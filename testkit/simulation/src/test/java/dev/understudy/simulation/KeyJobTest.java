@@ -15,6 +15,7 @@ import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.TypedMethod;
+import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.reach.KeyJob;
 import dev.understudy.state.reach.Primaries;
 import java.util.List;
@@ -107,15 +108,32 @@ class KeyJobTest implements KeyJob.Listener {
     }
   }
 
+  /** As after a forced switch that has kept only the first partition's last writes. */
+  @Test
+  void itGoesOnWhereItsEndIsNotNoted() {
+    users = USERS.stream().filter(user -> Partitioning.partitionOf(user, PARTITIONS) > 0).toList();
+    try (Story story = new Story(1, "fleet.partitions", PARTITIONS)) {
+      Machine operator = story.world.add("operator");
+      primariesOf(story, operator.start())
+          .write(0, new MarkJob(7, 0, true), result -> hasFinished = true, this::onStopped);
+      story.await(() -> hasFinished);
+      operator.kill();
+
+      start(story, operator, "lost", false);
+      story.await(() -> hasFinished);
+      assertEveryInbox(story, "lost");
+    }
+  }
+
+  private static Primaries primariesOf(Story story, Environment env) {
+    return new Primaries(
+        env, new Switchboard(env, 0, Member.NOBODY), story.cluster.managerAddresses, ofSeconds(60));
+  }
+
   private void start(Story story, Machine operator, String body, boolean startsOver) {
     hasFinished = false;
     Environment env = operator.start();
-    Primaries primaries =
-        new Primaries(
-            env,
-            new Switchboard(env, 0, Member.NOBODY),
-            story.cluster.managerAddresses,
-            ofSeconds(60));
+    Primaries primaries = primariesOf(story, env);
     TypedMethod append = story.inbox.contract().method("append");
     new KeyJob(
             env,
@@ -126,8 +144,8 @@ class KeyJobTest implements KeyJob.Listener {
         .start();
   }
 
-  private static void assertEveryInbox(Story story, String... newestFirst) {
-    for (String user : USERS) {
+  private void assertEveryInbox(Story story, String... newestFirst) {
+    for (String user : users) {
       List<?> messages = (List<?>) story.client.send("list", user, 10).result();
       assertEquals(
           List.of(newestFirst),

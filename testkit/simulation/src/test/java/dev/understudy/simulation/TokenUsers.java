@@ -38,14 +38,14 @@ final class TokenUsers {
 
   private final TwoRegions regions;
   private final Environment env;
-  private final Client client;
+  private Client client;
   private final List<User> users = IntStream.range(0, Tokens.KEYS).mapToObj(User::new).toList();
   private final List<String> badCursors = new ArrayList<>();
   private int writing;
   private boolean isStopped;
   long longestWaitNanos;
 
-  private record Ack(long token, long count, long sentMillis, long ackedMillis) {}
+  private record Ack(RequestId id, long token, long count, long sentMillis, long ackedMillis) {}
 
   private final class User {
     final int key;
@@ -66,13 +66,16 @@ final class TokenUsers {
         writing--;
         return;
       }
+      RequestId id = client.newId();
       client.write(
+          id,
           "" + key,
           add.encode(key, token, PADDING),
           (outcome, body) -> {
             assertEquals(Outcome.OK, outcome, () -> new String(body, StandardCharsets.UTF_8));
             acks.add(
                 new Ack(
+                    id,
                     token,
                     (Long) Objects.requireNonNull(add.decode(body)),
                     sentMillis,
@@ -216,6 +219,60 @@ final class TokenUsers {
     assertEachTimerRanOnce();
   }
 
+  /** From now on it reads the second cluster, with a new client. */
+  void moveToRestored() {
+    client = regions.clientOf(regions.standby);
+  }
+
+  /**
+   * Each key has its first writes: all from before one time, and none from after another. Just
+   * those have their events, timers and messages, and a retry of them changes nothing.
+   */
+  void assertRestored(long throughMillis, long atMillis) {
+    settle();
+    users.forEach(user -> user.fed.clear());
+    readOn(new FeedReader(client.watches(), FeedCursor.OLDEST, true));
+    for (User user : users) {
+      List<Long> kept = list(user.key, "added");
+      List<Ack> due =
+          user.acks.stream()
+              .filter(
+                  ack ->
+                      ack.ackedMillis < throughMillis
+                          || (ack.token <= kept.size() && ack.sentMillis <= atMillis))
+              .toList();
+      same(due.stream().map(Ack::token).toList(), kept, "the restored writes", user);
+      for (int other : Tokens.neighbours(user.key)) {
+        same(kept, list(other, "from " + user.key), "the restored messages", user);
+      }
+      regions.await("the feed catches up", () -> user.fed.size() >= kept.size());
+      same(kept, user.fed, "the restored events", user);
+    }
+    assertEachTimerRanOnce();
+  }
+
+  /** A retry of each key's last writes that are kept gets their result, or is told of an expiry. */
+  void assertRetriesRunNothing() {
+    TypedMethod add = TwoRegions.SERVICE.contract().method("add");
+    for (User user : users) {
+      List<Long> kept = list(user.key, "added");
+      for (long token : kept.subList(Math.max(0, kept.size() - 3), kept.size())) {
+        Ack first = user.acks.get((int) token - 1);
+        List<Object> results = new ArrayList<>();
+        client.write(
+            first.id,
+            "" + user.key,
+            add.encode(user.key, token, PADDING),
+            (outcome, body) -> results.add(outcome == Outcome.OK ? add.decode(body) : outcome));
+        regions.await("a retry is answered", () -> !results.isEmpty());
+        assertTrue(
+            List.of(first.count, Outcome.UNKNOWN).containsAll(results),
+            () -> "seed %d: a retry of %s gets %s".formatted(regions.world.seed(), first, results));
+      }
+      same(kept, list(user.key, "added"), "the writes after retries", user);
+    }
+  }
+
   long wallMillis() {
     return env.wallMillis();
   }
@@ -259,7 +316,7 @@ final class TokenUsers {
         expected, found, "seed %d: %s of key %d".formatted(regions.world.seed(), what, user.key));
   }
 
-  private List<Long> list(int key, String name) {
+  List<Long> list(int key, String name) {
     TypedMethod list = TwoRegions.SERVICE.contract().method("list");
     return ((List<?>) result(list, then -> client.read("" + key, list.encode(key, name), then)))
         .stream().map(Long.class::cast).toList();

@@ -12,18 +12,22 @@ import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.Monitor.Harm;
 import dev.understudy.emulator.SeededRandom;
 import dev.understudy.emulator.World;
+import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.Operator;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Channel;
+import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.Transition;
+import dev.understudy.state.reach.Primaries;
 import dev.understudy.state.standby.Canvass;
 import dev.understudy.state.standby.Enlistment;
 import dev.understudy.state.standby.Stakes;
@@ -32,10 +36,12 @@ import dev.understudy.workload.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Two clusters of {@link Tokens}, 80 ms apart, and an operator beside the second. */
@@ -139,10 +145,38 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
     /** Every node loses its disk, and the operator has each partition start empty. */
     void loseAllAndRecover() {
-      cluster.nodes.forEach(node -> node.hold(Machine::wipe));
-      cluster.nodes.forEach(Host::release);
+      lose(cluster.nodes);
+      recover(IntStream.range(0, partitions).boxed().toList());
+    }
+
+    /** One partition's members lose their disks. Returns the partitions that had no other. */
+    List<Integer> loseMembers(int partition) {
+      List<Host> lost = membersOf(partition);
+      List<Integer> emptied =
+          IntStream.range(0, partitions)
+              .filter(each -> lost.containsAll(membersOf(each)))
+              .boxed()
+              .toList();
+      lose(lost);
+      return emptied;
+    }
+
+    private List<Host> membersOf(int partition) {
+      return Objects.requireNonNull(watch.checkers.configurations().of(partition))
+          .members()
+          .stream()
+          .map(member -> cluster.node(member.node()))
+          .toList();
+    }
+
+    private void lose(List<Host> lost) {
+      lost.forEach(node -> node.hold(Machine::wipe));
+      lost.forEach(Host::release);
       run(ofSeconds(15));
-      for (int partition = 0; partition < partitions; partition++) {
+    }
+
+    void recover(List<Integer> emptied) {
+      for (int partition : emptied) {
         OperatorMessage.Recovery offer =
             ask(new OperatorMessage.Recover(partition, 0), OperatorMessage.Recovery.class);
         watch.checkers.expectRecoveries();
@@ -153,6 +187,11 @@ final class TwoRegions implements Monitor, AutoCloseable {
                     OperatorMessage.Recovery.class)
                 .done());
       }
+    }
+
+    Primaries primaries(Environment env) {
+      Switchboard switchboard = new Switchboard(env, ClusterAddress.idIn(address), Member.NOBODY);
+      return new Primaries(env, switchboard, Address.parseAll(address), PATIENCE);
     }
 
     Canvass canvass(Environment env) {
@@ -311,6 +350,18 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
   void finish(Command command) {
     assertEquals("", attempt(command), "seed " + world.seed());
+  }
+
+  /** The command's process is killed a few times, and the faults end before its last try. */
+  void finishAfterInterruptions(Command command) {
+    for (int left = random.nextInt(4); left > 0; left--) {
+      start(command);
+      run(ofMillis(random.nextInt(random.nextInt(4) == 0 ? 15_000 : 1500)));
+    }
+    endFaults();
+    if (!attempt(command).isEmpty()) {
+      finish(command);
+    }
   }
 
   /** Has machines of both regions fail, and cuts the two apart for longer than the logs last. */

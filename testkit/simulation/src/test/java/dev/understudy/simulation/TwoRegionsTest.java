@@ -29,22 +29,10 @@ class TwoRegionsTest {
     return regions;
   }
 
-  /** The command's process is killed a few times, and the faults end before its last try. */
-  private static void finishAfterInterruptions(TwoRegions regions, TwoRegions.Command command) {
-    for (int left = regions.random.nextInt(4); left > 0; left--) {
-      regions.start(command);
-      regions.run(ofMillis(regions.random.nextInt(regions.random.nextInt(4) == 0 ? 15_000 : 1500)));
-    }
-    regions.endFaults();
-    if (!regions.attempt(command).isEmpty()) {
-      regions.finish(command);
-    }
-  }
-
   private static void followUnderFaults(TwoRegions regions) {
     regions.run(ofMillis(regions.random.nextInt(6000)));
     regions.startFaults();
-    finishAfterInterruptions(regions, regions.enlist(false));
+    regions.finishAfterInterruptions(regions.enlist(false));
     regions.startFaults();
     regions.run(ofSeconds(15));
   }
@@ -59,7 +47,7 @@ class TwoRegionsTest {
       followUnderFaults(regions);
       LongSupplier logged = users.repeatableWrite(1);
       assertEquals(1, logged.getAsLong());
-      finishAfterInterruptions(regions, regions.switchOver());
+      regions.finishAfterInterruptions(regions.switchOver());
       regions.run(ofSeconds(2));
       assertEquals(List.of(1L, 1L), List.of(copied.getAsLong(), logged.getAsLong()));
       users.assertNothingLost();
@@ -77,7 +65,7 @@ class TwoRegionsTest {
       regions.run(ofSeconds(2));
       Stakes stakes = regions.stakes();
       regions.startFaults();
-      finishAfterInterruptions(regions, regions.force());
+      regions.finishAfterInterruptions(regions.force());
       regions.standby.awaitStatus(
           "it serves",
           status -> status.serving() >= status.partitions() - stakes.unusable().size());
@@ -113,7 +101,7 @@ class TwoRegionsTest {
       regions.standby.loseAllAndRecover();
       regions.run(ofSeconds(15));
       if (regions.random.nextBoolean()) {
-        finishAfterInterruptions(regions, regions.switchOver());
+        regions.finishAfterInterruptions(regions.switchOver());
         regions.source.loseAllAndRecover();
         // A feed that reads in tiny pages from the other region is slower than the writers.
         users.stop();
@@ -126,7 +114,7 @@ class TwoRegionsTest {
         regions.run(ofSeconds(3));
         Stakes stakes = regions.stakes();
         assertEquals(List.of(), stakes.unusable(), "seed " + seed);
-        finishAfterInterruptions(regions, regions.force());
+        regions.finishAfterInterruptions(regions.force());
         regions.world.heal();
         regions.standby.awaitStatus(
             "the source stops", status -> !status.warnings().toString().contains("old cluster"));

@@ -96,7 +96,10 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
   private void onFollow(LogMessage.Follow follow) {
     Config config = calls.replicas.configOf(follow.partition());
     if (config == null || !config.primary().equals(calls.parts.log().self())) {
-      send(new LogMessage.NotNow(follow.tag()));
+      send(
+          new LogMessage.NotNow(
+              follow.tag(),
+              config == null ? null : calls.parts.managers().addressOf(config.primary().node())));
       return;
     }
     Followed each =

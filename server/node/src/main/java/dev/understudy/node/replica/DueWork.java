@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.api.Rows;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
@@ -40,6 +41,11 @@ final class DueWork implements SystemWork {
 
   /** The index has nothing earlier, unless a listing that is under way says so. */
   private long floorMillis;
+
+  /** As {@link ListDue#held}, but for the items that have come since the last round began. */
+  private byte[] held = {};
+
+  private long earliestNewMillis = DueIndex.NEVER;
 
   /** The round's commands come after this entry. */
   private long roundStart;
@@ -89,7 +95,11 @@ final class DueWork implements SystemWork {
     roundIndex = Long.MAX_VALUE;
     dueMillis = DueIndex.NEVER;
     if (canRun()) {
-      ListDue asked = new ListDue(floorMillis, nowMillis, mostCommands);
+      if (held.length > 0 && earliestNewMillis <= Rows.number(held)) {
+        held = Rows.key(earliestNewMillis);
+      }
+      earliestNewMillis = DueIndex.NEVER;
+      ListDue asked = new ListDue(floorMillis, nowMillis, mostCommands, held);
       floorMillis = DueIndex.NEVER;
       lead.read(asked, (status, result) -> onListed(asked, status, result));
     } else {
@@ -110,6 +120,7 @@ final class DueWork implements SystemWork {
     }
     ListDue.Found found = ListDue.Found.CODEC.fromBytes(result);
     floorMillis = Math.min(floorMillis, found.firstMillis());
+    held = found.held();
     queue.onListed(replica.partition, found.setbacks(), found.isPaused());
     lower(found.nextMillis());
     isBehind = found.nextMillis() <= asked.throughMillis();
@@ -150,6 +161,7 @@ final class DueWork implements SystemWork {
 
   private void onItem(long atMillis) {
     floorMillis = Math.min(floorMillis, atMillis);
+    earliestNewMillis = Math.min(earliestNewMillis, atMillis);
     lower(atMillis);
   }
 

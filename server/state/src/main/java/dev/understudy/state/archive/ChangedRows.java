@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The changes to one group, in memory. It knows nothing of the rows below them. */
@@ -14,8 +15,24 @@ public final class ChangedRows implements Rows {
   /** The last key of each range by its first. They do not overlap. */
   private final TreeMap<byte[], byte[]> deleted = new TreeMap<>(Arrays::compareUnsigned);
 
+  private final IntConsumer onChange;
+
+  public ChangedRows() {
+    this(bytes -> {});
+  }
+
+  /** It tells how many bytes each change brings. */
+  ChangedRows(IntConsumer onChange) {
+    this.onChange = onChange;
+  }
+
   public void forEachPut(BiConsumer<byte[], byte[]> taker) {
     put.forEach(taker);
+  }
+
+  /** Gives the first and last key of each. Rows may have been put there since. */
+  void forEachDeleted(BiConsumer<byte[], byte[]> taker) {
+    deleted.forEach(taker);
   }
 
   public boolean covers(byte[] key) {
@@ -30,6 +47,7 @@ public final class ChangedRows implements Rows {
   @Override
   public void put(byte[] key, byte[] value) {
     put.put(key, value);
+    onChange.accept(key.length + value.length);
   }
 
   @Override
@@ -45,6 +63,7 @@ public final class ChangedRows implements Rows {
       Map.Entry<byte[], byte[]> high = rangeAround(to);
       deleted.subMap(from, true, to, true).clear();
       deleted.put(low == null ? from : low.getKey(), high == null ? to : high.getValue());
+      onChange.accept(from.length + to.length);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.understudy.state.archive;
 
+import dev.understudy.env.Address;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.AboutPartition;
@@ -9,6 +10,7 @@ import dev.understudy.protocol.wire.Family;
 import dev.understudy.state.machine.Position;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What an operator or a standby asks a node about its logs. A tag comes back unchanged. */
 public sealed interface LogMessage {
@@ -79,8 +81,16 @@ public sealed interface LogMessage {
     }
   }
 
-  /** The node cannot tell now, or is not the one to ask. */
-  record NotNow(long tag) implements LogMessage {}
+  /**
+   * The node cannot tell now, or is not the one to ask.
+   *
+   * @param primary whom it would ask, if it knows
+   */
+  record NotNow(long tag, @Nullable Address primary) implements LogMessage {
+    public NotNow(long tag) {
+      this(tag, null);
+    }
+  }
 
   /** Its log begins later. */
   record Gone(long tag, Position base) implements LogMessage {}

@@ -140,6 +140,9 @@ public final class LogTail {
 
     private @Nullable Address lastPrimary;
 
+    /** The last primary that a member has named, and the route did not. */
+    private @Nullable Address hinted;
+
     private @Nullable Question open;
     private boolean isStopped;
 
@@ -173,7 +176,9 @@ public final class LogTail {
 
     private List<Address> guess(List<Address> named) {
       return turned(
-          Stream.concat(named.stream(), Stream.ofNullable(lastPrimary)).distinct().toList(),
+          Stream.concat(named.stream(), Stream.of(lastPrimary, hinted).filter(Objects::nonNull))
+              .distinct()
+              .toList(),
           failures);
     }
 
@@ -291,6 +296,10 @@ public final class LogTail {
         settled++;
         if (answer instanceof LogMessage.Found || answer instanceof LogMessage.Gone) {
           failures = 0;
+        } else if (answer instanceof LogMessage.NotNow other
+            && other.primary() != null
+            && !route.contains(other.primary())) {
+          hinted = other.primary();
         }
         boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
         if (answer instanceof LogMessage.Found found) {

@@ -9,7 +9,9 @@ import dev.understudy.state.ids.IdAccount;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Groups;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -18,8 +20,12 @@ import java.util.TreeMap;
  * the saved rows can stream past it.
  */
 public final class Sequel {
+  /** About what a group or a change takes on the heap, beyond its bytes. */
+  public static final int OVERHEAD_BYTES = 200;
+
   private final Map<byte[], ChangedRows> groups = new TreeMap<>(Arrays::compareUnsigned);
   private final PartitionMachine machine;
+  private long weightBytes;
 
   /** Takes a row. */
   @FunctionalInterface
@@ -29,8 +35,35 @@ public final class Sequel {
 
   /** Starts from a state's position and request ids. */
   public Sequel(Position position, byte[] ids) {
-    machine =
-        machineAt(position, ids, name -> groups.computeIfAbsent(name, absent -> new ChangedRows()));
+    machine = machineAt(position, ids, name -> groups.computeIfAbsent(name, this::newGroup));
+  }
+
+  private ChangedRows newGroup(byte[] name) {
+    weigh(name.length);
+    return new ChangedRows(this::weigh);
+  }
+
+  private void weigh(int bytes) {
+    weightBytes += OVERHEAD_BYTES + bytes;
+  }
+
+  /** Its changes take no more of the heap. */
+  public long weightBytes() {
+    return weightBytes;
+  }
+
+  /** Gives its changes, and goes on as if the saved rows had them. */
+  public Patches takeChanges() {
+    List<Patch> put = new ArrayList<>();
+    List<Patch> deleted = new ArrayList<>();
+    groups.forEach(
+        (name, changed) -> {
+          changed.forEachPut((key, value) -> put.add(Patch.of(name, key, key, value)));
+          changed.forEachDeleted((first, last) -> deleted.add(Patch.of(name, first, last, null)));
+        });
+    groups.clear();
+    weightBytes = 0;
+    return Patches.overlay(Patches.of(put), Patches.of(deleted));
   }
 
   /** What applies entries to those ids, and hands on their changes. */

@@ -3,6 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.DueIndex;
+import dev.understudy.service.KeptMessage;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Setbacks;
 import dev.understudy.service.SystemGroups;
@@ -16,6 +17,7 @@ import dev.understudy.state.machine.PutOff;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 
 /** Turns the first items of the due index into commands. */
 record ListDueHandler(ListDue asked) implements RowsHandler {
@@ -31,18 +33,31 @@ record ListDueHandler(ListDue asked) implements RowsHandler {
   private ListDue.Found list(SystemRows rows, Schema own) {
     boolean isPaused = Setbacks.isPaused(rows);
     List<DueIndex.Item> items = new ArrayList<>();
-    new DueIndex(rows.system(DueIndex.group()))
-        .visitFrom(
-            asked.fromMillis(),
-            item -> items.add(item) && isDue(item) && items.size() <= asked.most());
-    items.stream().filter(this::isDue).forEach(item -> rows.expect(item.group(), item.row()));
+    DueIndex index = new DueIndex(rows.system(DueIndex.group()));
+    Predicate<DueIndex.Item> gather =
+        item -> items.add(item) && isDue(item) && items.size() <= asked.most();
+    if (isPaused) {
+      index.visitAfter(asked.held(), gather);
+    } else {
+      index.visitFrom(asked.fromMillis(), gather);
+    }
+    // A message that waited would hold up all later ones from its sender.
+    Predicate<DueIndex.Item> mayRun = item -> !isPaused || isMessage(item);
+    items.stream()
+        .filter(mayRun.and(this::isDue))
+        .forEach(item -> rows.expect(item.group(), item.row()));
+    byte[] held = asked.held();
     List<byte[]> commands = new ArrayList<>();
     long nextMillis = DueIndex.NEVER;
     int bytes = 0;
-    for (DueIndex.Item item : isPaused ? List.<DueIndex.Item>of() : items) {
-      if (!isDue(item) || commands.size() == asked.most() || bytes >= ENOUGH_BYTES) {
+    int seen = 0;
+    for (DueIndex.Item item : items) {
+      if (!isDue(item) || seen++ == asked.most() || bytes >= ENOUGH_BYTES) {
         nextMillis = item.atMillis();
         break;
+      } else if (!mayRun.test(item)) {
+        held = commands.isEmpty() ? item.key() : held;
+        continue;
       }
       byte[] command =
           SystemGroups.spaceOf(item.group()) == SystemGroups.Space.FEED
@@ -52,7 +67,18 @@ record ListDueHandler(ListDue asked) implements RowsHandler {
       bytes += command.length;
     }
     long firstMillis = items.isEmpty() ? DueIndex.NEVER : items.get(0).atMillis();
-    return new ListDue.Found(commands, firstMillis, nextMillis, Setbacks.in(rows), isPaused);
+    return new ListDue.Found(
+        commands,
+        isPaused ? asked.fromMillis() : firstMillis,
+        nextMillis,
+        Setbacks.in(rows),
+        isPaused,
+        held);
+  }
+
+  private static boolean isMessage(DueIndex.Item item) {
+    return SystemGroups.spaceOf(item.group()) == SystemGroups.Space.TIMERS
+        && KeptMessage.of(item.row()) != null;
   }
 
   private boolean isDue(DueIndex.Item item) {

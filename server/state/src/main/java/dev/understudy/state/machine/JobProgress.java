@@ -14,15 +14,21 @@ import org.jspecify.annotations.Nullable;
  * @param run counts the times that the same job was begun
  * @param lastKey null before the first. Keys are visited in their natural order.
  * @param failed how many of the run's calls have thrown or were dropped
- * @param hasEnded partition 0 says so for all, and last. Another does if it had failures to forget.
+ * @param isEndOwn false where an earlier release has noted the end, in partition 0 for all
  */
-public record JobProgress(long run, @Nullable String lastKey, long failed, boolean hasEnded) {
+public record JobProgress(
+    long run, @Nullable String lastKey, long failed, boolean hasEnded, boolean isEndOwn) {
   public static final Codec<JobProgress> CODEC = Records.growing(JobProgress.class);
   static final byte[] GROUP = SystemGroups.ofPartition(SystemGroups.Space.JOBS);
 
+  /** One that has not ended. */
+  JobProgress(long run, @Nullable String lastKey, long failed) {
+    this(run, lastKey, failed, false, true);
+  }
+
   static JobProgress in(SystemRows rows, long job) {
     byte[] value = rows.system(GROUP).get(Rows.key(job));
-    return value == null ? new JobProgress(0, null, 0, false) : CODEC.fromBytes(value);
+    return value == null ? new JobProgress(0, null, 0) : CODEC.fromBytes(value);
   }
 
   void saveIn(SystemRows rows, long job) {
@@ -31,7 +37,7 @@ public record JobProgress(long run, @Nullable String lastKey, long failed, boole
 
   /** As that run finds it. */
   public JobProgress asOf(long laterRun) {
-    return laterRun > run ? new JobProgress(laterRun, null, 0, false) : this;
+    return laterRun > run ? new JobProgress(laterRun, null, 0) : this;
   }
 
   public boolean hasPassed(String key) {

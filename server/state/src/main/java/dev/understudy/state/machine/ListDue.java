@@ -10,22 +10,30 @@ import java.util.List;
  * Found}. It does not wait for a commit, since the commands are logged behind all that it has seen.
  *
  * @param fromMillis the index has nothing earlier. A store may be slow to pass deleted rows.
+ * @param held through this key, the index has only what a pause holds back
  */
-public record ListDue(long fromMillis, long throughMillis, int most) implements SystemCommand {
+public record ListDue(long fromMillis, long throughMillis, int most, byte[] held)
+    implements SystemCommand {
+  public ListDue(long fromMillis, long throughMillis, int most) {
+    this(fromMillis, throughMillis, most, new byte[0]);
+  }
+
   /**
    * What to log now.
    *
    * @param commands encoded system commands
    * @param firstMillis the time of the index's first item
    * @param nextMillis when to look again, if no write brings earlier work
-   * @param isPaused whether nothing is to be done until an operator says so
+   * @param isPaused whether only messages are to run until an operator says so
+   * @param held for the next listing
    */
   public record Found(
       List<byte[]> commands,
       long firstMillis,
       long nextMillis,
       Setbacks setbacks,
-      boolean isPaused) {
+      boolean isPaused,
+      byte[] held) {
     public static final Codec<Found> CODEC = Records.codec(Found.class);
   }
 }

@@ -37,7 +37,7 @@ public record Visit(long job, long run, @Nullable String previous, String key, b
       if (failure != null) {
         ListJobFailures.keep(rows, job, run, new ListJobFailures.Failed(failed++, key, failure));
       }
-      new JobProgress(run, key, failed, false).saveIn(rows, job);
+      new JobProgress(run, key, failed).saveIn(rows, job);
     }
     return isNext;
   }

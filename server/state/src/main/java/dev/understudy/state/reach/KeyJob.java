@@ -8,13 +8,14 @@ import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.ReadJob;
 import dev.understudy.state.machine.Visit;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +41,8 @@ public final class KeyJob {
   private long nextCallNanos;
   private boolean hasStopped;
   private boolean hasBegun;
-  private final ArrayDeque<Integer> withFailures = new ArrayDeque<>();
+  private final List<Integer> withFailures = new ArrayList<>();
+  private final List<Integer> withoutFailures = new ArrayList<>();
 
   /**
    * What to do.
@@ -83,21 +85,51 @@ public final class KeyJob {
 
   public void start() {
     nextCallNanos = env.nanos();
-    readProgress(
-        0,
-        first -> {
-          run = first.run();
-          if (plan.startsOver) {
-            run++;
-            mark(0, false, this::begin);
-          } else if (first.hasEnded()) {
-            // The command that ended it may not have learned so.
-            stop(
-                "this command has already run for every key, so nothing was written. Add --start-over to run it for every key once more.");
-          } else {
-            begin();
+    List<Integer> all = IntStream.range(0, plan.partitions).boxed().toList();
+    List<JobProgress> found = new ArrayList<>();
+    inEach(
+        all,
+        (partition, done) ->
+            readProgress(
+                partition,
+                progress -> {
+                  found.add(progress);
+                  done.run();
+                }),
+        () -> chooseRun(found));
+  }
+
+  /** No partition can speak for another, since a restore or a recovery may set back any of them. */
+  private void chooseRun(List<JobProgress> found) {
+    run = found.stream().mapToLong(JobProgress::run).max().orElseThrow();
+    List<JobProgress> ended = found.stream().filter(each -> each.asOf(run).hasEnded()).toList();
+    if (plan.startsOver) {
+      run++;
+      mark(0, false, this::begin);
+    } else if (ended.size() == found.size() || !ended.stream().allMatch(JobProgress::isEndOwn)) {
+      // The command that ended it may not have learned so.
+      stop(
+          "this command has already run for every key, so nothing was written. Add --start-over to run it for every key once more.");
+    } else {
+      begin();
+    }
+  }
+
+  /** Does some work in each of those partitions, a few at a time. */
+  private static void inEach(
+      List<Integer> partitions, BiConsumer<Integer, Runnable> work, Runnable then) {
+    int now = Math.min(PARTITIONS_AT_ONCE, partitions.size());
+    int[] open = {now};
+    Runnable done =
+        () -> {
+          if (--open[0] == 0) {
+            inEach(partitions.subList(now, partitions.size()), work, then);
           }
-        });
+        };
+    partitions.subList(0, now).forEach(partition -> work.accept(partition, done));
+    if (now == 0) {
+      then.run();
+    }
   }
 
   private void begin() {
@@ -113,13 +145,13 @@ public final class KeyJob {
     }
   }
 
+  /** An end forgets the failures. Those come last, so that no later command reports none. */
   private void end() {
-    Integer next = withFailures.poll();
-    if (next == null) {
-      mark(0, true, () -> listener.onFinished(failedCalls));
-    } else {
-      mark(next, true, this::end);
-    }
+    BiConsumer<Integer, Runnable> noteEnd = (partition, done) -> mark(partition, true, done);
+    inEach(
+        withoutFailures,
+        noteEnd,
+        () -> inEach(withFailures, noteEnd, () -> listener.onFinished(failedCalls)));
   }
 
   private void mark(int partition, boolean ends, Runnable then) {
@@ -168,13 +200,13 @@ public final class KeyJob {
             pass(place - passed, hasCalled);
             if (progress.run() != run) {
               stop("another command has ended this run of the job");
-            } else if (passed < keys.size() && !progress.hasEnded()) {
+            } else if (progress.hasEnded()) {
+              finish();
+            } else if (passed < keys.size()) {
               awaitTurn();
             } else {
               failedCalls += progress.failed();
-              if (partition > 0 && progress.failed() > 0) {
-                withFailures.add(partition);
-              }
+              (progress.failed() > 0 ? withFailures : withoutFailures).add(partition);
               if (progress.failed() > named.size() && plan.featureLevel >= Levels.SECOND) {
                 nameFailures(0);
               } else {
