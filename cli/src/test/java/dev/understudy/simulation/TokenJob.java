@@ -7,8 +7,10 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Levels;
+import dev.understudy.service.SystemGroups;
 import dev.understudy.service.TypedMethod;
 import dev.understudy.state.reach.KeyJob;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -74,6 +76,18 @@ final class TokenJob implements KeyJob.Listener {
         .mapToObj(String::valueOf)
         .filter(key -> Partitioning.partitionOf(key, partitions) == partition)
         .sorted()
+        .toList();
+  }
+
+  /** Every third key seems to have been erased, until it is listed again. */
+  @Override
+  public List<byte[]> groupsOf(int partition) {
+    return keysOf(partition).stream()
+        .map(
+            key ->
+                SystemGroups.table(
+                    key.getBytes(StandardCharsets.UTF_8),
+                    Integer.parseInt(key) % 3 == 0 ? "emptied" : "added"))
         .toList();
   }
 

@@ -8,7 +8,6 @@ import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.Signature;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.events.EventRows;
-import dev.understudy.state.machine.Position;
 import dev.understudy.state.owners.Owners;
 import dev.understudy.state.reach.KeyJob;
 import java.io.IOException;
@@ -19,10 +18,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /** Lists every key that has rows, and then runs a {@link KeyJob} for them. */
 public final class ForEach implements KeyJob.Listener {
@@ -36,9 +39,15 @@ public final class ForEach implements KeyJob.Listener {
   private final List<String> arguments;
   private final AtomicLong ranNow = new AtomicLong();
   private final AtomicLong ranEarlier = new AtomicLong();
+  private final CompletableFuture<Runnable> begun = new CompletableFuture<>();
   private final CompletableFuture<Long> failedCalls = new CompletableFuture<>();
 
-  private record Keys(List<String> ascending) {}
+  private final AtomicLong erased = new AtomicLong();
+
+  /** What waits for a partition to be listed again. */
+  private final Map<Integer, Runnable> wanted = new ConcurrentHashMap<>();
+
+  private record Keys(List<String> ascending, List<byte[]> groups) {}
 
   /**
    * What the job has done.
@@ -61,9 +70,11 @@ public final class ForEach implements KeyJob.Listener {
     method.checkCount(arguments.size() + 1);
   }
 
-  /** Nothing is written until every partition's keys are known. */
+  /** No key is called until every partition's keys are known. */
   public Report run(int copiesAtOnce, int callsPerSecond, boolean startsOver) {
-    long keys = listAll(copiesAtOnce);
+    // This refuses a standby, or a cluster that is being restored.
+    new Sweep(partitions.count)
+        .run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::end);
     KeyJob.Plan plan =
         new KeyJob.Plan(
             name(),
@@ -74,15 +85,23 @@ public final class ForEach implements KeyJob.Listener {
             this::callFor);
     partitions.env.execute(
         () -> new KeyJob(partitions.env, partitions.primaries, plan, this).start());
+    CompletableFuture.anyOf(begun, failedCalls).join();
+    if (startsOver) {
+      System.err.println(
+          "A new run has begun. If this is interrupted, go on without --start-over.");
+    }
+    long keys = listAll(IntStream.range(0, partitions.count).boxed().toList(), copiesAtOnce);
+    partitions.env.execute(begun.join());
     ProgressLine line = new ProgressLine();
     while (failedCalls.copy().completeOnTimeout(-1L, 250, TimeUnit.MILLISECONDS).join() < 0) {
+      listWanted(copiesAtOnce);
       long passed = ranNow.get() + ranEarlier.get();
       int filled = (int) (BAR_WIDTH * passed / Math.max(1, keys));
       line.show(
           "[%s%s] %,d of %,d keys"
               .formatted("#".repeat(filled), "-".repeat(BAR_WIDTH - filled), passed, keys));
     }
-    return new Report(keys, ranEarlier.get(), failedCalls.join());
+    return new Report(keys - erased.get(), ranEarlier.get(), failedCalls.join());
   }
 
   private long name() {
@@ -96,25 +115,32 @@ public final class ForEach implements KeyJob.Listener {
     return method.encodeText(all);
   }
 
-  private long listAll(int copiesAtOnce) {
-    Sweep sweep = new Sweep(partitions.count);
-    List<Position> ends =
-        sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::end);
+  private long listAll(List<Integer> some, int copiesAtOnce) {
+    Sweep sweep = new Sweep(some.size());
     try (Fetcher fetcher = new Fetcher(partitions, scratch, copiesAtOnce, sweep)) {
       return sweep
           .run(
               "listing the keys",
               copiesAtOnce,
-              at -> list(fetcher.copy(at, ends.get(at).index(), () -> {})))
+              at ->
+                  list(fetcher.copy(some.get(at), partitions.end(some.get(at)).index(), () -> {})))
           .stream()
           .mapToLong(Integer::longValue)
           .sum();
     }
   }
 
+  private void listWanted(int copiesAtOnce) {
+    List<Integer> due = List.copyOf(wanted.keySet());
+    if (!due.isEmpty()) {
+      var unused = listAll(due, copiesAtOnce);
+      due.forEach(each -> partitions.env.execute(Objects.requireNonNull(wanted.remove(each))));
+    }
+  }
+
   private int list(SnapshotFile copy) throws IOException {
     int partition = copy.partition();
-    TreeSet<String> keys = new TreeSet<>();
+    TreeMap<String, byte[]> groups = new TreeMap<>();
     copy.read(
         (group, row, value) -> {
           // The head of a key's events stays when all else is gone.
@@ -122,14 +148,18 @@ public final class ForEach implements KeyJob.Listener {
             return;
           }
           String key = owners.keyOf(group, partition);
-          if (key != null && keys.add(key) && !method.key(callFor(key)).equals(key)) {
+          if (key != null
+              && groups.putIfAbsent(key, group) == null
+              && !method.key(callFor(key)).equals(key)) {
             throw new IllegalArgumentException(
                 "%s cannot take the key %s".formatted(method, Json.escaped(key)));
           }
         });
     Files.delete(copy.path());
-    Files.write(fileOf(partition), KEYS.toBytes(new Keys(List.copyOf(keys))));
-    return keys.size();
+    Files.write(
+        fileOf(partition),
+        KEYS.toBytes(new Keys(List.copyOf(groups.keySet()), List.copyOf(groups.values()))));
+    return groups.size();
   }
 
   private Path fileOf(int partition) {
@@ -137,9 +167,33 @@ public final class ForEach implements KeyJob.Listener {
   }
 
   @Override
+  public void onBegun(Runnable keysAreReady) {
+    begun.complete(keysAreReady);
+  }
+
+  @Override
   public List<String> keysOf(int partition) {
+    return listed(partition).ascending;
+  }
+
+  @Override
+  public List<byte[]> groupsOf(int partition) {
+    return listed(partition).groups;
+  }
+
+  @Override
+  public void listAgain(int partition, Runnable then) {
+    wanted.put(partition, then);
+  }
+
+  @Override
+  public void onErased(long keys) {
+    erased.addAndGet(keys);
+  }
+
+  private Keys listed(int partition) {
     try {
-      return KEYS.fromBytes(Files.readAllBytes(fileOf(partition))).ascending;
+      return KEYS.fromBytes(Files.readAllBytes(fileOf(partition)));
     } catch (IOException unread) {
       throw new UncheckedIOException(unread);
     }

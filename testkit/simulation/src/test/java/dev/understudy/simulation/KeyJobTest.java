@@ -18,6 +18,7 @@ import dev.understudy.service.TypedMethod;
 import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.reach.KeyJob;
 import dev.understudy.state.reach.Primaries;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -35,6 +36,8 @@ class KeyJobTest implements KeyJob.Listener {
 
   private List<String> users = USERS;
   private boolean hasFinished;
+  private boolean listsForEver;
+  private List<String> listedLater = List.of();
   private int passedEarlier;
 
   static Stream<Arguments> seedsAndStates() {
@@ -108,6 +111,38 @@ class KeyJobTest implements KeyJob.Listener {
     }
   }
 
+  @Test
+  void aNewRunIsNotedBeforeItsKeysAreListed() {
+    try (Story story = new Story(1, "fleet.partitions", PARTITIONS)) {
+      Machine operator = story.world.add("operator");
+      start(story, operator, "first", false);
+      story.await(() -> hasFinished);
+      operator.kill();
+      listsForEver = true;
+      start(story, operator, "never", true);
+      story.run(ofSeconds(1));
+      operator.kill();
+
+      listsForEver = false;
+      start(story, operator, "second", false);
+      story.await(() -> hasFinished);
+      assertEveryInbox(story, "second", "first");
+    }
+  }
+
+  @Test
+  void aKeyWhoseRowsAreGoneIsCalledOnlyIfItIsListedAgain() {
+    listedLater = USERS.subList(0, 100);
+    try (Story story = new Story(1, "fleet.partitions", PARTITIONS)) {
+      start(story, story.world.add("operator"), "notice", false);
+      story.await(() -> hasFinished);
+      users = listedLater;
+      assertEveryInbox(story, "notice");
+      users = USERS.subList(100, USERS.size());
+      assertEveryInbox(story);
+    }
+  }
+
   /** As after a forced switch that has kept only the first partition's last writes. */
   @Test
   void itGoesOnWhereItsEndIsNotNoted() {
@@ -155,10 +190,28 @@ class KeyJobTest implements KeyJob.Listener {
   }
 
   @Override
+  public void onBegun(Runnable keysAreReady) {
+    if (!listsForEver) {
+      keysAreReady.run();
+    }
+  }
+
+  @Override
   public List<String> keysOf(int partition) {
     return users.stream()
         .filter(user -> Partitioning.partitionOf(user, PARTITIONS) == partition)
         .toList();
+  }
+
+  @Override
+  public List<byte[]> groupsOf(int partition) {
+    return Collections.nCopies(listedLater.isEmpty() ? 0 : USERS.size(), new byte[] {'-'});
+  }
+
+  @Override
+  public void listAgain(int partition, Runnable then) {
+    users = listedLater;
+    then.run();
   }
 
   @Override

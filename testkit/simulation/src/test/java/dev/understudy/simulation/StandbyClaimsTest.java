@@ -5,6 +5,9 @@ import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.api.HeapState;
+import dev.understudy.api.Key;
+import dev.understudy.api.Write;
 import dev.understudy.client.Callback;
 import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
@@ -99,6 +102,54 @@ class StandbyClaimsTest {
     regions.run(ofSeconds(20));
     assertTrue(regions.standby.status().standby().lagMillis() >= 19_000);
     assertTrue(regions.standby.status().warnings().toString().contains(successor.address));
+  }
+
+  public interface Names {
+    @Write
+    void add(@Key String name);
+  }
+
+  public static class Register implements Names, HeapState<List<String>> {
+    private final List<String> names = new ArrayList<>();
+
+    @Override
+    public void add(String name) {
+      names.add(name);
+    }
+
+    @Override
+    public List<String> save() {
+      return names;
+    }
+
+    @Override
+    public void load(List<String> saved) {
+      names.addAll(saved);
+    }
+  }
+
+  public static final class Unfit extends Register {
+    @Override
+    public void load(List<String> saved) {
+      throw new IllegalStateException("as wanted");
+    }
+  }
+
+  @Test
+  void aSwitchIsRefusedIfTheStandbyCannotLoadTheState() {
+    BoundService sound = Services.bind(Register.class);
+    try (TwoRegions regions = new TwoRegions(1, 1, 1, sound, TwoRegions.scenario())) {
+      List<Outcome> outcomes = new ArrayList<>();
+      byte[] call = sound.contract().method("add").encode("ann");
+      regions.clientOf(regions.source).write("ann", call, (outcome, body) -> outcomes.add(outcome));
+      regions.await("the write is answered", () -> outcomes.contains(Outcome.OK));
+      TwoRegions.Region unfit = regions.addRegion(1, Services.bind(Unfit.class));
+      regions.finish(TwoRegions.enlist(unfit, regions.source, false));
+
+      String outcome = regions.attempt(TwoRegions.switchOver(regions.source, unfit));
+      assertTrue(outcome.contains("cannot load"), outcome);
+      assertEquals(0, regions.count("a partition is sealed"));
+    }
   }
 
   @Test

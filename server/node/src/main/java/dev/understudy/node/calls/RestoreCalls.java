@@ -20,7 +20,9 @@ import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
+import dev.understudy.state.machine.TryLoad;
 import dev.understudy.state.machine.Visit;
+import dev.understudy.state.machine.VisitIfThere;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -69,10 +71,12 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
               ? asked instanceof ResolveFailed
                   || asked instanceof ResumeTimers
                   || asked instanceof Visit
+                  || asked instanceof VisitIfThere
                   || asked instanceof MarkJob
                   || asked instanceof Transition
               : asked instanceof ListFailed
                   || asked instanceof ListPutOff
+                  || asked instanceof TryLoad
                   || asked instanceof ReadJob
                   || asked instanceof ListJobFailures
                   || asked instanceof AskStation;
@@ -81,9 +85,8 @@ public final class RestoreCalls implements Channel.Handler<CallMessage>, Caller 
       } else if (command.length > Write.MAX_COMMAND_BYTES) {
         return "the step is too long";
       }
-      return asked instanceof Visit visit
-          ? calls.objectionToWrite(visit.call(), request.partition())
-          : null;
+      byte[] call = Objects.requireNonNull(asked).call();
+      return call == null ? null : calls.objectionToWrite(call, request.partition());
     } catch (MalformedException bad) {
       return String.valueOf(bad.getMessage());
     }

@@ -10,11 +10,13 @@ import dev.understudy.service.DueIndex;
 import dev.understudy.service.Setbacks;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListDue;
+import dev.understudy.state.machine.ListDueMessages;
 import dev.understudy.state.machine.PutOff;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.rows.Changes;
 import java.util.Arrays;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Does what a partition's {@link DueIndex} calls for, in one term. It lists a few commands, logs
@@ -42,9 +44,10 @@ final class DueWork implements SystemWork {
   /** The index has nothing earlier, unless a listing that is under way says so. */
   private long floorMillis;
 
-  /** As {@link ListDue#held}, but for the items that have come since the last round began. */
-  private byte[] held = {};
+  /** Null unless timers are paused. As {@link ListDueMessages#held}, but for the new items. */
+  private byte @Nullable [] held;
 
+  /** Of the items that have come since such a listing last began. */
   private long earliestNewMillis = DueIndex.NEVER;
 
   /** The round's commands come after this entry. */
@@ -95,16 +98,34 @@ final class DueWork implements SystemWork {
     roundIndex = Long.MAX_VALUE;
     dueMillis = DueIndex.NEVER;
     if (canRun()) {
-      if (held.length > 0 && earliestNewMillis <= Rows.number(held)) {
-        held = Rows.key(earliestNewMillis);
-      }
-      earliestNewMillis = DueIndex.NEVER;
-      ListDue asked = new ListDue(floorMillis, nowMillis, mostCommands, held);
+      ListDue asked = new ListDue(floorMillis, nowMillis, mostCommands);
       floorMillis = DueIndex.NEVER;
-      lead.read(asked, (status, result) -> onListed(asked, status, result));
+      lead.read(
+          held == null ? asked : forMessages(asked, held),
+          (status, result) -> onListed(asked, status, result));
     } else {
       onRefused();
     }
+  }
+
+  private ListDueMessages forMessages(ListDue limits, byte[] passed) {
+    byte[] after = earliestNewMillis <= Rows.number(passed) ? Rows.key(earliestNewMillis) : passed;
+    held = after;
+    earliestNewMillis = DueIndex.NEVER;
+    return new ListDueMessages(limits, after);
+  }
+
+  private ListDue.Found take(byte[] listing) {
+    ListDueMessages.Found found =
+        held == null
+            ? new ListDueMessages.Found(ListDue.Found.CODEC.fromBytes(listing), Rows.key(0))
+            : ListDueMessages.Found.CODEC.fromBytes(listing);
+    if (found.due().isPaused() == (held == null)) {
+      // It was the wrong kind of listing.
+      lower(0);
+    }
+    held = found.due().isPaused() ? found.held() : null;
+    return found.due();
   }
 
   private boolean canRun() {
@@ -118,9 +139,8 @@ final class DueWork implements SystemWork {
       onRefused();
       return;
     }
-    ListDue.Found found = ListDue.Found.CODEC.fromBytes(result);
+    ListDue.Found found = take(result);
     floorMillis = Math.min(floorMillis, found.firstMillis());
-    held = found.held();
     queue.onListed(replica.partition, found.setbacks(), found.isPaused());
     lower(found.nextMillis());
     isBehind = found.nextMillis() <= asked.throughMillis();

@@ -66,6 +66,9 @@ final class Instance {
   }
 
   byte[] run(Request request) {
+    if (request.handler() instanceof TryLoadHandler) {
+      return new byte[0];
+    }
     return request.isWrite() && !request.write().onlyReads()
         ? write(request)
         : machine().read(request.bytes());

@@ -12,41 +12,64 @@ import dev.understudy.service.TimerRow;
 import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListDue;
+import dev.understudy.state.machine.ListDueMessages;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.PutOff;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Turns the first items of the due index into commands. */
-record ListDueHandler(ListDue asked) implements RowsHandler {
-
+/**
+ * Turns the first items of the due index into commands.
+ *
+ * @param held null unless it is for a {@link ListDueMessages}
+ */
+record ListDueHandler(ListDue asked, byte @Nullable [] held) implements RowsHandler {
   private static final int ENOUGH_BYTES = 256 << 10;
 
   @Override
   public Effect run(Runner by, PartitionMachine machine, Request request) {
     Schema own = by.instance(machine).schema();
-    return Reading.of(by, machine, rows -> ListDue.Found.CODEC.toBytes(list(rows, own)));
+    return Reading.of(
+        by, machine, rows -> held == null ? list(rows, own) : listMessages(rows, own, held));
   }
 
-  private ListDue.Found list(SystemRows rows, Schema own) {
-    boolean isPaused = Setbacks.isPaused(rows);
+  private byte[] list(SystemRows rows, Schema own) {
     List<DueIndex.Item> items = new ArrayList<>();
-    DueIndex index = new DueIndex(rows.system(DueIndex.group()));
-    Predicate<DueIndex.Item> gather =
-        item -> items.add(item) && isDue(item) && items.size() <= asked.most();
-    if (isPaused) {
-      index.visitAfter(asked.held(), gather);
-    } else {
-      index.visitFrom(asked.fromMillis(), gather);
-    }
-    // A message that waited would hold up all later ones from its sender.
-    Predicate<DueIndex.Item> mayRun = item -> !isPaused || isMessage(item);
+    new DueIndex(rows.system(DueIndex.group())).visitFrom(asked.fromMillis(), filling(items));
+    long firstMillis = items.isEmpty() ? DueIndex.NEVER : items.get(0).atMillis();
+    boolean isPaused = Setbacks.isPaused(rows);
+    return ListDue.Found.CODEC.toBytes(workIn(items, item -> !isPaused, firstMillis, rows, own));
+  }
+
+  private byte[] listMessages(SystemRows rows, Schema own, byte[] after) {
+    List<DueIndex.Item> items = new ArrayList<>();
+    new DueIndex(rows.system(DueIndex.group())).visitAfter(after, filling(items));
+    byte[] passed =
+        items.stream()
+            .takeWhile(item -> isDue(item) && !isMessage(item))
+            .reduce((earlier, later) -> later)
+            .map(DueIndex.Item::key)
+            .orElse(after);
+    ListDue.Found due = workIn(items, ListDueHandler::isMessage, asked.fromMillis(), rows, own);
+    return ListDueMessages.Found.CODEC.toBytes(new ListDueMessages.Found(due, passed));
+  }
+
+  private Predicate<DueIndex.Item> filling(List<DueIndex.Item> items) {
+    return item -> items.add(item) && isDue(item) && items.size() <= asked.most();
+  }
+
+  private ListDue.Found workIn(
+      List<DueIndex.Item> items,
+      Predicate<DueIndex.Item> mayRun,
+      long firstMillis,
+      SystemRows rows,
+      Schema own) {
     items.stream()
         .filter(mayRun.and(this::isDue))
         .forEach(item -> rows.expect(item.group(), item.row()));
-    byte[] held = asked.held();
     List<byte[]> commands = new ArrayList<>();
     long nextMillis = DueIndex.NEVER;
     int bytes = 0;
@@ -55,25 +78,17 @@ record ListDueHandler(ListDue asked) implements RowsHandler {
       if (!isDue(item) || seen++ == asked.most() || bytes >= ENOUGH_BYTES) {
         nextMillis = item.atMillis();
         break;
-      } else if (!mayRun.test(item)) {
-        held = commands.isEmpty() ? item.key() : held;
-        continue;
+      } else if (mayRun.test(item)) {
+        byte[] command =
+            SystemGroups.spaceOf(item.group()) == SystemGroups.Space.FEED
+                ? new ExpireEvents(asked.throughMillis()).encode()
+                : commandFor(item, rows.system(item.group()), own);
+        commands.add(command);
+        bytes += command.length;
       }
-      byte[] command =
-          SystemGroups.spaceOf(item.group()) == SystemGroups.Space.FEED
-              ? new ExpireEvents(asked.throughMillis()).encode()
-              : commandFor(item, rows.system(item.group()), own);
-      commands.add(command);
-      bytes += command.length;
     }
-    long firstMillis = items.isEmpty() ? DueIndex.NEVER : items.get(0).atMillis();
     return new ListDue.Found(
-        commands,
-        isPaused ? asked.fromMillis() : firstMillis,
-        nextMillis,
-        Setbacks.in(rows),
-        isPaused,
-        held);
+        commands, firstMillis, nextMillis, Setbacks.in(rows), Setbacks.isPaused(rows));
   }
 
   private static boolean isMessage(DueIndex.Item item) {

@@ -111,7 +111,9 @@ final class Runner {
       Effect outcome = request.handler().screen(this, machine, request);
       return outcome != null
           ? outcome
-          : isClosedByRestore(machine) ? refusalOf(machine) : screenForRoom(request);
+          : isClosedByRestore(machine) && !request.handler().runsWhileClosed()
+              ? refusalOf(machine)
+              : screenForRoom(request);
     }
     if (isClosedByRestore(machine)) {
       return refusalOf(machine);

@@ -9,6 +9,7 @@ import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListBacklogs;
 import dev.understudy.state.machine.ListDue;
+import dev.understudy.state.machine.ListDueMessages;
 import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.ListParcels;
@@ -25,7 +26,9 @@ import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
+import dev.understudy.state.machine.TryLoad;
 import dev.understudy.state.machine.Visit;
+import dev.understudy.state.machine.VisitIfThere;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,10 @@ interface SystemHandler {
    * Whether a call that cannot run is stored, so that it can wait without holding up other keys.
    */
   default boolean keepsItsCall() {
+    return false;
+  }
+
+  default boolean runsWhileClosed() {
     return false;
   }
 
@@ -74,7 +81,9 @@ interface SystemHandler {
     if (command instanceof RestoreStep step) {
       return new RestoreHandler(step);
     } else if (command instanceof ListDue list) {
-      return new ListDueHandler(list);
+      return new ListDueHandler(list, null);
+    } else if (command instanceof ListDueMessages list) {
+      return new ListDueHandler(list.limits(), list.held());
     } else if (command instanceof ExpireEvents expire) {
       return onRowsAt(expire::runOn);
     } else if (command instanceof Fire fire) {
@@ -110,7 +119,11 @@ interface SystemHandler {
     } else if (command instanceof ReadStaged read) {
       return (by, machine, request) -> read.runOn(machine);
     } else if (command instanceof Visit visit) {
-      return new VisitHandler(visit);
+      return new VisitHandler(visit, visit);
+    } else if (command instanceof VisitIfThere doubtful) {
+      return new VisitHandler(doubtful.visit(), doubtful);
+    } else if (command instanceof TryLoad) {
+      return new TryLoadHandler();
     } else if (command instanceof ReadJob read) {
       return onRows(read::runOn);
     } else if (command instanceof ListJobFailures list) {

@@ -3,11 +3,12 @@ package dev.understudy.state.calls;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.KeyedStore;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Visit;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a job's call. A key whose call fails is passed all the same, and counted. */
-record VisitHandler(Visit visit) implements SystemHandler {
+record VisitHandler(Visit visit, SystemCommand command) implements SystemHandler {
   @Override
   public @Nullable Effect screen(Runner by, PartitionMachine machine, Request request) {
     return null;
@@ -15,7 +16,7 @@ record VisitHandler(Visit visit) implements SystemHandler {
 
   @Override
   public boolean claim(KeyedStore store, Instance instance) {
-    return visit.claim(store);
+    return command.claim(store);
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.ReadJob;
 import dev.understudy.state.machine.Visit;
+import dev.understudy.state.machine.VisitIfThere;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -41,8 +42,8 @@ public final class KeyJob {
   private long nextCallNanos;
   private boolean hasStopped;
   private boolean hasBegun;
-  private final List<Integer> withFailures = new ArrayList<>();
-  private final List<Integer> withoutFailures = new ArrayList<>();
+  private final Set<Integer> withFailures = new TreeSet<>();
+  private final List<Integer> withDoubts = new ArrayList<>();
 
   /**
    * What to do.
@@ -61,8 +62,28 @@ public final class KeyJob {
 
   /** Gives the keys, and hears what becomes of them. */
   public interface Listener {
+    /**
+     * The run has been noted, so that an interruption no longer forgets it. Keys are needed next.
+     */
+    default void onBegun(Runnable keysAreReady) {
+      keysAreReady.run();
+    }
+
     /** In their natural order. */
     List<String> keysOf(int partition);
+
+    /** For each of those keys, a group in which it had a row. Without any, all keys are called. */
+    default List<byte[]> groupsOf(int partition) {
+      return List.of();
+    }
+
+    /** Brings that partition's keys up to date. */
+    default void listAgain(int partition, Runnable then) {
+      then.run();
+    }
+
+    /** So many of the keys that were passed had been erased, and got no call. */
+    default void onErased(long keys) {}
 
     /** So many more keys are done with: now, or else before this job started. */
     void onPassed(int keys, boolean now);
@@ -91,6 +112,7 @@ public final class KeyJob {
         all,
         (partition, done) ->
             readProgress(
+                plan.name,
                 partition,
                 progress -> {
                   found.add(progress);
@@ -105,7 +127,7 @@ public final class KeyJob {
     List<JobProgress> ended = found.stream().filter(each -> each.asOf(run).hasEnded()).toList();
     if (plan.startsOver) {
       run++;
-      mark(0, false, this::begin);
+      mark(plan.name, 0, false, this::begin);
     } else if (ended.size() == found.size() || !ended.stream().allMatch(JobProgress::isEndOwn)) {
       // The command that ended it may not have learned so.
       stop(
@@ -134,6 +156,10 @@ public final class KeyJob {
 
   private void begin() {
     hasBegun = true;
+    listener.onBegun(this::takeFirstPartitions);
+  }
+
+  private void takeFirstPartitions() {
     for (int i = 0; i < PARTITIONS_AT_ONCE; i++) {
       takeNextPartition();
     }
@@ -141,27 +167,105 @@ public final class KeyJob {
 
   private void takeNextPartition() {
     if (nextPartition < plan.partitions) {
-      new Round(nextPartition++).findPlace(false);
+      int partition = nextPartition++;
+      List<String> keys = listener.keysOf(partition);
+      List<byte[]> groups =
+          plan.featureLevel < Levels.SECOND ? List.of() : listener.groupsOf(partition);
+      new Round(plan.name, partition, keys, groups, () -> settleDoubts(partition, keys))
+          .findPlace(false);
     }
+  }
+
+  /** A key that was passed over may only have moved its rows. */
+  private void settleDoubts(int partition, List<String> listed) {
+    Set<String> doubted = new TreeSet<>();
+    Runnable listedAgain =
+        () -> {
+          List<String> left =
+              listener.keysOf(partition).stream().filter(doubted::contains).toList();
+          left.forEach(doubted::remove);
+          listener.onErased(listed.stream().filter(doubted::contains).count());
+          new Round(
+                  VisitIfThere.sequelOf(plan.name),
+                  partition,
+                  left,
+                  List.of(),
+                  this::onPartitionFinished)
+              .findPlace(false);
+        };
+    listFailures(
+        partition,
+        new ListJobFailures(VisitIfThere.doubtsOf(plan.name), run, 0),
+        each -> doubted.add(each.key()),
+        () -> {
+          if (doubted.isEmpty()) {
+            onPartitionFinished();
+          } else {
+            withDoubts.add(partition);
+            listener.listAgain(partition, listedAgain);
+          }
+        });
+  }
+
+  /** None are kept below the second feature level. */
+  private void listFailures(
+      int partition, ListJobFailures from, Consumer<ListJobFailures.Failed> taker, Runnable then) {
+    if (plan.featureLevel < Levels.SECOND) {
+      then.run();
+      return;
+    }
+    primaries.read(
+        partition,
+        from,
+        bytes -> {
+          List<ListJobFailures.Failed> found = ListJobFailures.ANSWER.fromBytes(bytes);
+          found.forEach(taker);
+          if (found.isEmpty()) {
+            then.run();
+          } else {
+            long next = found.get(found.size() - 1).number() + 1;
+            listFailures(partition, new ListJobFailures(from.job(), run, next), taker, then);
+          }
+        },
+        this::stop);
+  }
+
+  private void onPartitionFinished() {
+    if (++finishedPartitions == plan.partitions) {
+      end();
+    }
+    takeNextPartition();
   }
 
   /** An end forgets the failures. Those come last, so that no later command reports none. */
   private void end() {
-    BiConsumer<Integer, Runnable> noteEnd = (partition, done) -> mark(partition, true, done);
-    inEach(
-        withoutFailures,
-        noteEnd,
-        () -> inEach(withFailures, noteEnd, () -> listener.onFinished(failedCalls)));
+    List<Integer> others =
+        IntStream.range(0, plan.partitions)
+            .filter(each -> !withFailures.contains(each))
+            .boxed()
+            .toList();
+    Runnable finish = () -> listener.onFinished(failedCalls);
+    Runnable tidy =
+        () ->
+            noteEnd(
+                VisitIfThere.doubtsOf(plan.name),
+                withDoubts,
+                () -> noteEnd(VisitIfThere.sequelOf(plan.name), withDoubts, finish));
+    noteEnd(plan.name, others, () -> noteEnd(plan.name, List.copyOf(withFailures), tidy));
   }
 
-  private void mark(int partition, boolean ends, Runnable then) {
-    primaries.write(partition, new MarkJob(plan.name, run, ends), unused -> then.run(), this::stop);
+  private void noteEnd(long job, List<Integer> partitions, Runnable then) {
+    inEach(partitions, (partition, done) -> mark(job, partition, true, done), then);
   }
 
-  private void readProgress(int partition, Consumer<JobProgress> then) {
+  private void mark(long job, int partition, boolean ends, Runnable then) {
+    primaries.write(partition, new MarkJob(job, run, ends), unused -> then.run(), this::stop);
+  }
+
+  private void readProgress(long job, int partition, Consumer<JobProgress> then) {
     primaries.read(
         partition,
-        new ReadJob(plan.name),
+        new ReadJob(job),
         bytes -> then.accept(JobProgress.CODEC.fromBytes(bytes)),
         this::stop);
   }
@@ -176,20 +280,27 @@ public final class KeyJob {
 
   /** The keys of one partition. */
   private final class Round {
+    private final long job;
     private final int partition;
     private final List<String> keys;
+    private final List<byte[]> groups;
+    private final Runnable then;
     private final Set<String> named = new TreeSet<>();
     private int passed;
     private int open;
     private boolean isInDoubt;
 
-    Round(int partition) {
+    Round(long job, int partition, List<String> keys, List<byte[]> groups, Runnable then) {
+      this.job = job;
       this.partition = partition;
-      keys = listener.keysOf(partition);
+      this.keys = keys;
+      this.groups = groups;
+      this.then = then;
     }
 
     void findPlace(boolean hasCalled) {
       readProgress(
+          job,
           partition,
           found -> {
             JobProgress progress = found.asOf(run);
@@ -201,16 +312,16 @@ public final class KeyJob {
             if (progress.run() != run) {
               stop("another command has ended this run of the job");
             } else if (progress.hasEnded()) {
-              finish();
+              onPartitionFinished();
             } else if (passed < keys.size()) {
               awaitTurn();
             } else {
               failedCalls += progress.failed();
-              (progress.failed() > 0 ? withFailures : withoutFailures).add(partition);
-              if (progress.failed() > named.size() && plan.featureLevel >= Levels.SECOND) {
-                nameFailures(0);
+              if (progress.failed() == 0) {
+                then.run();
               } else {
-                finish();
+                withFailures.add(partition);
+                listFailures(partition, new ListJobFailures(job, run, 0), this::onListed, then);
               }
             }
           });
@@ -218,30 +329,15 @@ public final class KeyJob {
 
     private void pass(int more, boolean now) {
       passed += more;
-      listener.onPassed(more, now);
+      listener.onPassed(job == plan.name ? more : 0, now);
     }
 
-    private void nameFailures(long from) {
-      primaries.read(
-          partition,
-          new ListJobFailures(plan.name, run, from),
-          bytes -> onListed(ListJobFailures.ANSWER.fromBytes(bytes)),
-          KeyJob.this::stop);
-    }
-
-    private void onListed(List<ListJobFailures.Failed> found) {
-      for (ListJobFailures.Failed failed : found) {
-        if (Partitioning.partitionOf(failed.key(), plan.partitions) == partition) {
-          name(failed.key(), failed.reason());
-        } else {
-          // Each part of a partition that was divided has all of its failures.
-          failedCalls--;
-        }
-      }
-      if (found.isEmpty()) {
-        finish();
+    private void onListed(ListJobFailures.Failed failed) {
+      if (Partitioning.partitionOf(failed.key(), plan.partitions) == partition) {
+        name(failed.key(), failed.reason());
       } else {
-        nameFailures(found.get(found.size() - 1).number() + 1);
+        // Each part of a partition that was divided has all of its failures.
+        failedCalls--;
       }
     }
 
@@ -249,13 +345,6 @@ public final class KeyJob {
       if (failure != null && named.add(key)) {
         listener.onFailed(key, failure);
       }
-    }
-
-    private void finish() {
-      if (++finishedPartitions == plan.partitions) {
-        end();
-      }
-      takeNextPartition();
     }
 
     /** A batch has at most a hundredth of a second's calls. */
@@ -266,8 +355,7 @@ public final class KeyJob {
           at < keys.size() && batch.size() < most && bytes < ENOUGH_BYTES;
           at++) {
         byte[] call = plan.callFor.apply(keys.get(at));
-        batch.add(
-            new Visit(plan.name, run, at == passed ? null : keys.get(at - 1), keys.get(at), call));
+        batch.add(new Visit(job, run, at == passed ? null : keys.get(at - 1), keys.get(at), call));
         bytes += call.length;
       }
       long waitNanos = Math.max(0, nextCallNanos - env.nanos());
@@ -278,9 +366,13 @@ public final class KeyJob {
     private void send(List<Visit> batch) {
       open = batch.size();
       isInDoubt = false;
-      for (Visit visit : hasStopped ? List.<Visit>of() : batch) {
+      for (int at = 0; at < batch.size() && !hasStopped; at++) {
+        Visit visit = batch.get(at);
         primaries.write(
-            partition, visit, result -> onAnswer(visit, result, batch.size()), KeyJob.this::stop);
+            partition,
+            groups.isEmpty() ? visit : new VisitIfThere(visit, groups.get(passed + at)),
+            result -> onAnswer(visit, result, batch.size()),
+            KeyJob.this::stop);
       }
     }
 

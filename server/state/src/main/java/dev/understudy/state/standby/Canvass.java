@@ -10,16 +10,22 @@ import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.Glance;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
+import dev.understudy.state.machine.TryLoad;
 import dev.understudy.state.reach.Primaries;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Puts a command to all partitions of a cluster at once, and gathers their {@link Station}s. */
 public final class Canvass {
@@ -115,6 +121,31 @@ public final class Canvass {
 
   public void askRole(Consumer<Role> then, Consumer<String> failed) {
     changeRole(new RoleChange(RoleChange.Kind.NONE), then, failed);
+  }
+
+  /** Fails unless the service can load every partition's state. That needs the second level. */
+  void tryLoading(Runnable then, Consumer<String> failed) {
+    List<String> failures = new ArrayList<>();
+    int[] open = {partitions};
+    Consumer<@Nullable String> ended =
+        failure -> {
+          Stream.ofNullable(failure).forEach(failures::add);
+          if (--open[0] == 0) {
+            failures.stream().findFirst().ifPresentOrElse(failed, then);
+          }
+        };
+    for (int at = 0; at < partitions; at++) {
+      int partition = at;
+      primaries.read(
+          partition, new TryLoad(), result -> ended.accept(loadFailure(partition, result)), ended);
+    }
+  }
+
+  private static @Nullable String loadFailure(int partition, byte[] result) {
+    return result.length == 0
+        ? null
+        : "the standby's service cannot load partition %d: %s. Deploy a version that can."
+            .formatted(partition, Objects.requireNonNull(Glance.thrownIn(result)).detail());
   }
 
   /** Gives what the nodes have reported. Without a leader, that is nothing. */

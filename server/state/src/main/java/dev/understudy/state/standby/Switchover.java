@@ -47,6 +47,7 @@ public final class Switchover {
   private final Consumer<String> failed;
   private final Set<byte[]> inherited = new TreeSet<>(Arrays::compare);
   private Role roleOfSource = Role.UNKNOWN;
+  private boolean hasTriedLoading;
 
   /** The successor is the standby's address, with its id. */
   public Switchover(
@@ -204,7 +205,10 @@ public final class Switchover {
           }
           Runnable reached =
               () -> {
-                if (env.nanos() - askedNanos < CLOSE_BEHIND_NANOS) {
+                if (!hasTriedLoading
+                    && found.stream().noneMatch(each -> each.mode() == Mode.SEALED)) {
+                  tryLoading(deadlineNanos - env.nanos());
+                } else if (env.nanos() - askedNanos < CLOSE_BEHIND_NANOS) {
                   close(found);
                 } else {
                   catchUp(deadlineNanos);
@@ -216,6 +220,21 @@ public final class Switchover {
               "of the standby have not caught up");
         },
         this::onSourceFailed);
+  }
+
+  /** The source stops for good, so its successor must be able to serve. */
+  private void tryLoading(long leftNanos) {
+    hasTriedLoading = true;
+    Runnable then = () -> catchUp(env.nanos() + leftNanos);
+    standby.askRole(
+        role -> {
+          if (role.isKnown()) {
+            standby.tryLoading(then, failed);
+          } else {
+            then.run();
+          }
+        },
+        failed);
   }
 
   private void close(List<Station> found) {

@@ -1,0 +1,53 @@
+package dev.understudy.state.machine;
+
+import dev.understudy.service.KeyedStore;
+import dev.understudy.service.RowLimits;
+import java.util.Arrays;
+
+/**
+ * A visit to a key that may have been erased since it was listed. No store can list a key's groups,
+ * so if the one that was seen is empty, the key is passed over and noted for a second listing.
+ */
+public record VisitIfThere(Visit visit, byte[] group) implements SystemCommand {
+  private static final byte[] LAST_ROW = new byte[RowLimits.MAX_KEY_BYTES];
+
+  static {
+    Arrays.fill(LAST_ROW, (byte) -1);
+  }
+
+  /** The job as whose failures those keys are kept. */
+  public static long doubtsOf(long job) {
+    return job + 1;
+  }
+
+  /** The job that calls those of them that are listed again. */
+  public static long sequelOf(long job) {
+    return job + 2;
+  }
+
+  @Override
+  public byte[] call() {
+    return visit.call();
+  }
+
+  @Override
+  public boolean claim(KeyedStore store) {
+    if (!visit.claim(store)) {
+      return false;
+    }
+    boolean[] isThere = {false};
+    store
+        .system(group)
+        .ascend(
+            new byte[0],
+            LAST_ROW,
+            (key, value) -> {
+              isThere[0] = true;
+              return false;
+            });
+    if (!isThere[0]) {
+      new Visit(doubtsOf(visit.job()), visit.run(), null, visit.key(), call()).pass(store, "");
+    }
+    return isThere[0];
+  }
+}
