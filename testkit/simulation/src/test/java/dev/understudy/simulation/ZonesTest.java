@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.operations.OperatorMessage;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,10 +23,10 @@ import org.junit.jupiter.params.provider.ValueSource;
  */
 class ZonesTest {
   private static Story inThreeZones(long seed) {
-    return inThreeZones(seed, "1ms");
+    return inThreeZones(seed, "1ms", "2s");
   }
 
-  private static Story inThreeZones(long seed, String zoneLatency) {
+  private static Story inThreeZones(long seed, String zoneLatency, String copyDelay) {
     return new Story(
         seed,
         "fleet.zone_latency",
@@ -39,7 +40,7 @@ class ZonesTest {
         "fleet.partitions",
         96,
         "settings.copy_delay",
-        "2s");
+        copyDelay);
   }
 
   @ParameterizedTest
@@ -80,7 +81,7 @@ class ZonesTest {
   /** Its nodes reach the managers before their peers, and take 40 ms to answer a probe. */
   @Test
   void aZoneThatComesBackIsNotGivenUpAgain() {
-    try (Story story = inThreeZones(1, "20ms")) {
+    try (Story story = inThreeZones(1, "20ms", "2s")) {
       int leader = story.cluster.managerLeader();
       List<Machine> away = zone(story, (leader + 1) % 3).subList(0, 6);
       List<Machine> peers = story.nodes().stream().filter(each -> !away.contains(each)).toList();
@@ -159,23 +160,91 @@ class ZonesTest {
   @Test
   void aLostZoneKeepsItsReplicasThoughStandInsHaveMadeThePartitionsWhole() {
     try (Story story = inThreeZones(1)) {
-      zone(story, 2).forEach(Machine::isolate);
-      story.run(ofSeconds(2));
-      Runnable mend = story.world.cut(zone(story, 0).subList(0, 6), zone(story, 1).subList(0, 6));
-      story.run(ofSeconds(6));
-      mend.run();
-      story.run(ofSeconds(30));
+      makeWholeWithoutZone2(story);
       long copies = story.count(copyReceived());
 
       story.world.heal();
       story.run(ofSeconds(20));
 
-      for (int user = 0; user < 500; user++) {
-        List<Member> members = story.config("user" + user).members();
-        assertEquals(
-            List.of(0, 1, 2), members.stream().map(each -> each.node() % 3).sorted().toList());
-      }
+      assertSpread(story);
       assertEquals(copies, story.count(copyReceived()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 200, 400, 600, 800, 1000, 1300})
+  void aNewLeaderAwaitsAReturningZoneToo(int backMillis) {
+    try (Story story = inThreeZones(1)) {
+      makeWholeWithoutZone2(story);
+      long copies = story.count(copyReceived());
+      story.world.heal();
+      story.run(ofMillis(backMillis));
+      story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::kill);
+      story.run(ofSeconds(40));
+      assertEquals(copies, story.count(copyReceived()));
+    }
+  }
+
+  @Test
+  void statusCountsThePartitionsWhoseReplicasShareAZone() {
+    try (Story story = inThreeZones(1)) {
+      StoryOperator operator = new StoryOperator(story);
+      zone(story, 1).forEach(Machine::isolate);
+      story.run(ofSeconds(122));
+      operator.awaitWhole();
+      assertWarns(operator, "96 partitions have several replicas in one zone");
+      story.world.heal();
+      story.run(ofSeconds(60));
+      assertEquals(List.of(), operator.status().warnings());
+    }
+  }
+
+  @Test
+  void statusCountsThePartitionsWhoseReplicasShareARack() {
+    try (Story story =
+        new Story(
+            1,
+            "fleet.nodes",
+            6,
+            "fleet.racks",
+            3,
+            "fleet.partitions",
+            12,
+            "settings.copy_delay",
+            "2s")) {
+      List.of(story.node(2), story.node(5)).forEach(Machine::isolate);
+      story.run(ofSeconds(10));
+      assertWarns(new StoryOperator(story), "12 partitions have several replicas in one rack");
+    }
+  }
+
+  @Test
+  void aDrainGoesOnWhileAZoneIsOut() {
+    try (Story story = inThreeZones(1)) {
+      StoryOperator operator = new StoryOperator(story);
+      zone(story, 2).forEach(Machine::isolate);
+      story.run(ofSeconds(3));
+      operator.finish(new OperatorMessage.Drain(0));
+      long copies = story.count(copyReceived());
+      story.world.heal();
+      story.run(ofSeconds(4));
+      assertSpread(story);
+      assertEquals(copies, story.count(copyReceived()));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void partitionsAreWholeSoonAfterALongCutIsMended(boolean fromAll) {
+    try (Story story = inThreeZones(1, "1ms", "600s")) {
+      StoryOperator operator = new StoryOperator(story);
+      List<Machine> far = fromAll ? story.nodes().subList(1, 18) : zone(story, 1).subList(0, 6);
+      Runnable mend = story.world.cut(List.of(story.node(0)), far);
+      story.run(ofSeconds(100));
+      assertTrue(operator.status().underReplicated() > 0);
+      mend.run();
+      story.run(ofSeconds(10));
+      assertEquals(0, operator.status().underReplicated());
     }
   }
 
@@ -186,6 +255,23 @@ class ZonesTest {
 
       assertWarns(operator, "2 zones cannot keep 3 replicas apart");
       assertWarns(operator, "zone 0 has 2 of 3 managers");
+    }
+  }
+
+  private static void makeWholeWithoutZone2(Story story) {
+    zone(story, 2).forEach(Machine::isolate);
+    story.run(ofSeconds(2));
+    Runnable mend = story.world.cut(zone(story, 0).subList(0, 6), zone(story, 1).subList(0, 6));
+    story.run(ofSeconds(6));
+    mend.run();
+    story.run(ofSeconds(30));
+  }
+
+  private static void assertSpread(Story story) {
+    for (int user = 0; user < 500; user++) {
+      List<Member> members = story.config("user" + user).members();
+      assertEquals(
+          List.of(0, 1, 2), members.stream().map(each -> each.node() % 3).sorted().toList());
     }
   }
 

@@ -333,9 +333,9 @@ final class Draft {
     formers.add(life.asLost());
   }
 
-  /** Lets the formers delete their copies (rule 7). */
-  void forgetFormers() {
-    List.copyOf(formers).forEach(former -> forget(former.node()));
+  /** Lets all formers but those delete their copies (rule 7). */
+  void forgetFormers(List<Member> kept) {
+    Facts.those(formers, each -> !kept.contains(each)).forEach(former -> forget(former.node()));
   }
 
   private void retire(Member member) {

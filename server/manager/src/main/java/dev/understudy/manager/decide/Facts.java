@@ -148,7 +148,11 @@ final class Facts {
 
   /** The same as {@link #mayFollowAtNanos}, but for any cut. */
   long mayFollowDespiteCutAtNanos(Draft draft, int node) {
-    return following.untilNanos(Backoff.key(draft.partition, node));
+    long key = Backoff.key(draft.partition, node);
+    long mendedNanos = cuts.mendedNanos(draft.primary().node(), node);
+    return Math.min(
+        following.untilNanos(key),
+        mendedNanos > following.offendedNanos(key) ? mendedNanos : Long.MAX_VALUE);
   }
 
   /** When the node may next follow this partition's primary. */

@@ -9,6 +9,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -63,12 +64,12 @@ final class Repairs {
       return;
     }
     trimLearners(draft);
-    if (!draft.formers().isEmpty()
-        && !keepsABetterPlacedFormer(draft)
+    List<Member> kept = draft.formers().isEmpty() ? List.of() : keepBetterPlacedFormers(draft);
+    if (draft.formers().size() > kept.size()
         && draft.vouchers().isEmpty()
         && !Facts.any(draft.members(), each -> !facts.isSound(draft, each))
         && mayDropUnknownCopies(draft)) {
-      draft.forgetFormers();
+      draft.forgetFormers(kept);
     }
     if (draft.learners.isEmpty() && draft.members().size() == facts.replicas()) {
       drain(draft);
@@ -210,7 +211,11 @@ final class Repairs {
           || missing == 0) {
         continue;
       }
-      boolean patient = isAwaited(view, shortSinceNanos, draft);
+      // Only a whole partition is drained, and a drain cannot wait as long as a zone may take.
+      boolean patient =
+          isAwaited(view, shortSinceNanos, draft)
+              && !(Facts.any(draft.members(), each -> facts.view(each).record().draining())
+                  && facts.hasPassed(shortSinceNanos + policy.copyDelayNanos(), draft));
       if (draft.isIntactFormer(former.node())) {
         missing -= patient || view.health() == Health.SLOW ? 1 : 0;
       } else if (!facts.state.placement().hasRoom(view.node(), draft.partition, holders(draft))) {
@@ -241,7 +246,7 @@ final class Repairs {
    * Stand-ins can make a partition whole in fewer zones than it had. A former in a zone that it now
    * lacks is awaited like any other, and takes the place of a member that shares a zone.
    */
-  private boolean keepsABetterPlacedFormer(Draft draft) {
+  private List<Member> keepBetterPlacedFormers(Draft draft) {
     List<Integer> zones = draft.members().stream().map(this::zoneOf).toList();
     List<Member> crowded =
         Facts.those(
@@ -249,7 +254,7 @@ final class Repairs {
             each ->
                 each.node() != draft.primary().node()
                     && Collections.frequency(zones, zoneOf(each)) > 1);
-    boolean awaited = false;
+    List<Member> awaited = new ArrayList<>();
     for (Member former : crowded.isEmpty() ? List.<Member>of() : draft.formers()) {
       NodeView view = facts.view(former);
       if (!draft.isIntactFormer(former.node())
@@ -262,7 +267,10 @@ final class Repairs {
         draft.learners.add(new Config.Learner(view.node(), former.disk(), sources(draft).get(0)));
         draft.outgoing = crowded.get(0).node();
       }
-      awaited |= draft.isLearner(former.node()) || isAwaited(view, view.changedNanos(), draft);
+      if (draft.isLearner(former.node())
+          || isAwaited(view, fleet.unchangedSinceNanos(view), draft)) {
+        awaited.add(former);
+      }
     }
     return awaited;
   }

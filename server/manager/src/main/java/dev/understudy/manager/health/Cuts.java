@@ -32,6 +32,7 @@ public final class Cuts {
   private final Fleet fleet;
   private final Backoff penalties;
   final ZoneCuts zones;
+  final Mends mends;
   private final Map<Integer, Set<Integer>> partners = new HashMap<>();
   private final Map<Long, Spell> spells = new TreeMap<>();
 
@@ -41,6 +42,7 @@ public final class Cuts {
   public Cuts(Fleet fleet) {
     this.fleet = fleet;
     zones = new ZoneCuts(fleet);
+    mends = new Mends(fleet, this);
     penalties = new Backoff(fleet.agenda, FIRST_NANOS, LONGEST_NANOS);
     fleet.agenda.every(LONGEST_NANOS, () -> spells.values().removeIf(this::isOver));
   }
@@ -66,6 +68,7 @@ public final class Cuts {
   /** One live node complains of another, whether that makes a cut or outvotes the suspect. */
   void onSeen(NodeView accuser, NodeView suspect) {
     penalties.noteOffence(key(accuser.node(), suspect.node()));
+    mends.onFailed(accuser, suspect);
     long key = machinesKey(accuser.node(), suspect.node());
     long now = fleet.agenda.now();
     Spell last = spells.get(key);
@@ -102,6 +105,11 @@ public final class Cuts {
   /** When the cut was last seen, or 0. */
   public long seenNanos(int one, int other) {
     return penalties.offendedNanos(key(one, other));
+  }
+
+  /** When greetings last showed that their cut is over, or 0. */
+  public long mendedNanos(int one, int other) {
+    return mends.mendedNanos(one, other);
   }
 
   /** Lets the two try again now. */
@@ -145,7 +153,7 @@ public final class Cuts {
     return key(NodeIds.machine(one), NodeIds.machine(other));
   }
 
-  private static long key(int one, int other) {
+  static long key(int one, int other) {
     return Backoff.key(Math.min(one, other), Math.max(one, other));
   }
 }

@@ -13,6 +13,7 @@ import dev.understudy.manager.work.Backoff;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Arrays;
@@ -49,6 +50,7 @@ public final class Fleet {
   final Agenda agenda;
   private final Function<Member, @Nullable NodeLink> links;
   private final long raftTerm;
+  private final long electedNanos;
   private final NodeMap<NodeView> views = new NodeMap<>();
   private final Set<NodeView> changed = new LinkedHashSet<>();
   private final Set<NodeView> marked = new LinkedHashSet<>();
@@ -72,6 +74,7 @@ public final class Fleet {
     this.agenda = agenda;
     this.links = links;
     this.raftTerm = raftTerm;
+    electedNanos = agenda.now();
     strains = new Strains(this);
     closedPorts = new ClosedPorts(this);
     probation = new Backoff(agenda, SECOND_NANOS * 5 / 4, 60 * SECOND_NANOS);
@@ -176,6 +179,10 @@ public final class Fleet {
     probation.strike(view.node());
   }
 
+  void endProbation(NodeView view) {
+    probation.lift(view.node());
+  }
+
   /** It may learn during the last second, which its primaries spend watching it be steady. */
   public long probationEndNanos(NodeView view) {
     return probation.untilNanos(view.node()) - SECOND_NANOS;
@@ -244,6 +251,24 @@ public final class Fleet {
         link.send(new ReportMessage.Probe(raftTerm));
       }
     }
+  }
+
+  /** Asks a node which of those it reaches. */
+  void survey(NodeView asked, List<NodeView> targets) {
+    NodeLink link = link(asked);
+    if (link != null && !targets.isEmpty()) {
+      asked.surveyNanos = agenda.now();
+      link.send(
+          new ReportMessage.Survey(
+              targets.stream()
+                  .map(view -> new NodeAddress(view.node(), view.record.address()))
+                  .toList()));
+    }
+  }
+
+  /** Since when this leader has known the node to be as it is now. */
+  public long unchangedSinceNanos(NodeView view) {
+    return Math.max(electedNanos, view.changedNanos);
   }
 
   /** Marks a node that holds versions unknown here. Nothing is built on it until they are known. */

@@ -38,6 +38,9 @@ public final class NodeView {
   /** Until when its own reports do not bring it back from being down. */
   long heldDownUntilNanos;
 
+  /** When it was last asked to greet others. */
+  long surveyNanos;
+
   long ackedVersion;
   boolean hasAcked;
 

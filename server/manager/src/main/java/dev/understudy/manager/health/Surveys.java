@@ -1,9 +1,7 @@
 package dev.understudy.manager.health;
 
-import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Member;
-import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Comparator;
@@ -95,20 +93,17 @@ public final class Surveys {
         .filter(fleet::isInTouch)
         .forEach(view -> others.putIfAbsent(NodeIds.machine(view.node()), view));
     others.remove(NodeIds.machine(primary.node()));
-    List<NodeAddress> targets =
+    List<NodeView> targets =
         others.values().stream()
             .sorted(Comparator.comparingInt(view -> lastRound(outlook, view)))
             .limit(outlook.reachesNobody ? MANY_MACHINES : FEW_MACHINES)
-            .map(view -> new NodeAddress(view.node(), view.record.address()))
             .toList();
-    NodeLink link = fleet.link(primary);
-    if (link != null && !targets.isEmpty()) {
-      link.send(new ReportMessage.Survey(targets));
-    }
+    fleet.survey(primary, targets);
   }
 
   public void onSurveyed(NodeView primary, ReportMessage.Surveyed answer) {
     cuts.zones.onSurveyed(primary, answer);
+    cuts.mends.onSurveyed(primary, answer);
     Outlook outlook = byPrimary.get(primary.node());
     if (outlook == null) {
       return;

@@ -1,8 +1,6 @@
 package dev.understudy.manager.health;
 
-import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.work.Agenda;
-import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
@@ -108,14 +106,12 @@ final class ZoneCuts {
     }
     List<NodeView> askers = nodesOf(pair.low).filter(fleet::isInTouch).toList();
     List<NodeView> far = nodesOf(pair.high).filter(fleet::isInTouch).toList();
-    NodeLink link = askers.isEmpty() ? null : fleet.link(askers.get(surveys % askers.size()));
-    List<NodeAddress> targets = new ArrayList<>();
+    List<NodeView> targets = new ArrayList<>();
     for (int i = 0; i < Math.min(GREETED_MACHINES, far.size()); i++) {
-      NodeView target = far.get((surveys + i) % far.size());
-      targets.add(new NodeAddress(target.node(), target.record.address()));
+      targets.add(far.get((surveys + i) % far.size()));
     }
-    if (link != null && !targets.isEmpty()) {
-      link.send(new ReportMessage.Survey(targets));
+    if (!askers.isEmpty()) {
+      fleet.survey(askers.get(surveys % askers.size()), targets);
     }
     surveys++;
     agenda.after(ReportMessage.Survey.ANSWER_NANOS, () -> survey(pair));

@@ -174,6 +174,22 @@ final class Holdings {
     return copyset;
   }
 
+  int partitionsInFewerZonesThan(int zones) {
+    return sharingZones.spanningFewerThan(zones).mapToInt(this::sizeOf).sum();
+  }
+
+  int partitionsInFewerRacksThan(int count) {
+    return sharingRacks.spanningFewerThan(count).mapToInt(this::sizeOf).sum();
+  }
+
+  private int sizeOf(Copyset copyset) {
+    int size = 0;
+    for (int partition = copyset.first; partition != END; partition = next[partition]) {
+      size++;
+    }
+    return size;
+  }
+
   private void noteCrowding(Copyset copyset) {
     sharingZones.addIfCrowded(copyset);
     sharingRacks.addIfCrowded(copyset);

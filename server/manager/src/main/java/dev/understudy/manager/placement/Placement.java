@@ -79,6 +79,16 @@ public final class Placement {
     holdings.setPrimary(partition, primary);
   }
 
+  /** How many partitions have replicas that share a zone, though so many could keep them apart. */
+  public int sharingAZone(int zones) {
+    return holdings.partitionsInFewerZonesThan(Math.min(zones, holdings.replicas));
+  }
+
+  /** The same for racks. */
+  public int sharingARack(int racks) {
+    return holdings.partitionsInFewerRacksThan(Math.min(racks, holdings.replicas));
+  }
+
   /**
    * Notes how much time a node has left. One that is busy though it leads few is a slow machine,
    * and must not inherit all of a failed peer's primaries.

@@ -1,5 +1,6 @@
 package dev.understudy.manager.serve;
 
+import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.Rack;
 import dev.understudy.raft.Raft;
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Says where the places of the machines keep replicas or managers from being spread well. */
 final class SpreadWarnings {
@@ -40,6 +42,19 @@ final class SpreadWarnings {
             });
     warnings.addAll(uneven(zones, zone -> "zone " + zone, "zones", replicas));
     return warnings;
+  }
+
+  /** Counts the partitions that are spread worse than the racks of those nodes allow. */
+  static List<String> ofPartitions(List<Rack> nodes, Placement placement) {
+    return Stream.of(
+            Map.entry("zone", placement.sharingAZone(count(nodes, Rack::zone).size())),
+            Map.entry("rack", placement.sharingARack(count(nodes, rack -> rack).size())))
+        .filter(sharing -> sharing.getValue() > 0)
+        .map(
+            sharing ->
+                "%d partitions have several replicas in one %s, until nodes elsewhere can take them"
+                    .formatted(sharing.getValue(), sharing.getKey()))
+        .toList();
   }
 
   /** Keeping replicas apart comes before balance, so the nodes of small places hold more. */

@@ -517,14 +517,18 @@ public final class StatusView {
     if (!state.isLaidOut()) {
       return List.of();
     }
-    return SpreadWarnings.of(
+    List<Rack> racks =
         state.entries().stream()
             .map(NodeEntry::record)
             .filter(node -> !node.draining())
             .map(NodeRecord::rack)
-            .toList(),
-        raft.seats().stream().filter(Seat::voter).map(raft::zoneOf).toList(),
-        state.plan().replicas());
+            .toList();
+    List<Integer> managerZones =
+        raft.seats().stream().filter(Seat::voter).map(raft::zoneOf).toList();
+    List<String> warnings =
+        new ArrayList<>(SpreadWarnings.of(racks, managerZones, state.plan().replicas()));
+    warnings.addAll(SpreadWarnings.ofPartitions(racks, state.placement()));
+    return warnings;
   }
 
   /** Partitions that have a primary, but refuse every call until an operator resumes them. */
