@@ -6,4 +6,4 @@
 
 **Fix.** Every abrupt end is a reset.
 
-**Test.** `SharedRoomTest.aConnectionThatIsShedForItsUnreadRepliesIsReset`.
+**Test.** `ShedConnectionTest`.
