@@ -145,6 +145,9 @@ public final class SpaceGauge {
     boolean holdsLeftovers = env.nanos() < reclaimedAtNanos;
     if (weight > 0 && (!holdsLeftovers || scale == 0 || scale * weight > besideLog)) {
       scale = besideLog / weight;
+    } else if (weight > 0) {
+      // Copies that had only begun may have lowered it, and no replica takes less than its rows.
+      scale = Math.max(scale, Math.min(1, besideLog / weight));
     }
     List<Size> largest =
         counted.stream()

@@ -142,11 +142,11 @@ public final class PartitionMachine {
     Effect effect = entry.effect();
     if (effect != null) {
       if (effect.kind() == Effect.Kind.RAN) {
-        if (verdict == RequestIds.Verdict.REPEATED) {
-          throw new IllegalStateException("the write of entry " + index + " ran twice: " + write);
-        }
         Changes.apply(entry, groups.get());
-        known.remember(write, entry.wallMillis(), effect.result());
+        // A primary that has lost its ids may run a write again.
+        if (verdict != RequestIds.Verdict.REPEATED) {
+          known.remember(write, entry.wallMillis(), effect.result());
+        }
       } else {
         status = effect.status();
         known.keepClosingIn(effect);

@@ -2,13 +2,13 @@ package dev.understudy.state.runs;
 
 import dev.understudy.env.BlockingReads;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.Stop;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,6 @@ final class Health {
   /** A replica that has just appeared says within this time whether it is whole. */
   private static final long PEER_NANOS = 3 * PAUSE_NANOS;
 
-  private final AtomicInteger peersAwaited = new AtomicInteger();
   private final RunEngine engine;
   private final RunState state;
   private final List<Flaw> flaws = new ArrayList<>(0);
@@ -39,6 +38,9 @@ final class Health {
 
   /** Of any one place. */
   private volatile int mostTries;
+
+  /** Null unless a peer is awaited. */
+  private volatile @Nullable Timer peerWait;
 
   private record Attempt(boolean persists, List<Parity.Sector> restored) {}
 
@@ -72,14 +74,16 @@ final class Health {
    * Whether a call that needs a bad place is to fail, and not to be sent again. Any thread may ask.
    */
   boolean failsCalls() {
-    return mostTries >= QUICK_TRIES && peersAwaited.get() == 0;
+    return mostTries >= QUICK_TRIES && peerWait == null;
   }
 
   /** See {@link dev.understudy.state.PartitionState#awaitPeer}. */
   void awaitPeer() {
     if (stop != null) {
-      peersAwaited.incrementAndGet();
-      engine.host.env().schedule(PEER_NANOS, peersAwaited::decrementAndGet);
+      if (peerWait != null) {
+        peerWait.cancel();
+      }
+      peerWait = engine.host.env().schedule(PEER_NANOS, () -> peerWait = null);
     }
   }
 

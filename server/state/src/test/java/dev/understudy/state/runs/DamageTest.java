@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
+import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.engine.Owner;
@@ -205,6 +207,17 @@ class DamageTest {
 
     assertEquals(List.of(), runFiles());
     names.forEach(name -> assertEquals(100, drive.list().get("damaged-" + name), name));
+  }
+
+  @Test
+  void aWriteThatAPrimaryRanAgainForWantOfItsIdIsApplied() {
+    rig.start();
+    Write write = new Write(99, 1, 0, 0, new byte[] {1});
+    for (byte run = 1; run <= 2; run++) {
+      Effect effect = new Effect(Effect.Kind.RAN, new byte[] {run});
+      Entry entry = new Entry(1, rig.state.appliedIndex() + 1, 0, 0, write).withEffect(effect);
+      assertArrayEquals(effect.result(), rig.apply(entry));
+    }
   }
 
   @Test

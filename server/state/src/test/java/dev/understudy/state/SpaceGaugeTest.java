@@ -1,0 +1,31 @@
+package dev.understudy.state;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import dev.understudy.emulator.World;
+import dev.understudy.protocol.report.DiskUse.Size;
+import dev.understudy.protocol.wire.Levels;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+
+/** The managers give a node copies by what it says that its replicas take. */
+class SpaceGaugeTest {
+  private static final long REPLICA_BYTES = 100_000_000;
+
+  @Test
+  void aNodeThatHasJustErasedReplicasReportsWhatItsNewOnesTake() {
+    StateRig rig = new StateRig(new World(1), StateRig.Kind.DISK);
+    NodeStates node = (NodeStates) rig.states;
+    List<Size> oneCopiedAndOneBegun = List.of(new Size(0, REPLICA_BYTES), new Size(1, 0));
+    SpaceGauge gauge = new SpaceGauge(node.env, node.log, node.engine, () -> oneCopiedAndOneBegun);
+    rig.machine.drive().resize(100 * REPLICA_BYTES);
+    gauge.onErased();
+    for (int copied = 1; copied <= 2; copied++) {
+      rig.machine.drive().holdBallast(copied * REPLICA_BYTES);
+      gauge.onTick(node.env.nanos() + copied * 1_000_000_000L, 1, Levels.SECOND);
+      long reported = Objects.requireNonNull(gauge.use()).stateBytes();
+      assertEquals(copied, Math.round((double) reported / REPLICA_BYTES));
+    }
+  }
+}
