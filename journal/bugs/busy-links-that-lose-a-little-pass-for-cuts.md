@@ -33,4 +33,4 @@ With the limit lowered to 11 s, 5 of 200 seeds failed. Letting a node's only lin
 
 With the limit lowered to 11 s, 14 of 200 seeds failed before. With the fix above and taking writes while a stand-in logs them, 12 did, and 11 if a congested link refused none. So those two were not kept.
 
-The test now accepts a request's longer wait only if the cluster has saved over 110 KB/s in its first 15 s. Any other failure, such as a partition that commits nothing for 15 s, still fails it.
+Accepting a longer wait while the link is provably full was tried and taken back, since it excuses what the test is there to find. The test is strict, so a change of timing can still bring such a seed among its 40.

@@ -144,13 +144,18 @@ class ZonesTest {
     }
   }
 
-  @Test
-  void threeZonesThatFallApartCostNoNodeItsRoles() {
+  /** On busy machines some nodes also fall silent for a moment. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 7})
+  void threeZonesThatFallApartHaveNoNodeOutvoted(int pausing) {
     try (Story story = inThreeZones(1)) {
+      List<Machine> paused = story.nodes().subList(0, pausing);
+      paused.forEach(Machine::pause);
+      story.world.after(ofSeconds(1), () -> paused.forEach(Machine::resume));
       for (int zone = 0; zone < 3; zone++) {
         story.world.cut(zone(story, zone).subList(0, 6), zone(story, (zone + 1) % 3).subList(0, 6));
       }
-      story.run(ofSeconds(3));
+      story.run(ofSeconds(pausing == 0 ? 3 : 6));
 
       assertEquals(0, story.count(decided(Event.Kind.NODE_STALLED)));
       assertEquals(96, new StoryOperator(story).status().serving());

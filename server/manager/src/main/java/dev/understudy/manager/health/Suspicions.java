@@ -218,7 +218,7 @@ public final class Suspicions {
       return false;
     }
     open.forEach(complaint -> cuts.onSeen(complaint.accuser, suspect));
-    if (!isJustBack(suspect) && outvote(all, suspect) && !areAllOutvotedToo(all)) {
+    if (!isJustBack(suspect) && outvote(all, suspect)) {
       agenda.reached("manager: a live node is outvoted by its peers");
       fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_STALLED, "is alive but stalled" + count);
       return true;
@@ -227,14 +227,22 @@ public final class Suspicions {
   }
 
   private boolean outvote(List<Complaint> complaints, NodeView suspect) {
-    return isMostPeers(complaints.size(), suspect)
-        && spanMachines(complaints)
-        && !areOfOneFarZone(complaints, suspect);
+    List<Complaint> votes =
+        complaints.stream().filter(each -> !isCutOffItself(each.accuser, suspect)).toList();
+    return isMostPeers(votes.size(), suspect)
+        && spanMachines(votes)
+        && !areOfOneFarZone(votes, suspect);
   }
 
-  /** When three zones fall apart, every node is outvoted, and none would do better. */
-  private boolean areAllOutvotedToo(List<Complaint> complaints) {
-    return complaints.stream().allMatch(each -> outvote(standing(each.accuser), each.accuser));
+  /** When three zones fall apart, two complain of every node, and none would do better. */
+  private boolean isCutOffItself(NodeView accuser, NodeView suspect) {
+    return bySuspect.getOrDefault(accuser.node(), Map.of()).values().stream()
+            .filter(each -> each.accuser != suspect && !hasLapsed(each))
+            .map(each -> each.accuser.record.rack().zone())
+            .filter(zone -> zone != accuser.record.rack().zone())
+            .distinct()
+            .count()
+        > 1;
   }
 
   /** Whether several nodes complain, other than a few that one bad switch would explain. */
