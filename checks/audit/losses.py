@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Broken, wait_until
 from injector import Injector
-from promises import Violation
+from promises import Violation, Window
 
 COPY_MBIT = 8
 OPERATOR_READS_SECONDS = 10
@@ -38,6 +38,7 @@ class Losses(Injector):
         self.tell_recorder("toggle keeping for repeats")
         self.cluster.await_whole()
         with self._window("lost"):
+            doomed_from = time.time_ns()
             self._any_crash([former])
             self.cluster.kill([former])
             self.tell_recorder("add ballast")
@@ -51,6 +52,7 @@ class Losses(Injector):
             with self._window("outage"):
                 victims = holders[:members_left] + [former] * former_crashes
                 self._cut_power(victims)
+                self.windows.append(Window("doomed", doomed_from, time.time_ns()))
                 self.cluster.impose(self.cluster.nodes, link_mbit=None)
                 self._bring_back(victims + down, empty=holders)
                 time.sleep(10)  # The clients go on, and any stale answer is in the record.

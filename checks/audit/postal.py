@@ -2,7 +2,8 @@
 
 import json
 from collections import Counter, defaultdict, namedtuple
-from itertools import zip_longest
+from itertools import dropwhile, zip_longest
+from math import inf
 
 from promises import MOST_DRIFT_PPM, Violation
 from record import SECOND
@@ -24,23 +25,38 @@ def read_post(file):
     return record
 
 
-def check_post(record):
-    """Returns the violations, and the figures of the run."""
+def check_post(record, windows=()):
+    """Returns the violations, and the figures of the run. Only what was logged in a "doomed" window may be lost."""
     by_kind = defaultdict(list)
     for kind, *fields in record:
         by_kind[kind].append(fields)
     held = {user: newest_first[::-1] for user, newest_first in by_kind["holds"]}
     stories = {user: [_parse(text) for text in texts] for user, texts in held.items()}
+    loss = _Loss(windows, by_kind, held)
     violations = [
-        *_check_orders(by_kind["asked"], held),
-        *_check_messages(stories),
+        *_check_orders(by_kind["asked"], held, loss),
+        *_check_messages(stories, loss),
         *(found for user, story in stories.items() for found in _check_timers(user, story)),
         *_check_true_times(by_kind["asked"], by_kind["seen"]),
-        *_check_events(by_kind["seen"], held),
+        *_check_events(by_kind["seen"], held, loss, {who for who, in by_kind["lost"]}),
         *(Violation("E2", "a reader failed", each) for each in by_kind["failed"]),
     ]
     verbs = Counter(line.verb for story in stories.values() for line in story)
-    return violations, {"messages": verbs["got"], "timers_fired": verbs["rang"], "events_seen": len(by_kind["seen"])}
+    return violations, {"messages": verbs["got"], "timers_fired": verbs["rang"], "events_seen": len(by_kind["seen"]),
+                        "events_given_up": len(loss.lines)}
+
+
+class _Loss:
+    """What a recovery may have given up: the numbers of orders, and the lines that a reader saw and no inbox holds."""
+
+    def __init__(self, windows, by_kind, held):
+        def is_doomed(start, end):
+            return any(each.kind == "doomed" and start <= each.end and each.start <= end for each in windows)
+
+        self.orders = {order.split()[1] for _, order, start, end in by_kind["asked"] if is_doomed(start, end or inf)}
+        kept = {(user, text) for user, texts in held.items() for text in texts}
+        self.lines = {(user, text) for user, _, text, when in by_kind["seen"]
+                      if (user, text) not in kept and is_doomed(_parse(text).millis * 10**6, when)}
 
 
 def _parse(text):
@@ -48,16 +64,16 @@ def _parse(text):
     return Line(int(millis), verb, number, rest)
 
 
-def _check_orders(asked, held):
+def _check_orders(asked, held, loss):
     times = Counter((user, text.split(" ", 1)[1]) for user, texts in held.items() for text in texts)
     for user, order, _, answered in asked:
         if times[user, order] > 1:
             yield Violation("P3", "double apply", (user, order))
-        if answered and not times[user, order]:
+        if answered and not times[user, order] and order.split()[1] not in loss.orders:
             yield Violation("P1", "lost write", (user, order))
 
 
-def _check_messages(stories):
+def _check_messages(stories, loss):
     sent, got = defaultdict(list), defaultdict(list)
     for user, story in stories.items():
         for line in story:
@@ -65,7 +81,12 @@ def _check_messages(stories):
                 sent[user, target].append(line.number)
             if line.verb == "got":
                 got[line.rest[0], user].append(line.number)
+    undone = {(line.rest[0], user, line.number) for user, text in loss.lines if (line := _parse(text)).verb == "got"}
     for pair in sorted(sent.keys() | got.keys()):
+        missing, surplus = Counter(sent[pair]) - Counter(got[pair]), Counter(got[pair]) - Counter(sent[pair])
+        excused = {number for number in missing if (*pair, number) in undone} | (surplus.keys() & loss.orders)
+        for numbers in sent, got:
+            numbers[pair] = [number for number in numbers[pair] if number not in excused]
         if lost := Counter(sent[pair]) - Counter(got[pair]):
             yield Violation("M1", "lost message", (pair, list(lost)))
         elif extra := Counter(got[pair]) - Counter(sent[pair]):
@@ -101,17 +122,25 @@ def _check_true_times(asked, seen):
             yield Violation("T1", "early timer", (user, text, f"by {(earliest[line.number] - when) / SECOND:.1f} s"))
 
 
-def _check_events(seen, held):
+def _check_events(seen, held, loss, told_lost):
+    """A reader whose last events were given up must be told so, and only such a one. That ends it."""
     shown = defaultdict(list)
     for user, reader, text, _ in seen:
         shown[user, reader].append(text)
+    misled = set()
     for user, texts in held.items():
         for reader, promise in READERS.items():
-            differences = ((due, came) for due, came in zip_longest(texts, shown[user, reader]) if due != came)
+            who = user if reader == "watch" else reader
+            lasting = list(dropwhile(lambda text: (user, text) in loss.lines, shown[user, reader][::-1]))[::-1]
+            if lasting != shown[user, reader]:
+                misled.add(who)
+            differences = ((due, came) for due, came in zip_longest(texts, lasting) if due != came)
             due, came = next(differences, (None, None))
             if came and came not in texts:
                 yield Violation("E1", "an event without its write", (user, reader, came))
             elif came:
                 yield Violation("E2", "a gap or a repeat", (user, reader, due, came))
-            elif due:
+            elif due and who not in told_lost:
                 yield Violation(promise, "an event never came", (user, reader, due))
+    yield from (Violation("E2", "a reader was not told of a loss", who) for who in sorted(misled - told_lost))
+    yield from (Violation("E2", "a sound cursor was called lost", who) for who in sorted(told_lost - misled))

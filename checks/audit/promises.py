@@ -175,7 +175,7 @@ def _check_windows(calls, windows):
     repeated = {call.number for call in calls if call.role == "REPEAT"}
     fresh = [call for call in calls if call.outcome == "ok" and call.number not in repeated]
     for window in windows:
-        if window.kind in ("outage", "lost"):
+        if window.kind in ("outage", "lost", "doomed"):
             continue
         answered = [call for call in fresh if window.start < call.start and call.end < window.end]
         inside = [call for call in answered if call.method not in READS]

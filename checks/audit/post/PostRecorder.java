@@ -6,6 +6,7 @@ import dev.understudy.env.Rights;
 import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
 import dev.understudy.remote.Cluster;
+import dev.understudy.remote.CursorException;
 import dev.understudy.remote.Event;
 import dev.understudy.remote.Feed;
 import dev.understudy.remote.Remote;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.Scanner;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -84,7 +86,12 @@ public final class PostRecorder {
   }
 
   private Void noteFailure(String who, Throwable failure) {
-    note("failed", who, failure.toString());
+    Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+    if (cause instanceof CursorException gap && !gap.isTooOld()) {
+      note("lost", who);
+    } else {
+      note("failed", who, failure.toString());
+    }
     return null;
   }
 
@@ -121,7 +128,7 @@ public final class PostRecorder {
             .async(it -> it.append(user, order))
             .whenComplete(
                 (id, failure) -> {
-                  note("asked", user, order, start, failure == null);
+                  note("asked", user, order, start, failure == null ? now() : 0);
                   room.release();
                 });
       }

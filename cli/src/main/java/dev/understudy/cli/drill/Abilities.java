@@ -31,7 +31,9 @@ final class Abilities {
 
   static void requireDrillable(Scenario scenario) {
     for (Fault fault : scenario.faults()) {
-      if (fault.kind() == Kind.SLOW_STORE || fault.kind() == Kind.CORRUPT_STORE) {
+      if (fault.kind() == Kind.SLOW_STORE
+          || fault.kind() == Kind.CORRUPT_STORE
+          || fault.kind() == Kind.REMOVE) {
         throw new IllegalArgumentException(
             "a drill cannot inject " + fault.kind() + ", but `sim` can");
       }

@@ -194,7 +194,7 @@ final class Injector implements AutoCloseable {
         yield new Blow(
             both(victim::excuseHalting, full.strike()), both(full.undo(), victim::revive));
       }
-      case SLOW_STORE, CORRUPT_STORE, ROLL, UPGRADE, DOWNGRADE ->
+      case SLOW_STORE, CORRUPT_STORE, REMOVE, ROLL, UPGRADE, DOWNGRADE ->
           throw new IllegalStateException("only emulated");
       case JOIN -> new Blow(isNode ? victim::release : () -> {}, () -> {});
       case DRAIN ->

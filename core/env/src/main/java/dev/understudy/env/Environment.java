@@ -137,6 +137,11 @@ public interface Environment {
     return false;
   }
 
+  /** How long a call seems to run that a rare branch has set aside. */
+  default long pretendedCallNanos() {
+    return 0;
+  }
+
   /** Notes that a rare branch ran, for the emulator's coverage report. */
   default void reached(String branch) {}
 

@@ -104,6 +104,11 @@ public record OnWorker(Environment loop, int first) implements Environment {
   }
 
   @Override
+  public long pretendedCallNanos() {
+    return loop.pretendedCallNanos();
+  }
+
+  @Override
   public boolean rarely(String branch) {
     return loop.rarely(branch);
   }

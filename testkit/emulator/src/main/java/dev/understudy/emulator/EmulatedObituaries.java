@@ -27,7 +27,7 @@ final class EmulatedObituaries implements Obituaries {
 
   @Override
   public long seal() {
-    return seal;
+    return machine.hasCompanion ? seal : NO_SEAL;
   }
 
   @Override

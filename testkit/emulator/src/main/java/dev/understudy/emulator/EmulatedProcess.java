@@ -19,6 +19,11 @@ import org.jspecify.annotations.Nullable;
  * then keeps the loop busy for what it cost, so that whatever arrives meanwhile shares the next.
  */
 final class EmulatedProcess implements Environment {
+  private static final long PRETENDED_CALL_NANOS = 3_000_000;
+
+  /** In lengths of the slowest call. More of them would be an overload. */
+  private static final int SLOW_CALL_SPACING = 2;
+
   /** Lets time pass for a task that does nothing but ask for another. */
   private static final long TASK_NANOS = 500;
 
@@ -47,6 +52,7 @@ final class EmulatedProcess implements Environment {
   private final ArrayDeque<Runnable> endOfTurn = new ArrayDeque<>(4);
   private final Event nextTurn = Event.of(this::onTurnDue);
   private boolean turnDue;
+  private long nextSlowCallNanos = Long.MIN_VALUE;
   private boolean inTurn;
   private boolean paused;
   private long busyUntil;
@@ -278,6 +284,16 @@ final class EmulatedProcess implements Environment {
     boolean taken = rarity > 0 && machine.random.nextInt(rarity) == 0;
     machine.shard.coverage.count(branch, taken ? 1 : 0);
     return taken;
+  }
+
+  @Override
+  public long pretendedCallNanos() {
+    boolean isSlow = machine.slowCallNanos > 0 && nanos() >= nextSlowCallNanos;
+    if (isSlow) {
+      reached("a call stays aside for long");
+      nextSlowCallNanos = nanos() + SLOW_CALL_SPACING * machine.slowCallNanos;
+    }
+    return random.nextLong(isSlow ? machine.slowCallNanos : PRETENDED_CALL_NANOS);
   }
 
   @Override

@@ -44,6 +44,7 @@ public final class Machine {
   boolean isolated;
   boolean portClosed;
   boolean hasCompanion = true;
+  long slowCallNanos;
   int powerLosses;
   int bootMemoryLosses;
   double packetLoss;
@@ -135,6 +136,11 @@ public final class Machine {
   /** Sets whether the end of a process here is announced by an obituary. */
   public void setCompanion(boolean present) {
     hasCompanion = present;
+  }
+
+  /** Sets how long a few of the calls that a rare branch sets aside may stay there. */
+  public void setSlowCall(long nanos) {
+    slowCallNanos = nanos;
   }
 
   /** Silences the machine until the next start. Unsynced writes are lost or torn. */

@@ -16,7 +16,9 @@ final class Ailments {
 
   /** Whether the process runs, and is at worst somewhat slow. Cuts count for its links alone. */
   static boolean works(Host host) {
-    return host.isRunning() && host.faults.stream().allMatch(Ailments::isMild);
+    return host.isRunning()
+        && host.removal != Removals.Stage.DONE
+        && host.faults.stream().allMatch(Ailments::isMild);
   }
 
   /** Whether a fault that the process works through makes each step of a failover slow. */

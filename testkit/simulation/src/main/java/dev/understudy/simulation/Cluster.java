@@ -94,7 +94,10 @@ final class Cluster implements Targets.View {
       int node = index;
       Settings own = ownSettings(scenario.settings(), node);
       Timing timing = Tuning.timing(own);
-      StateSettings state = Tuning.state(own).withBallastBytes(fleet.ballastBytes());
+      StateSettings state =
+          Tuning.state(own)
+              .withBallastBytes(fleet.ballastBytes())
+              .withCacheBytes(own.number("store_cache", StateSettings.DEFAULTS.cacheBytes()));
       Host.Program program =
           (loop, machine, env) ->
               startNode(
@@ -206,6 +209,10 @@ final class Cluster implements Targets.View {
 
   private Consumer<Runnable> startNode(NodeOptions options, Machine machine, Environment env) {
     machine.setTurnGap(scenario.settings().number("turn_gap", Pacing.DEFAULT_LONGEST_GAP_NANOS));
+    if (!scenario.settings().flag("companions", true)) {
+      machine.setCompanion(false);
+    }
+    machine.setSlowCall(scenario.settings().number("slow_call", 0));
     machine.certify(new Identity(Rights.NODE, NodeIds.machine(options.node())));
     boolean onDisk = scenario.settings().text("store", "memory").equals("disk");
     Service own = ownServices.get(NodeIds.machine(options.node()));

@@ -45,6 +45,8 @@ final class Host {
   /** Whether an operator is replacing this manager, so that it may have no vote. */
   boolean unseated;
 
+  Removals.Stage removal = Removals.Stage.NONE;
+
   /** Set by a story that does things to its disks of which the emulator is not told. */
   boolean mayHalt;
 
@@ -166,6 +168,10 @@ final class Host {
     return manager != null
         ? manager.isReady()
         : Arrays.stream(nodes).allMatch(node -> node != null && node.isReady());
+  }
+
+  boolean isBeingRemoved() {
+    return removal == Removals.Stage.ORDERED || removal == Removals.Stage.DONE;
   }
 
   boolean wasEverHurt() {

@@ -32,6 +32,7 @@ final class Injector {
   private final Listener listener;
   private final Harms harms;
   private final Rollbacks rollbacks;
+  private final Removals removals;
   private final ArrayDeque<Runnable> replacements = new ArrayDeque<>();
   private int fired;
 
@@ -50,6 +51,8 @@ final class Injector {
 
     /** A supervisor that has kept to the manual would have destroyed a last copy. */
     void onUnsafeToReplace(Host host);
+
+    void onRemovedNodeBack(Host host);
   }
 
   Injector(World world, Cluster cluster, Targets targets, Harms harms, Listener listener) {
@@ -60,6 +63,7 @@ final class Injector {
     this.targets = targets;
     this.listener = listener;
     operations = new Operations(world, cluster.managerAddresses);
+    removals = new Removals(world, cluster, operations, harms, listener);
   }
 
   /** Schedules the faults, whose times count from the end of the delay. */
@@ -203,6 +207,7 @@ final class Injector {
         yield () -> {};
       }
       case DRAIN -> drain(host);
+      case REMOVE -> removals.remove(host);
       case REPLACE_MANAGER -> {
         queueReplacement(host);
         yield () -> {};
@@ -244,7 +249,7 @@ final class Injector {
           thaw.run();
         };
       }
-      case DRAIN, REPLACE_MANAGER, CORRUPT_DISK, CORRUPT_STORE -> () -> {};
+      case DRAIN, REMOVE, REPLACE_MANAGER, CORRUPT_DISK, CORRUPT_STORE -> () -> {};
       default -> hit(fault, host);
     };
   }

@@ -102,7 +102,7 @@ final class Mishaps implements Monitor {
     Upgrades operator = upgrades;
     if (host != null && operator != null && reason.contains(Levels.TOO_OLD)) {
       world.after(Duration.ZERO, () -> operator.onRefused(host));
-    } else if (host != null && host.hasReasonToHalt()) {
+    } else if (host != null && (host.hasReasonToHalt() || Removals.explainHalt(host, reason))) {
       world.after(Duration.ZERO, host::onHalted);
     } else {
       watch.verdicts.broken("halt", -1, machine + ": " + reason);

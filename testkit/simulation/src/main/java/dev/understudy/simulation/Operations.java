@@ -24,6 +24,10 @@ final class Operations {
     operator = new Operator(env, managers);
   }
 
+  void reached(String branch) {
+    env.reached(branch);
+  }
+
   /** The condition is read on the operator's thread, and {@code done} runs on the world's. */
   void repeat(OperatorMessage.Request command, BooleanSupplier wanted, Runnable done) {
     operator.ask(

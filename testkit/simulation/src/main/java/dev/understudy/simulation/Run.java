@@ -422,6 +422,11 @@ final class Run implements Injector.Listener {
   }
 
   @Override
+  public void onRemovedNodeBack(Host host) {
+    watch.verdicts.broken(Removals.RULE, -1, host.name + " has joined with its removed directory");
+  }
+
+  @Override
   public void onDisturbance(List<Host> hit) {
     disturbedAt = world.nanos();
     circumstances.onFailure(hit);

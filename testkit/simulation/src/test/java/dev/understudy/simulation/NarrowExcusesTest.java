@@ -33,7 +33,7 @@ class NarrowExcusesTest {
       for = "4s"
       """;
 
-  private static Scenario with(String faults, String... flags) {
+  static Scenario with(String faults, String... flags) {
     Scenario scenario = Scenario.parse(CLUSTER + faults);
     for (String flag : flags) {
       scenario = scenario.with("settings." + flag, true);
@@ -45,7 +45,7 @@ class NarrowExcusesTest {
     return LOSS.formatted(second, second + 2);
   }
 
-  private static void assertHolds(Scenario scenario, String... reached) {
+  static void assertHolds(Scenario scenario, String... reached) {
     for (long seed = 1; seed <= 3; seed++) {
       Result result = new Simulation(scenario, Subject.inbox(), seed).run();
       assertEquals(List.of(), result.report().violations());
@@ -115,6 +115,14 @@ class NarrowExcusesTest {
             .with("settings.checkpoint_bytes", "2KB")
             .with("settings.log_bytes", "8KB"),
         "the rows of a replica are compared");
+  }
+
+  @Test
+  void aFullDiskThatHasLeftExplainsNoRefusal() {
+    assertHolds(
+        with("fault = [{ at = '0s', do = 'kill', target = 'node:0' }]")
+            .with("fleet.disk_size", List.of("10MB", "500MB", "500MB"))
+            .with("fleet.ballast", "4MB"));
   }
 
   @Test

@@ -130,6 +130,8 @@ public record Fault(
     JOIN,
     /** An operator replaces the manager with one that has an empty disk. */
     REPLACE_MANAGER,
+    /** An operator removes the nodes. The undo starts them on empty disks, once they are out. */
+    REMOVE,
     /** A supervisor gives each an empty disk in turn, as soon as every process is ready. */
     ROLL,
     /** A planned restart with a build of the next feature level. */

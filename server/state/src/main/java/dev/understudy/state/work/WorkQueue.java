@@ -41,7 +41,6 @@ public final class WorkQueue {
   private static final int FINISHED_TOGETHER = 32;
   private static final long FULL_BYTES = 16 << 20;
   private static final long GATHERING_NANOS = 20_000_000;
-  private static final long LONGEST_PRETENDED_NANOS = 3_000_000;
 
   private final Environment env;
   private final WorkerSide agenda;
@@ -431,7 +430,7 @@ public final class WorkQueue {
     }
     pace.onBatch(ended.calls(), tookNanos);
     for (WorkerSide.Running delayed : ended.delayed()) {
-      env.schedule(env.random().nextLong(LONGEST_PRETENDED_NANOS), () -> resume(delayed));
+      env.schedule(env.pretendedCallNanos(), () -> resume(delayed));
     }
     for (WorkerSide.Missed missed : ended.missed()) {
       missed.miss().fetch(() -> unpark(missed.track()));

@@ -300,6 +300,20 @@ final class FaultDraw {
     faults.sort(Comparator.comparingLong(Fault::atNanos));
   }
 
+  /** The node is often away as it is removed, and returns with its directory. */
+  static void addRemoval(Dice dice, List<Fault> faults, Fleet fleet, long stormMillis) {
+    List<Target> node = targets("node:" + dice.below(fleet.nodes()));
+    int at = dice.below((int) stormMillis / 2);
+    int left = (int) stormMillis - at;
+    if (dice.oneIn(2)) {
+      Kind away = dice.pick(Kind.KILL, Kind.POWER_LOSS, Kind.ISOLATE, Kind.PAUSE);
+      faults.add(Fault.of(at * MILLIS, away, node, (1 + dice.below(left)) * MILLIS));
+    }
+    long lasting = dice.oneIn(3) ? Fault.NEVER : (1 + dice.below(left)) * MILLIS;
+    faults.add(Fault.of(at * MILLIS, Kind.REMOVE, node, lasting));
+    faults.sort(Comparator.comparingLong(Fault::atNanos));
+  }
+
   /** For a fleet of at least two zones. */
   static void addZoneFault(Dice dice, List<Fault> faults, long stormMillis) {
     int at = dice.below((int) stormMillis / 2);

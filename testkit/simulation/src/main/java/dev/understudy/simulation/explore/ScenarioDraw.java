@@ -126,6 +126,9 @@ final class ScenarioDraw {
         draw.scenario = withAllFeatures(draw.scenario);
       }
     }
+    if (base == null) {
+      draw.sparseNodes(new Dice(SeededRandom.mix(seed, 230)));
+    }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
     faults.addAll(new FaultDraw(draw.dice, drawn, stormMillis).faults());
@@ -152,12 +155,16 @@ final class ScenarioDraw {
       faults.sort(Comparator.comparingLong(Fault::atNanos));
     }
     Dice supervisor = new Dice(SeededRandom.mix(seed, 135));
-    if (base == null && !disaster && supervisor.oneIn(16)) {
+    if (base == null && !disaster && drawn.fleet().replicas() > 1 && supervisor.oneIn(16)) {
       FaultDraw.addRoll(supervisor, faults, stormMillis);
     }
     Dice releases = new Dice(SeededRandom.mix(seed, 140));
     if (base == null && releases.oneIn(12)) {
       UpgradeDraw.addTo(faults, releases, drawn.fleet(), stormMillis);
+    }
+    Dice removals = new Dice(SeededRandom.mix(seed, 231));
+    if (base == null && drawn.fleet().nodes() > drawn.fleet().replicas() && removals.oneIn(8)) {
+      FaultDraw.addRemoval(removals, faults, drawn.fleet(), stormMillis);
     }
     Dice places = new Dice(SeededRandom.mix(seed, 170));
     if (base == null && !disaster && drawn.fleet().racks() >= 3 && places.oneIn(6)) {
@@ -228,6 +235,29 @@ final class ScenarioDraw {
       case 2 -> timing("100ms", "1500ms", "1700ms", "300ms");
       default -> {}
     }
+  }
+
+  /** Nodes that lack what most have: peers, a companion, a roomy cache, or quick calls. */
+  private void sparseNodes(Dice lacks) {
+    if (lacks.oneIn(25)) {
+      set("settings.min_copies", 1);
+      set("fleet.replicas", 1);
+    }
+    if (lacks.oneIn(12)) {
+      set("settings.companions", false);
+    }
+    if (lacks.oneIn(12)) {
+      set("settings.rare_branches", 1.0);
+      set("settings.slow_call", lacks.pick("100ms", "1s"));
+    }
+    // Less data would fit into the smallest cache.
+    if (scenario.workload().maxBodyBytes() > 100 && lacks.oneIn(2)) {
+      scenario = withSmallCache(scenario);
+    }
+  }
+
+  static Scenario withSmallCache(Scenario drawn) {
+    return drawn.with("settings.store_cache", "512KB");
   }
 
   private void timing(String heartbeat, String lease, String grace, String suspicion) {

@@ -87,6 +87,9 @@ final class SpaceDraw {
     if (drawn.workload().zipf() == 0 && dice.oneIn(2)) {
       drawn = ScenarioDraw.withAllFeatures(drawn);
     }
+    if (onDisk && dice.oneIn(2)) {
+      drawn = ScenarioDraw.withSmallCache(drawn);
+    }
     // A node that was away can replay more than such a reserve before the managers hear of it.
     return drawn
         .withLimit("fullest_disk_percent", faults == 0 ? 99 : 100)
