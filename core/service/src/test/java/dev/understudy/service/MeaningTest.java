@@ -11,6 +11,7 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import dev.understudy.marks.ExpectedToFail;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -101,6 +102,15 @@ class MeaningTest {
   void parametersMayBeRenamedButNotMoved() {
     assertNull(Schemas.objection(schemaOf(Renaming.Code.class), schemaOf(Bare.class)));
     assertRefused("string to, string from", Swapping.Code.class, schemaOf(Bare.class));
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing says what the old rows hold", with = "^null ==>")
+  void aChangedCodecIsNoticedInTheDataOfAReleaseThatRecordedNone() {
+    Schema old = Schema.decode(schemaOf(WithRow.class));
+    byte[] recorded = new Schema(old.name(), old.methods(), old.state(), old.settings()).encode();
+
+    assertRefused("Swapped", WithSwapped.class, recorded);
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Dropped;
@@ -45,6 +46,10 @@ class MessageProgressTest {
 
     @Write
     void remind(@Key String key, int seconds);
+
+    /** Sends a large message now, and again from a timer ten times a second. */
+    @Write
+    void keepSending(@Key String from, String to);
 
     @Read
     long taken(@Key String key);
@@ -81,6 +86,12 @@ class MessageProgressTest {
     @Override
     public void remind(String key, int seconds) {
       timers.set("once", clock.instant().plusSeconds(seconds), relay -> relay.take(key, ""));
+    }
+
+    @Override
+    public void keepSending(String from, String to) {
+      send(from, List.of(to), LARGE);
+      timers.set("next", clock.instant().plusMillis(100), relay -> relay.keepSending(from, to));
     }
 
     @Override
@@ -172,6 +183,20 @@ class MessageProgressTest {
       rig.start(down, RELAY);
       rig.run(14);
       assertEquals(sent, rig.call("taken", keys.get(2)));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "a timer may always send", with = "MB of messages wait")
+  void aTimersMessagesForAPartitionThatIsDownAreBounded() {
+    List<String> keys = keys(3);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
+      rig.nodes.get(rig.primaryOf(2)).kill();
+      rig.call("keepSending", keys.get(0), keys.get(2));
+      rig.run(30);
+
+      long megabytes = rig.waitingMessages() * LARGE / 1_000_000;
+      assertTrue(megabytes < 40, megabytes + " MB of messages wait");
     }
   }
 

@@ -1,26 +1,24 @@
 package dev.understudy.simulation;
 
-import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.workload.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Explored scenarios that fail with one timing in ten or more. Each accepts only its own failure.
  */
 class OpenFindsTest {
-  private static final class Shown extends AssertionError {}
-
   @Test
   void aDryRunSeesALearnerThatWasJustLetGo() {
     search("learner-let-go-before-a-dry-run", 2929, "although live disks hold");
   }
 
   @Test
-  @ExpectedToFail(value = "the cause is not known", withExceptions = Shown.class)
+  @ExpectedToFail(value = "the cause is not known", with = "reconfigurations is")
   void anOverloadWithAllFeaturesMovesNoRole() {
     search("overload-with-all-features", 1795, "reconfigurations is");
   }
@@ -31,7 +29,7 @@ class OpenFindsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the product or its checker is wrong", withExceptions = Shown.class)
+  @ExpectedToFail(value = "the product or its checker is wrong", with = ", ran where ")
   void messagesKeepTheirOrderAfterARecoveryThatLostWrites() {
     search("messages-after-a-lossy-recovery", 9_600_002_965L, ", ran where ");
   }
@@ -41,10 +39,10 @@ class OpenFindsTest {
     for (long seed = firstSeed; seed < firstSeed + 150; seed++) {
       List<?> violations =
           new Simulation(scenario, Subject.inbox(), seed).run().report().violations();
-      violations.forEach(each -> assertTrue(each.toString().contains(failure), each::toString));
-      if (!violations.isEmpty()) {
-        throw new Shown();
+      if (!violations.stream().allMatch(each -> each.toString().contains(failure))) {
+        throw new IllegalStateException("seed " + seed + ": " + violations);
       }
+      assertEquals(List.of(), violations);
     }
   }
 }

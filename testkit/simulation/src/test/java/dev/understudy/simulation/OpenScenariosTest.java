@@ -143,6 +143,14 @@ class OpenScenariosTest {
     assertHolds("repaired-manager-beside-a-wiped-one", 990438264, 4);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "a start and a repair take many syncs, of 800 ms each",
+      with = "BROKEN: P4")
+  void nodesWithDamagedLogsRestartInTimeOnSlowDisks() {
+    assertHolds("damaged-restart-on-slow-disks", 53, 200);
+  }
+
   private static Stream<DynamicTest> holdsInEach(String name, long firstSeed, int seeds) {
     return Seeds.sideBySide(firstSeed, seeds, seed -> assertHolds(name, seed));
   }

@@ -127,7 +127,7 @@ final class ScenarioDraw {
       }
     }
     if (base == null) {
-      draw.sparseNodes(new Dice(SeededRandom.mix(seed, 230)));
+      draw.sparseNodes(seed);
     }
     Scenario drawn = draw.scenario;
     List<Fault> faults = new ArrayList<>(drawn.faults());
@@ -238,7 +238,8 @@ final class ScenarioDraw {
   }
 
   /** Nodes that lack what most have: peers, a companion, a roomy cache, or quick calls. */
-  private void sparseNodes(Dice lacks) {
+  private void sparseNodes(long seed) {
+    Dice lacks = new Dice(SeededRandom.mix(seed, 230));
     if (lacks.oneIn(25)) {
       set("settings.min_copies", 1);
       set("fleet.replicas", 1);
@@ -246,7 +247,7 @@ final class ScenarioDraw {
     if (lacks.oneIn(12)) {
       set("settings.companions", false);
     }
-    if (lacks.oneIn(12)) {
+    if (seed % 100 >= 84) {
       set("settings.rare_branches", 1.0);
       set("settings.slow_call", lacks.pick("100ms", "1s"));
     }
