@@ -20,6 +20,6 @@ One partition's final seal now stops all of its cluster. So a forced switch that
 
 ## What it does not cover
 
-Nodes store the role for a rebuild. Managers that are restored from an image older than the role do not learn it again, unless it is a handover in a cluster that they know to have had a standby. Nodes keep the later role, but a new disk gets the old one.
+Nodes store the role for a rebuild. Managers that are restored from older images were thought to forget it, but `ClusterRoleTest` shows that they have it again within seconds, if nodes that know it are up.
 
 Below feature level 2 there is no role. Each promoted partition therefore still tells its own parent.

@@ -40,8 +40,8 @@ public record Standby(
     return following == 0 ? this : plus(new Standby(0, lagMillis + millis, 0, 0, 0, 0, ""));
   }
 
-  /** What an operator should know. */
-  public List<String> warnings() {
+  /** What an operator should know. The successor is empty unless a cluster has taken over. */
+  public List<String> warnings(String successor) {
     List<String> warnings = new ArrayList<>();
     if (copying > 0) {
       warnings.add(copying + " partitions of this standby wait for a full copy");
@@ -56,7 +56,11 @@ public record Standby(
           "this standby gets no more writes, since its source has handed over to %s. Make a new standby of that cluster"
               .formatted(rival));
     }
-    if (sealed > 0) {
+    if (!successor.isEmpty()) {
+      warnings.add(
+          "this cluster has handed over to %s for good. If `promote` was interrupted, run it again there"
+              .formatted(successor));
+    } else if (sealed > 0) {
       warnings.add(
           sealed
               + " partitions have stopped for a standby to take over. If `promote` was interrupted, run it again, or run `promote --give-up` here");

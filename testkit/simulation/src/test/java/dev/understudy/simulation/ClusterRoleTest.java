@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Outcome;
+import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.Member;
@@ -77,6 +78,29 @@ class ClusterRoleTest {
       }
       regions.source.loseAllAndRecover();
       assertEquals(2, write(regions, regions.source));
+    }
+  }
+
+  @Test
+  void soDoesOneWhoseManagersAreImagesFromBeforeItsStandby() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      assertEquals(1, write(regions, regions.source));
+      List<Host> managers = regions.source.cluster.managers;
+      List<Drive.Snapshot> images =
+          managers.stream().map(each -> each.loops.get(0).drive().snapshot()).toList();
+      regions.finish(regions.enlist(false));
+      regions.finish(regions.switchOver());
+      regions.run(ofSeconds(3));
+      managers.forEach(
+          each -> each.hold(machine -> machine.rollback(images.get(managers.indexOf(each)))));
+      managers.forEach(Host::release);
+      regions.run(ofSeconds(20));
+
+      regions.source.loseAllAndRecover();
+      assertEquals(2, write(regions, regions.source));
+      String warnings = regions.source.steadyStatus().warnings().toString();
+      assertTrue(
+          warnings.contains(regions.standby.address) && !warnings.contains("--give-up"), warnings);
     }
   }
 

@@ -452,7 +452,7 @@ public final class StatusView {
     }
     int restoring = restoring();
     Standby standby = standby();
-    warnings.addAll(standby.warnings());
+    warnings.addAll(standby.warnings(state.role().successor()));
     warnings.addAll(state.role().warnings());
     if (standby.following() > 0 && restoring < state.plan().partitions()) {
       warnings.add(

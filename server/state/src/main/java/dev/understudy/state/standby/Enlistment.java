@@ -105,7 +105,7 @@ public final class Enlistment {
 
   private void onReported(Canvass.Round round, Standby reported) {
     if ((reported.forked() > 0 && !enlist.acceptsLoss()) || !reported.rival().isEmpty()) {
-      round.fail(String.join(". ", reported.warnings()));
+      round.fail(String.join(". ", reported.warnings("")));
     } else {
       watch(round);
     }
