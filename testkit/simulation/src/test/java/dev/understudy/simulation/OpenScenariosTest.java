@@ -1,35 +1,23 @@
 package dev.understudy.simulation;
 
-import static java.util.stream.Collectors.toSet;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.marks.ExpectedToFail;
-import dev.understudy.workload.history.HistoryFile;
-import dev.understudy.workload.history.Request;
 import dev.understudy.workload.scenario.Scenario;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
-import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Failures from exploration that have no story yet. A seed fits one build, so a rare failure is
  * looked for in enough seeds that any build shows it.
  */
 class OpenScenariosTest {
-  /** By the formula of Mathis: 1.22 segments of 1,448 bytes in 80 ms, over the root of 4% loss. */
-  private static final long LOSSY_BYTES_PER_SECOND = 110_000;
-
   @Test
   void aLastMemberThatNoNodeHearsGoesOnInTime() {
     assertHolds("mute-last-member", 940017231);
@@ -47,41 +35,9 @@ class OpenScenariosTest {
   }
 
   @TestFactory
-  Stream<DynamicTest> aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks(@TempDir Path folder) {
+  Stream<DynamicTest> aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks() {
     // One seed in four showed it, and which ones changed with the build.
-    return Seeds.sideBySide(
-        940017959, 40, seed -> assertOnlyBytesHoldItUp(seed, folder.resolve(seed + ".history")));
-  }
-
-  /**
-   * Up to 30 s of writes pile up in that outage. A request may wait longer than 15 s only if, in
-   * those 15 s, the cluster has saved more of them than TCP carries over such a link.
-   */
-  private static void assertOnlyBytesHoldItUp(long seed, Path history) {
-    Simulation run = new Simulation(read("recovered-on-lossy-links"), Subject.inbox(), seed);
-    List<String> violations = run.history(history).run().report().violations();
-    for (long fromMillis :
-        violations.stream().map(OpenScenariosTest::waitedFrom).collect(toSet())) {
-      long saved = bytesSaved(history, fromMillis * 1_000_000, (fromMillis + 15_000) * 1_000_000);
-      assertTrue(
-          saved > 15 * LOSSY_BYTES_PER_SECOND, seed + ": " + saved + ", " + violations.get(0));
-    }
-  }
-
-  private static long waitedFrom(String violation) {
-    Matcher wait = Pattern.compile("a request waited .* from (\\d+) ms on").matcher(violation);
-    assertTrue(wait.find(), violation);
-    return Long.parseLong(wait.group(1));
-  }
-
-  private static long bytesSaved(Path history, long fromNanos, long toNanos) {
-    List<Request> all = new ArrayList<>();
-    assertDoesNotThrow(() -> HistoryFile.read(history, unused -> {})).forEach(all::add);
-    return all.stream()
-        .filter(each -> each.op().equals("append") && each.answered())
-        .filter(each -> fromNanos <= each.endNanos() && each.endNanos() <= toNanos)
-        .mapToLong(each -> String.valueOf(each.args().get(0)).length())
-        .sum();
+    return holdsInEach("recovered-on-lossy-links", 940017959, 40);
   }
 
   @TestFactory
