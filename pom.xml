@@ -176,7 +176,7 @@
         <surefire.excludes>
           **/cli/**, **/gateway/**, **/runtime/**, **/rocks/**, **/*$*,
           **/*Fuzz*, **/Many*, **/*ScenariosTest, **/ModelTest, **/RandomFaultTest, **/ExplorationTest,
-          **/OwnServiceTest, **/InboxJudgeTest, **/SaturationTest, **/LoadBalanceTest,
+          **/OwnServiceTest, **/InboxJudgeTest, **/SaturationTest, **/LoadBalanceTest, **/LaterCallsUnderOverloadTest,
           **/SecondFaultTest, **/TwoRegionsTest, **/SealTest, **/GatewayUnderFaultsTest
         </surefire.excludes>
       </properties>

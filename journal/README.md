@@ -55,6 +55,7 @@ One file for each design decision: the problem, the options tried with their num
 - [A failover among thousands of partitions](dense-failover.md)
 - [A dense node leaves and returns](leaving-and-returning.md)
 - [A node tells each client its share](shares.md)
+- [Timers and messages take turns](later-calls-take-turns.md)
 - [Working off a failure oldest first](oldest-first.md)
 - [The thresholds behind the rules](thresholds.md)
 - [Where the time after detection goes](after-detection.md)

@@ -269,7 +269,8 @@ final class Dispatcher implements NodeConnection.Listener {
       }
       case OVERLOADED -> {
         overloadListener.accept(env.nanos() - call.sentNanos);
-        if (response.isCrowded()) {
+        // The link's window does not hold a stalled lane back, so it needs a pause of its own.
+        if (response.isCrowded() && !lane.isStalled()) {
           onCrowded(call, link);
         } else if (response.movedTo() != null) {
           moveListener.accept(response.movedTo());

@@ -273,6 +273,10 @@ final class Lane {
     return now >= resumeNanos && inFlight < window && !(held && writesInFlight >= STALLED_WINDOW);
   }
 
+  boolean isStalled() {
+    return stalled;
+  }
+
   /** Whether a read should pass the writes that wait, as it may not share their trouble. */
   boolean letsReadsPass() {
     return stalled && window == Integer.MAX_VALUE;

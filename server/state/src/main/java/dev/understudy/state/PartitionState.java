@@ -38,7 +38,7 @@ public interface PartitionState {
    */
   boolean isBehind();
 
-  /** How long a call would wait behind the work of all partitions, if that queue is lasting. */
+  /** How long a call would wait behind the calls of all partitions, beyond the first few. */
   long queueNanos();
 
   /** How long it would wait behind the partition's own calls, beyond its share of the worker. */

@@ -15,6 +15,7 @@ import dev.understudy.simulation.check.SavedState;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.copy.Copies;
+import dev.understudy.state.copy.CopyMessage;
 import dev.understudy.state.copy.CopySettings;
 import dev.understudy.state.machine.Position;
 import dev.understudy.workload.scenario.Fleet;
@@ -35,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class Backups implements LogTail.Listener {
   private static final long PERIOD_NANOS = 2_000_000_000L;
 
+  /** The least that a piece takes: a read, a write, itself and its credit. */
+  private static final int EVENTS_FOR_A_PIECE = 4;
+
   private final Cluster cluster;
   private final ArchiveCheck check;
   private final int partitions;
@@ -44,6 +48,8 @@ final class Backups implements LogTail.Listener {
   private final Copies copies;
   private final BitSet trimmed = new BitSet();
   private final long[] lastIndexes;
+  private final long piecesOfBallast;
+  private long finishedCopies;
   private ObjIntConsumer<Position> tail = (after, partition) -> {};
 
   /** The world's thread writes it between windows. */
@@ -53,6 +59,7 @@ final class Backups implements LogTail.Listener {
     this.cluster = cluster;
     this.check = check;
     partitions = fleet.partitions();
+    piecesOfBallast = fleet.ballastBytes() / CopyMessage.PIECE_BYTES;
     members.addAll(Collections.nCopies(partitions, List.of()));
     lastIndexes = new long[partitions];
     machine = world.add("archiver");
@@ -78,6 +85,13 @@ final class Backups implements LogTail.Listener {
     env.schedule(PERIOD_NANOS, this::backUp);
   }
 
+  /**
+   * What the ballast of its finished copies has taken. It asks for those, and the cluster does not.
+   */
+  long ballastEvents() {
+    return finishedCopies * piecesOfBallast * EVENTS_FOR_A_PIECE;
+  }
+
   private void backUp() {
     copy(env.random().nextInt(partitions), () -> env.schedule(PERIOD_NANOS, this::backUp));
   }
@@ -97,7 +111,11 @@ final class Backups implements LogTail.Listener {
 
   /** A copy that was under way already may be from before the last archived entry. */
   private void onCopied(SavedState state, int partition) {
-    machine.tell(() -> check.onSaved(partition, state));
+    machine.tell(
+        () -> {
+          finishedCopies++;
+          check.onSaved(partition, state);
+        });
     Position position = state.position;
     if (trimmed.get(partition) && position.index() >= lastIndexes[partition]) {
       env.reached("an archive goes on from a new copy");

@@ -63,6 +63,7 @@ final class Run implements Injector.Listener {
   private final List<Fault> unfired;
   private long reportedAt = startedAt;
   private FaultLog faults = new FaultLog(0);
+  private @Nullable Backups archiver;
   private long zero;
   private long disturbedAt;
 
@@ -256,7 +257,8 @@ final class Run implements Injector.Listener {
       new Rescuer(world, cluster, watch, injector, harms, this::onDisturbance).start();
     }
     if (watch.archive != null) {
-      new Backups(world, cluster, watch.archive, scenario.fleet()).start();
+      archiver = new Backups(world, cluster, watch.archive, scenario.fleet());
+      archiver.start();
     }
     clients.begin((driver, done) -> driver.run(start, done));
     world.runUntil(
@@ -285,7 +287,7 @@ final class Run implements Injector.Listener {
   private void keepWatch() {
     judgeLostRows();
     long mostEvents = scenario.settings().number("max_events", Long.MAX_VALUE);
-    if (world.events() > mostEvents) {
+    if (world.events() - (archiver == null ? 0 : archiver.ballastEvents()) > mostEvents) {
       watch.verdicts.broken(
           "storm", -1, "the processes have kept each other busy for " + mostEvents + " events");
     } else {

@@ -18,12 +18,6 @@ class OpenFindsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the cause is not known", with = "reconfigurations is")
-  void anOverloadWithAllFeaturesMovesNoRole() {
-    search("overload-with-all-features", 1795, "reconfigurations is");
-  }
-
-  @Test
   void aPrimaryCommitsInTimeAfterManyFaults() {
     search("no-commit-after-many-faults", 3169, "P4 in partition");
   }

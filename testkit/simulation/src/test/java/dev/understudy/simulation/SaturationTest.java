@@ -107,9 +107,10 @@ class SaturationTest {
   }
 
   /** As a healthy node is while its code is being compiled. */
-  @Test
-  void aMachineThatIsFlatOutForAWhileKeepsItsRoles() {
-    start(1);
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void aMachineThatIsFlatOutForAWhileKeepsItsRoles(long seed) {
+    start(seed);
     List<Config> before = configs();
     story.node(0).scaleProcessorTime(235);
     assertTrue(longestWaitMillis(16_000) > 50, "the node was meant to fall behind");

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,8 @@ public final class Strains {
   /** With fewer a second, chance may give one partition most of a report's requests. */
   private static final long LEAST_HOT_REQUESTS = 100;
 
+  private static final double MORE_LATER_CALLS = 1.5;
+
   private static final long SETTLING_NANOS = 2 * SECOND_NANOS;
   private static final long LONGEST_EXCUSE_NANOS = 30 * SECOND_NANOS;
 
@@ -91,6 +94,7 @@ public final class Strains {
     private long reconfiguredNanos;
     private long heldNanos;
     private long hotNanos;
+    private double laterCallsPerSecond;
     private long countedChanges;
     private long countedNanos;
 
@@ -147,7 +151,14 @@ public final class Strains {
     if (before == null || view.strain().holdingMillis() > before.strain().holdingMillis()) {
       account.heldNanos = now;
     }
-    if (hasHotPartition(view)) {
+    if (before != null) {
+      account.laterCallsPerSecond =
+          (1 - weight) * account.laterCallsPerSecond
+              + (double) (view.strain().laterCalls() - before.strain().laterCalls())
+                  * SECOND_NANOS
+                  / Math.max(SMOOTHING_NANOS, (double) elapsedNanos);
+    }
+    if (hasHotPartition(view) || (account.behindSeconds > 0 && hasMostLaterCalls(view))) {
       account.hotNanos = now;
     }
     overloaded.remove(view);
@@ -170,6 +181,18 @@ public final class Strains {
     long most = Math.max(LEAST_HOT_REQUESTS, view.requestsPerSecond() / 2);
     return Objects.requireNonNull(view.report).busiest().stream()
         .anyMatch(load -> load.requestsPerSecond() > most);
+  }
+
+  /**
+   * Whether timers and messages are much of its work, and it runs far more of them than most peers,
+   * which a slow machine would not.
+   */
+  private boolean hasMostLaterCalls(NodeView view) {
+    double own = view.account.laterCallsPerSecond;
+    return 2 * own > view.requestsPerSecond()
+        && own
+            > MORE_LATER_CALLS
+                * medianOfPeers(view, peer -> peer.account.laterCallsPerSecond).orElse(own);
   }
 
   /** Evening out never quite ends in a large fleet, and must not excuse a node for good. */
@@ -255,14 +278,19 @@ public final class Strains {
 
   /** By how many percent the median of its live peers could be busier. */
   private int roomOfPeers(NodeView view) {
-    int[] percents =
+    return FILLED_PERCENT
+        - (int) medianOfPeers(view, peer -> peer.strain().busyPercent()).orElse(FILLED_PERCENT);
+  }
+
+  private OptionalDouble medianOfPeers(NodeView view, ToDoubleFunction<NodeView> measure) {
+    double[] values =
         fleet.peersOf(view).stream()
             .map(fleet::view)
             .filter(peer -> peer.record().isAccepting() && peer.report != null)
-            .mapToInt(peer -> peer.strain().busyPercent())
+            .mapToDouble(measure)
             .sorted()
             .toArray();
-    return percents.length == 0 ? 0 : FILLED_PERCENT - percents[percents.length / 2];
+    return Arrays.stream(values).skip(values.length / 2).findFirst();
   }
 
   private boolean hasLongLedNothing(NodeView view) {

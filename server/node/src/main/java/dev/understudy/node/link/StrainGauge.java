@@ -58,6 +58,7 @@ public final class StrainGauge {
   private long behindNanos;
   private long holdingNanos;
   private long heldNanos;
+  private long laterCalls;
 
   StrainGauge(NodeParts parts) {
     env = parts.env();
@@ -73,12 +74,17 @@ public final class StrainGauge {
         (int) Math.round(100 * busiest),
         behindNanos / 1_000_000,
         holdingNanos / 1_000_000,
-        heldNanos / 1_000_000);
+        heldNanos / 1_000_000,
+        laterCalls);
   }
 
   /** Notes how long clients' calls now wait to be read or run. */
   public void onCallWait(long nanos) {
     callWaitNanos = nanos;
+  }
+
+  public void onLaterCall() {
+    laterCalls++;
   }
 
   /** What peers compare themselves with. */
@@ -176,8 +182,9 @@ public final class StrainGauge {
     holdingNanos += backupNanos >= longNanos ? countedNanos : 0;
     // A node that is flat out hovers around the limit, and a handover would cost its calls more.
     double excess = (double) (passes * backupNanos + queuedNanos) / (double) longNanos - 1;
-    boolean hovers = passes > 1 && backupNanos < longNanos && excess < 1;
-    behindNanos += excess < 0 ? 0 : hovers ? (long) (excess * (double) countedNanos) : countedNanos;
+    boolean hovers = passes > 1 && backupNanos < longNanos;
+    double part = hovers ? Math.min(1, excess / (CALL_PASSES - 1)) : 1;
+    behindNanos += excess < 0 ? 0 : (long) (part * (double) countedNanos);
     if (log.syncNanos() >= longNanos) {
       // With few writes, or no roles left, the figure would otherwise outlast its cause.
       log.probe();

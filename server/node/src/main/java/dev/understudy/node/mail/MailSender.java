@@ -136,7 +136,13 @@ final class MailSender implements OutboxTable.Watcher {
   private void settleSoon(Taken taken) {
     unsettled.add(taken);
     if (settling == null) {
-      settling = office.env.schedule(SETTLE_NANOS, this::settle);
+      settling = office.env.schedule(SETTLE_NANOS, this::settleInTurn);
+    }
+  }
+
+  private void settleInTurn() {
+    if (!hasEnded) {
+      lead.inTurn(this::settle);
     }
   }
 
@@ -153,7 +159,7 @@ final class MailSender implements OutboxTable.Watcher {
       office.env.reached("messages are settled");
       lead.log(new Settle(byTarget.values().stream().map(MailSender::merge).toList()).encode());
     }
-    settling = unsettled.isEmpty() ? null : office.env.schedule(PAUSE_NANOS, this::settle);
+    settling = unsettled.isEmpty() ? null : office.env.schedule(PAUSE_NANOS, this::settleInTurn);
   }
 
   private static Settle.Taken merge(List<Taken> ofOneTarget) {

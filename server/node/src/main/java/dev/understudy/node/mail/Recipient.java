@@ -20,15 +20,13 @@ import org.jspecify.annotations.Nullable;
 final class Recipient {
   private static final int MOST_UNDER_WAY = 512;
 
-  /** The same while callers queue for the worker. */
-  private static final int FEW_UNDER_WAY = 64;
-
   private final PostOffice office;
   private final Lead lead;
   private final Map<Integer, Arrival> bySource = new LinkedHashMap<>(0);
   private final ArrayDeque<Arrival> unlogged = new ArrayDeque<>(0);
   private final ArrayDeque<Logged> running = new ArrayDeque<>(0);
   private final ArrayDeque<Logged> uncommitted = new ArrayDeque<>(0);
+  private boolean awaitsTurn;
 
   /** One message. Once it has run, the index is that of the entry with its outcome. */
   private static final class Logged {
@@ -68,11 +66,22 @@ final class Recipient {
   }
 
   private void logMore() {
-    if (unlogged.isEmpty() || !lead.canRun()) {
-      return;
+    if (!awaitsTurn && canLog()) {
+      awaitsTurn = true;
+      lead.inTurn(this::onTurn);
     }
-    int most = lead.isCrowded() ? FEW_UNDER_WAY : MOST_UNDER_WAY;
-    while (!unlogged.isEmpty() && running.size() + uncommitted.size() < most) {
+  }
+
+  private boolean canLog() {
+    return !unlogged.isEmpty()
+        && lead.canRun()
+        && running.size() + uncommitted.size() < MOST_UNDER_WAY
+        && (running.isEmpty() || !lead.hasOwnQueue());
+  }
+
+  private void onTurn() {
+    awaitsTurn = false;
+    for (int logged = 0; canLog() && lead.mayLogAfter(logged); logged++) {
       Arrival next = unlogged.element();
       next.logNext();
       if (next.isLogged()) {

@@ -27,12 +27,6 @@ public final class DueQueue {
 
   private static final long NANOS_PER_MILLI = 1_000_000;
 
-  /**
-   * While callers queue for the worker, half as many start, and each command makes the next ones
-   * wait.
-   */
-  private static final long CROWDED_COMMAND_NANOS = 50_000;
-
   /** The wall clock may be put right meanwhile. */
   private static final long LONGEST_SLEEP_MILLIS = 1000;
 
@@ -49,7 +43,6 @@ public final class DueQueue {
   private @Nullable Timer timer;
   private long wakeNanos;
   private long restsUntilNanos;
-  private long owedNanos;
 
   /** Partitions by their time. So many start in a turn, each with at most so many commands. */
   private static final class Line {
@@ -69,10 +62,8 @@ public final class DueQueue {
     }
 
     void start(long nowMillis) {
-      for (int left = starts; left > 0 && firstMillis() <= nowMillis; ) {
-        DueWork next = Objects.requireNonNull(waiting.pollFirst());
-        left -= next.isCrowded() ? 2 : 1;
-        next.start(nowMillis, commands);
+      for (int left = starts; left > 0 && firstMillis() <= nowMillis; left--) {
+        Objects.requireNonNull(waiting.pollFirst()).start(commands);
       }
     }
   }
@@ -121,16 +112,10 @@ public final class DueQueue {
     timer = null;
     long nowMillis = clock.steadyMillis();
 
-    restsUntilNanos = clock.turnNanos() + NANOS_PER_MILLI + owedNanos;
-    owedNanos = 0;
+    restsUntilNanos = clock.turnNanos() + NANOS_PER_MILLI;
     punctual.start(nowMillis);
     behind.start(nowMillis);
     setTimer();
-  }
-
-  /** So many commands have been logged while callers queue. */
-  void onCrowding(int commands) {
-    owedNanos += commands * CROWDED_COMMAND_NANOS;
   }
 
   void onListed(int partition, Setbacks found, boolean isPaused) {

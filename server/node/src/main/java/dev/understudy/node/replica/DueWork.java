@@ -82,27 +82,27 @@ final class DueWork implements SystemWork {
     return replica.partition;
   }
 
-  boolean isCrowded() {
-    return lead.isCrowded();
-  }
-
   boolean isBehind() {
     return isBehind;
   }
 
-  void start(long nowMillis, int mostCommands) {
+  void start(int mostCommands) {
     isInRound = true;
     hasRoundRun = false;
     isBehind = false;
     roundStart = Long.MAX_VALUE;
     roundIndex = Long.MAX_VALUE;
+    lead.inTurn(() -> list(mostCommands));
+  }
+
+  private void list(int mostCommands) {
     dueMillis = DueIndex.NEVER;
     if (canRun()) {
-      ListDue asked = new ListDue(floorMillis, nowMillis, mostCommands);
+      ListDue asked = new ListDue(floorMillis, clock.steadyMillis(), mostCommands);
       floorMillis = DueIndex.NEVER;
       lead.read(
           held == null ? asked : forMessages(asked, held),
-          (status, result) -> onListed(asked, status, result));
+          (status, result) -> lead.resumeTurn(() -> onListed(asked, status, result)));
     } else {
       onRefused();
     }
@@ -142,18 +142,17 @@ final class DueWork implements SystemWork {
     ListDue.Found found = take(result);
     floorMillis = Math.min(floorMillis, found.firstMillis());
     queue.onListed(replica.partition, found.setbacks(), found.isPaused());
-    lower(found.nextMillis());
-    isBehind = found.nextMillis() <= asked.throughMillis();
-    if (found.commands().isEmpty()) {
-      endRound();
-    }
-    for (byte[] command : found.commands()) {
+    int logged = 0;
+    while (logged < found.commands().size() && lead.mayLogAfter(logged)) {
       replica.node.parts.env().reached("due work is logged");
-      roundIndex = lead.log(command);
+      roundIndex = lead.log(found.commands().get(logged++));
     }
-    roundStart = roundIndex - found.commands().size();
-    if (isCrowded()) {
-      queue.onCrowding(found.commands().size());
+    roundStart = roundIndex - logged;
+    long nextMillis = logged < found.commands().size() ? asked.throughMillis() : found.nextMillis();
+    lower(nextMillis);
+    isBehind = nextMillis <= asked.throughMillis();
+    if (logged == 0) {
+      endRound();
     }
   }
 

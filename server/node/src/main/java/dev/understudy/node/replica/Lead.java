@@ -56,13 +56,37 @@ public final class Lead {
     primary.commitWait.noteUnloggedCall();
   }
 
-  /** Whether callers queue for the worker. */
-  public boolean isCrowded() {
-    return replica.state.queueNanos() > 0;
+  /** Runs work that no caller waits for, now or in its turn. By then the term may be over. */
+  public void inTurn(Runnable work) {
+    replica.node.laterTurns.add(this, work);
+  }
+
+  /** The same for the rest of a turn, which goes ahead of those that have not begun. */
+  void resumeTurn(Runnable work) {
+    replica.node.laterTurns.addFirst(this, work);
+  }
+
+  /** Whether a turn that has logged so many commands may log another. */
+  public boolean mayLogAfter(int commands) {
+    return commands < LaterTurns.LEAST_COMMANDS || hasRoom();
+  }
+
+  boolean hasRoom() {
+    return queueNanos() < LaterTurns.SHORT_QUEUE_NANOS;
+  }
+
+  /** Whether more calls would only hold up the partition's own callers. */
+  public boolean hasOwnQueue() {
+    return replica.state.ownQueueNanos() >= LaterTurns.SHORT_QUEUE_NANOS;
+  }
+
+  long queueNanos() {
+    return replica.state.queueNanos();
   }
 
   /** Logs an encoded system command, if it {@link #canRun}, and returns its index. */
   public long log(byte[] command) {
+    replica.node.gauge().onLaterCall();
     return primary.writes.runSystem(command);
   }
 

@@ -42,6 +42,7 @@ public final class Replicas {
   final Divergences divergences = new Divergences(this);
   final Budget budget;
   final Admission admission;
+  final LaterTurns laterTurns;
   final LargeResults largeResults;
   final Slots<Writes.Taken> takenWrites = new Slots<>();
   final Slots<Reads.Taken> takenReads = new Slots<>();
@@ -89,6 +90,7 @@ public final class Replicas {
     this.parts = parts;
     this.budget = budget;
     admission = new Admission(budget.requestBytes());
+    laterTurns = new LaterTurns(parts.env());
     readBacks = new ReadBacks(budget.shareBytes());
     largeResults = new LargeResults(parts.state());
     this.self = parts.log().self();

@@ -191,6 +191,12 @@ final class Writes {
   }
 
   private void number(Taken taken) {
+    // Only callers' writes are timed. Peers that have no later calls would seem far quicker.
+    long now = replica.node.parts.clock().turnNanos();
+    if (timedIndex == 0 && now - timedNanos >= RunTimes.SAMPLE_EVERY_NANOS) {
+      timedIndex = lastNumberedIndex + 1;
+      timedNanos = now;
+    }
     run(taken.numbered(lastNumberedIndex + 1), taken);
   }
 
@@ -263,10 +269,7 @@ final class Writes {
     long elapsedMillis = nowMillis - lastNumberedMillis;
     lastNumberedMillis = nowMillis;
     mayHoldIds = true;
-    if (timedIndex == 0 && clock.turnNanos() - timedNanos >= RunTimes.SAMPLE_EVERY_NANOS) {
-      timedIndex = lastNumberedIndex + 1;
-      timedNanos = clock.turnNanos();
-    }
+
     replica.state.run(
         new Entry(primary.term, ++lastNumberedIndex, clock.wallMillis(), elapsedMillis, write),
         then);

@@ -109,7 +109,7 @@ final class MemoryState implements LiveState {
 
   @Override
   public long queueNanos() {
-    return engine.queue.lastingNanos();
+    return engine.queue.openNanos();
   }
 
   @Override

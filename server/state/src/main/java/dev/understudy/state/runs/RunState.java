@@ -206,7 +206,7 @@ final class RunState implements LiveState {
 
   @Override
   public long queueNanos() {
-    return worker.queue.lastingNanos();
+    return worker.queue.openNanos();
   }
 
   @Override

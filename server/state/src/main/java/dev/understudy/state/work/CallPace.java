@@ -23,6 +23,11 @@ final class CallPace {
     return calls * nanosEach;
   }
 
+  /** The first few count for nothing, so that batches stay large enough to correct the pace. */
+  long nanosBehind(int calls) {
+    return nanosFor(Math.max(0, calls - LEAST_CALLS));
+  }
+
   /** What a call would cost if a full batch cost that much, however few rows it touches. */
   int partOfBatch(int cost) {
     return (int) Math.min(cost / LEAST_CALLS, nanosFor(cost) / BATCH_NANOS);

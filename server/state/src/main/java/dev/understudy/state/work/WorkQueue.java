@@ -256,6 +256,11 @@ public final class WorkQueue {
     return outflow.nanosFor(waiting.size());
   }
 
+  /** How long the calls that have not ended will take, but for a few. */
+  public long openNanos() {
+    return pace.nanosBehind(openCalls);
+  }
+
   /** How long a partition's calls beyond its share will take. */
   public long backlogNanos(Track track) {
     return pace.nanosFor(track.surplusCalls());

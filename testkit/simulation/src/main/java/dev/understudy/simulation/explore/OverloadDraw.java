@@ -12,7 +12,7 @@ final class OverloadDraw {
   /** About what three nodes carry, with calls so slow that an overload is quick to emulate. */
   private static final int PEAK = 1500;
 
-  /** For how much longer the timers and messages that an overload has left may slow writes. */
+  /** The run goes on for so long beside the timers and messages that an overload has left. */
   private static final int LATER_CALLS_SECONDS = 15;
 
   private OverloadDraw() {}
@@ -61,7 +61,7 @@ final class OverloadDraw {
                 millis,
                 dice.pick(1, 20, 2000, 2000));
     Scenario drawn = Scenario.parse(faulty ? toml + fault(dice, millis) : toml);
-    int settledSeconds = faulty ? 10 : 1;
+
     if (drawn.bursts().get(0).users() == drawn.workload().users() && dice.oneIn(4)) {
       drawn =
           ScenarioDraw.withAllFeatures(drawn)
@@ -69,9 +69,8 @@ final class OverloadDraw {
                   "workload.duration",
                   Duration.ofNanos(drawn.workload().durationNanos())
                       .plusSeconds(LATER_CALLS_SECONDS));
-      settledSeconds += LATER_CALLS_SECONDS;
     }
-    drawn = drawn.withLimit("settled_s", settledSeconds);
+    drawn = drawn.withLimit("settled_s", faulty ? 10 : 1);
     return faulty ? drawn : drawn.withLimit("reconfigurations", 0);
   }
 
