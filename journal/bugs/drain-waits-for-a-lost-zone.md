@@ -8,6 +8,8 @@
 
 That alone did not end the drain. A partition that kept one former kept them all, the drained node too. It now forgets the others.
 
+Where too few other machines are up for a whole partition, `drain` and `remove-node` say so.
+
 **Cost.** Two copies for each drained replica, and not one.
 
-**Test.** `ZonesTest.aDrainGoesOnWhileAZoneIsOut`.
+**Tests.** `ZonesTest.aDrainGoesOnWhileAZoneIsOut` and `aDrainSaysThatTooFewMachinesAreUp`.

@@ -13,6 +13,6 @@ The first node to catch up then complained of one that was still in its last lon
 
 **Long turns.** A turn was bounded by bytes and not by time, so turns of over 2.8 s still passed for silence (`SaturationTest.turnsOfSeveralSecondsCauseNoFailover`). Now, once a turn has taken 50 ms, each connection delivers one more frame and keeps the rest for the next turn.
 
-**What remains.** That made the test pass for its one seed, by luck: a few commits later it failed for each of eight, just after a node had been judged saturated. A turn still handles at least one whole frame of each connection, and on machines 200 times too slow a frame of moved roles is probably seconds of work. The test is expected to fail. The benchmarks' logs were not kept, so this need not be what they met, and the collapse of one ten-minute run is unexplained.
+**What remains.** That made the test pass for its one seed, by luck: a few commits later it failed for each of eight, just after a node had been judged saturated. A turn still handles at least one whole frame of each connection, and on machines 200 times too slow a frame of moved roles is probably seconds of work. Letting patience follow a node's own turns up to 10 s did not help: all of six seeds still failed. The test is expected to fail. The benchmarks' logs were not kept, so this need not be what they met, and the collapse of one ten-minute run is unexplained.
 
 **Test.** `SaturationTest.anOverloadAloneCausesNoFailover`, of whose four seeds three failed.

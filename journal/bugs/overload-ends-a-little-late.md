@@ -6,6 +6,8 @@
 
 **It is old.** The same scenario misses the limit in 3 of 186 timings on `e2c9c0e7`, at worst with 1.354 s, and in 5 of 198 on `84238d03`, at worst with 1.177 s. A usual run takes 0.6 s on both.
 
-**Open.** Why some runs take longer is not known, and no fix was tried. It may be what is left of [a client that sees an overload late](uneven-growth-hides-an-overload.md), which was not checked.
+**Cause.** In a late run, one client of the sixteen still had calls that were 2 s old, when the others kept theirs short. With a time-out of 30 s, [its backlog must grow](uneven-growth-hides-an-overload.md) for 3 s before it refuses. We think that it grew too slowly once the others had begun to: a gap of over 250 ms between two records counted as 50 ms.
 
-**Test.** The same, now marked as expected to fail, with its limit, workload and first seed unchanged. It runs ten timings, and up to 600 until one misses. Any other violation, 1.5 s or more, or over three misses in the first ten still fail the build.
+**Fix.** A gap counts in full up to a third of the time for which growth must last. That changes nothing for time-outs of 7.5 s or less.
+
+**Test.** The same, with its limit, workload and first seed unchanged. All of its 600 timings hold.

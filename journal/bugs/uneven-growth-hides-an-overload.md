@@ -6,4 +6,4 @@
 
 **Fix.** The time between two records counts too, if they are under 250 ms apart.
 
-**Test.** `OpenSeedsTest.anOverloadOfSlowCallsOnFewPartitionsEndsWithinASecond`. It is marked as expected to fail, since [a few timings still end late](overload-ends-a-little-late.md).
+**Test.** `OpenSeedsTest.anOverloadOfSlowCallsOnFewPartitionsEndsWithinASecond`. A few timings [still ended late](overload-ends-a-little-late.md).

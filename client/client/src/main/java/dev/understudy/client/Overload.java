@@ -94,8 +94,9 @@ final class Overload {
     periodEndNanos = now + PERIOD_NANOS;
     if (waitNanos > 0 && (full || openCalls > mostOpenCalls)) {
       // Few calls come unevenly and are answered in batches, so not every period sets a record.
+      long longestGapNanos = Math.max(HICCUP_NANOS, growthNanos / 3);
       grownNanos +=
-          grownNanos > 0 && now - grewNanos < HICCUP_NANOS ? now - grewNanos : passedNanos;
+          grownNanos > 0 && now - grewNanos < longestGapNanos ? now - grewNanos : passedNanos;
       grewNanos = now;
       // A failover can hide the backlog for a moment, and the overload has then not been over.
       boolean relapses =

@@ -3,7 +3,6 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.marks.ExpectedToFail;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -27,19 +26,9 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "about one timing in 50 takes up to 1.4 s", with = "settled_s")
   void anOverloadOfSlowCallsOnFewPartitionsEndsWithinASecond() {
     long drawn = 3_100_028_695L;
-    String known = "expect: settled_s is 1\\.[0-4]\\d*, and the limit is 1";
-    List<String> found = new ArrayList<>();
-    // Ten timings always run, so that an early miss hides neither other failures nor frequent ones.
-    for (int timing = 0; timing < (found.isEmpty() ? 600 : 10); timing++) {
-      found.addAll(violations(drawn, drawn + timing));
-      if (found.size() > 3 || !found.stream().allMatch(each -> each.matches(known))) {
-        throw new IllegalStateException("up to seed " + (drawn + timing) + ": " + found);
-      }
-    }
-    assertEquals(List.of(), found);
+    LongStream.range(drawn, drawn + 600).forEach(seed -> assertHolds(drawn, seed));
   }
 
   @Test

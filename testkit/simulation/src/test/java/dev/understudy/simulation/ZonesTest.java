@@ -254,6 +254,19 @@ class ZonesTest {
   }
 
   @Test
+  void aDrainSaysThatTooFewMachinesAreUp() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "fleet.racks", 4)) {
+      story.node(3).isolate();
+      story.run(ofSeconds(3));
+      String said =
+          new StoryOperator(story)
+              .ask(new OperatorMessage.Drain(0), OperatorMessage.Progress.class)
+              .toString();
+      assertTrue(said.contains("only 2 others are up"), said);
+    }
+  }
+
+  @Test
   void statusSaysWhereTwoZonesFallShort() {
     try (Story story = new Story(1, "fleet.nodes", 8, "fleet.racks", 4, "fleet.zones", 2)) {
       StoryOperator operator = new StoryOperator(story);

@@ -6,6 +6,7 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
+import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
@@ -22,6 +23,7 @@ import dev.understudy.service.Admissions;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * The leader's answers to operators. A command only commits an intent, which the rules then carry
@@ -210,13 +212,7 @@ public final class OperatorDesk {
 
   private void drain(int machine, Consumer<Reply> reply, Consumer<List<NodeView>> then) {
     List<NodeView> nodes = nodesOf(machine);
-    long others =
-        fleet.views().stream()
-            .filter(node -> !node.record().draining())
-            .map(node -> NodeIds.machine(node.node()))
-            .filter(other -> other != machine)
-            .distinct()
-            .count();
+    long others = machinesBesides(machine, node -> !node.draining());
     if (nodes.isEmpty()) {
       reply.accept(unknown(machine));
     } else if (!state.isLaidOut()) {
@@ -276,13 +272,28 @@ public final class OperatorDesk {
     orders.afterCommit(then);
   }
 
-  private static Progress drained(List<NodeView> nodes, String outcome) {
+  private long machinesBesides(int machine, Predicate<NodeRecord> test) {
+    return fleet.views().stream()
+        .map(NodeView::record)
+        .filter(test)
+        .map(node -> NodeIds.machine(node.node()))
+        .filter(other -> other != machine)
+        .distinct()
+        .count();
+  }
+
+  private Progress drained(List<NodeView> nodes, String outcome) {
     long left = nodes.stream().mapToLong(node -> node.entry().partitionCount()).sum();
     String name = NodeIds.processName(nodes.get(0).node());
+    long up = machinesBesides(NodeIds.machine(nodes.get(0).node()), NodeRecord::isAccepting);
+    String wait =
+        up < state.plan().replicas()
+            ? ", and waits for more machines: only " + up + " others are up to hold them"
+            : "";
     return new Progress(
         left == 0,
         left,
-        name + (left == 0 ? " is " + outcome : " still has " + left + " replicas"));
+        name + (left == 0 ? " is " + outcome : " still has " + left + " replicas" + wait));
   }
 
   private static Refused unknown(int machine) {
