@@ -6,7 +6,6 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
-import dev.understudy.manager.state.NodeRecord;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Partitioning;
@@ -212,7 +211,7 @@ public final class OperatorDesk {
 
   private void drain(int machine, Consumer<Reply> reply, Consumer<List<NodeView>> then) {
     List<NodeView> nodes = nodesOf(machine);
-    long others = machinesBesides(machine, node -> !node.draining());
+    long others = machinesBesides(machine, node -> !node.record().draining());
     if (nodes.isEmpty()) {
       reply.accept(unknown(machine));
     } else if (!state.isLaidOut()) {
@@ -272,9 +271,8 @@ public final class OperatorDesk {
     orders.afterCommit(then);
   }
 
-  private long machinesBesides(int machine, Predicate<NodeRecord> test) {
+  private long machinesBesides(int machine, Predicate<NodeView> test) {
     return fleet.views().stream()
-        .map(NodeView::record)
         .filter(test)
         .map(node -> NodeIds.machine(node.node()))
         .filter(other -> other != machine)
@@ -285,7 +283,10 @@ public final class OperatorDesk {
   private Progress drained(List<NodeView> nodes, String outcome) {
     long left = nodes.stream().mapToLong(node -> node.entry().partitionCount()).sum();
     String name = NodeIds.processName(nodes.get(0).node());
-    long up = machinesBesides(NodeIds.machine(nodes.get(0).node()), NodeRecord::isAccepting);
+    long up =
+        machinesBesides(
+            NodeIds.machine(nodes.get(0).node()),
+            node -> node.record().isAccepting() && fleet.isInTouch(node));
     String wait =
         up < state.plan().replicas()
             ? ", and waits for more machines: only " + up + " others are up to hold them"
