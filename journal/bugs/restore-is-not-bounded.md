@@ -10,4 +10,4 @@ The rows still come in the same order, however much room there is, since a resum
 
 **Cost.** Scratch space, and one more reading of a saved partition whose changes do not fit.
 
-**Test.** `LongRestoreTest` reads 600,000 blocks of new rows with a heap of 24 MB, and compares the rows that come with and without room.
+**Test.** `LongRestoreTest` reads 600,000 blocks of new rows with a heap of 24 MB, and compares the rows that come with and without room. On real processes, an archive of 157 MB ended `restore` with a heap of 96 MB. It now restores into twice the partitions, and all 351,054 exported rows equal the source's.
