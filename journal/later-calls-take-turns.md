@@ -19,7 +19,7 @@ Each row ran the 32 overloads that had failed in exploration, with 1 s to settle
 | A third of the time, 10 ms, and listed timers logged at once, in runs that were 15 s shorter | 20 | A dozen listings brought four commands each, so queues still reached 100 ms. |
 | A quarter, 4 ms, and listed timers wait for room too | 13 or more | Callers got more writes in, and once their messages had not all arrived 30 s after the run. The rest moved roles. |
 | Half, and only callers' writes count as a node's delay | 5 | A node that worked off messages shed primaries during the final reads. |
-| That, and the managers excuse a node that runs most of the later calls | Those five hold. | |
+| That, and the managers excuse a node that runs most of the later calls | 0 | None of 200 fresh overloads failed either. |
 
 Reasoned about and not built: a window that follows the time from logging to the outcome. It would collapse where that time is no queue, as with a store's slow reads or a large heap state's saves.
 

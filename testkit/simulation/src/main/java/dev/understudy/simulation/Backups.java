@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class Backups implements LogTail.Listener {
   private static final long PERIOD_NANOS = 2_000_000_000L;
 
-  /** The least that a piece takes: a read, a write, itself and its credit. */
-  private static final int EVENTS_FOR_A_PIECE = 4;
+  /** A piece of ballast and its credit were measured to take seven to nine. */
+  private static final int EVENTS_FOR_A_PIECE = 7;
 
   private final Cluster cluster;
   private final ArchiveCheck check;
