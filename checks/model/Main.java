@@ -34,7 +34,8 @@ final class Main {
     }
     for (Enum<?>[] rules :
         List.of(
-            PartitionRules.Rule.values(), GroupRules.Rule.values(), RebuildRules.Rule.values(), ImageRules.Rule.values())) {
+            PartitionRules.Rule.values(), GroupRules.Rule.values(), RebuildRules.Rule.values(),
+            ImageRules.Rule.values(), RecoverRules.Rule.values())) {
       for (Enum<?> rule : rules) {
         if (lines.stream().noneMatch(line -> line.endsWith("without=" + rule))) {
           problems.add("No search goes without " + rule);
@@ -86,7 +87,9 @@ final class Main {
               new RebuildRules.Bounds(take(settings, "versions", 3), writes, faults),
               rules(RebuildRules.Rule.class, settings));
       case "images" -> new ImageRules(take(settings, "decisions", 6), writes, rules(ImageRules.Rule.class, settings));
-default -> throw new IllegalArgumentException("No model is named " + name);
+      case "recover" ->
+          new RecoverRules(take(settings, "terms", 2), faults, rules(RecoverRules.Rule.class, settings));
+      default -> throw new IllegalArgumentException("No model is named " + name);
     };
   }
 

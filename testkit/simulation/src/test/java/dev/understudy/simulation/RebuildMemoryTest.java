@@ -268,10 +268,6 @@ class RebuildMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nobody who answers knows of the nodes that joined later",
-      with = "answered without a saved write",
-      at = "assertWaits")
   void norDoesOneThatHasMissedThoseNodesToo() {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       Host away = story.cluster.managers.get(2);

@@ -60,8 +60,9 @@ class RebuildTest {
       assertTrue(command.run(false).startsWith("would "));
       String outcome = command.run(true);
       assertTrue(outcome.startsWith("the managers are rebuilt, and 3 of them vote"), outcome);
-      assertEquals(wiped == 3, outcome.contains("8 partitions wait for `understudy recover`"));
-      if (wiped == 3) {
+      boolean mayHaveMissedARecovery = wiped == 3 || nodesReboot;
+      assertEquals(mayHaveMissedARecovery, outcome.contains("8 partitions wait for `understudy recover`"));
+      if (mayHaveMissedARecovery) {
         operator.recoverAll();
       }
       operator.awaitWhole();

@@ -1,4 +1,5 @@
 package dev.understudy.manager.group;
+import java.util.function.Predicate;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
@@ -44,7 +45,7 @@ final class Census {
   final long cluster;
   private final Environment env;
   private final long emptyCluster;
-  private final ToLongFunction<Member> latestMarks;
+  private final Muster muster;
   private ClusterState remembered;
   private final Set<Integer> roster = new TreeSet<>();
 
@@ -73,8 +74,8 @@ final class Census {
       long cluster,
       long emptyCluster,
       ClusterState own,
-      ToLongFunction<Member> latestMarks) {
-    this.latestMarks = latestMarks;
+      Muster muster) {
+    this.muster = muster;
     this.env = env;
     this.cluster = cluster;
     this.emptyCluster = emptyCluster;
@@ -217,7 +218,7 @@ final class Census {
         && storedVersions.getOrDefault(answer.life, 0L) <= remembered.version()
         && BootHistory.isRolledBack(
             last.record(),
-            Math.max(last.markPosition(), latestMarks.applyAsLong(last.record().life())),
+            Math.max(last.markPosition(), muster.markOf(last.record().life())),
             answer.inventory.earlierBoots());
   }
 
@@ -303,11 +304,22 @@ final class Census {
     return new RebuiltState(Objects.requireNonNull(plan), newEpoch, disks, knowsEveryRecovery());
   }
 
-  /** The managers that are left may have missed one, which then only its nodes can tell of. */
-  private boolean knowsEveryRecovery() {
-    return isRemembered()
+  /**
+   * The managers that are left may have missed one, which then only its nodes can tell of. If the
+   * others were a majority, those nodes may be unknown too. Only a member that has run on denies
+   * that, since no partition is recovered without one that is up.
+   */
+  private Predicate<Config> knowsEveryRecovery() {
+    boolean haveAllAnswered = isRemembered()
         && everyone().stream()
             .allMatch(node -> answers.containsKey(node) || removed.contains(node));
+    boolean knowsEveryNode = muster.meetsEveryMajority(cluster);
+    return last -> haveAllAnswered && (knowsEveryNode || last.members().stream().anyMatch(this::hasRunOn));
+  }
+
+  private boolean hasRunOn(Member member) {
+    Answer answer = answers.get(member.node());
+    return answer != null && answer.inventory.syncedVersion() != 0;
   }
 
   private RebuiltState.Disk diskOf(Answer answer) {

@@ -49,6 +49,18 @@ final class Muster {
     return marks.getOrDefault(life, 0L);
   }
 
+  /** Whether so many remember the cluster that the others can have decided nothing alone. */
+  boolean meetsEveryMajority(long cluster) {
+    List<RebuildMessage.Enlisted> mindful =
+        lines.stream().map(line -> line.answer).filter(Objects::nonNull)
+            .filter(each -> each.cluster() == cluster && !each.empty()).toList();
+    return mindful.stream()
+        .max(Comparator.comparingLong(RebuildMessage.Enlisted::version))
+        .map(RebuildMessage.Enlisted::seats)
+        .filter(seats -> 2 * mindful.stream().filter(each -> seats.contains(each.address())).count() >= seats.size())
+        .isPresent();
+  }
+
   /** Of those that have answered lately. */
   List<RebuildMessage.Enlisted> answers() {
     return lines.stream()

@@ -236,7 +236,7 @@ final class Rebuild {
       end(new Refused("nodes of several clusters call these managers; stop the strangers"));
       return;
     } else if (census == null && clusters.length == 1) {
-      census = new Census(env, clusters[0], emptyCluster, self.state().get(), muster::markOf);
+      census = new Census(env, clusters[0], emptyCluster, self.state().get(), muster);
     }
     if (census != null
         && !muster.fetchMemory(census.cluster, census.rememberedVersion(), census::remember)) {

@@ -48,7 +48,7 @@ final class RebuildAdvice {
     return "If the managers that are left were away during a `recover`, the writes since then would be given up."
         + (inDoubt == 0
             ? ""
-            : " %d partitions have lost a witness, and would wait for `understudy recover`."
+            : " %d partitions have lost a witness or have no member that ran on, and would wait for `understudy recover`."
                 .formatted(inDoubt));
   }
 }

@@ -23,6 +23,11 @@ final class Stakes {
             .source()
             .map(source -> goingOnFrom(source, found))
             .orElse("No live node has a usable copy: it would start EMPTY, losing every write."));
+    if (found.source().isPresent()
+        && found.kept().term() < config.forcedAt()
+        && !found.kept().equals(config.evidence().floor())) {
+      sentences.add("That copy is older than the last recovery, and may bring back writes that it gave up.");
+    }
     if (!found.absent().isEmpty()) {
       sentences.add(
           "No answer came from %s, which may hold more; whatever is there would be discarded. Make sure that it is down, and not only cut off from the managers."

@@ -1,4 +1,5 @@
 package dev.understudy.manager.state;
+import java.util.function.Predicate;
 
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.protocol.Config;
@@ -24,7 +25,7 @@ public final class RebuiltState {
 
   private final ClusterPlan plan;
   private final long version;
-  private final boolean knowsEveryRecovery;
+  private final Predicate<Config> knowsEveryRecovery;
   private final Map<Integer, Disk> disks;
 
   /**
@@ -38,10 +39,10 @@ public final class RebuiltState {
    * Begins an epoch.
    *
    * @param disks the disk of each node that has answered. Every other has been written off.
-   * @param knowsEveryRecovery whether a manager is left, and every node that it knows has answered
+   * @param knowsEveryRecovery whether none can have followed a configuration unseen
    */
   public RebuiltState(
-      ClusterPlan plan, long epoch, Map<Integer, Disk> disks, boolean knowsEveryRecovery) {
+      ClusterPlan plan, long epoch, Map<Integer, Disk> disks, Predicate<Config> knowsEveryRecovery) {
     this.knowsEveryRecovery = knowsEveryRecovery;
     this.plan = plan;
     this.version = epoch << ClusterState.INDEX_BITS;
@@ -68,7 +69,7 @@ public final class RebuiltState {
    */
   public boolean isLatest(Config last, List<Member> displaced) {
     Member primary = last.primary();
-    return knowsEveryRecovery
+    return knowsEveryRecovery.test(last)
         && (primary.equals(Member.NOBODY) || answers(last, primary.node(), primary.disk()))
         && last.members().stream().allMatch(each -> answers(last, each.node(), each.disk()))
         && (last.members().isEmpty()

@@ -1,4 +1,5 @@
 package dev.understudy.node.mail;
+import dev.understudy.protocol.wire.Switchboard;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
@@ -32,6 +33,7 @@ public final class PostOffice {
 
   final Environment env;
   final Searches searches;
+  final Switchboard switchboard;
 
   /** Counts repeats too. */
   long delivered;
@@ -58,6 +60,7 @@ public final class PostOffice {
     this.replicas = replicas;
     env = parts.env();
     clock = parts.clock();
+    switchboard = parts.switchboard();
     self = parts.log().self().node();
     atlas = new Atlas(parts, own, partitions, this::onNewRoute);
     roads = new Roads(parts, atlas, this::onMessage);

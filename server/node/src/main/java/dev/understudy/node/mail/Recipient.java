@@ -1,5 +1,6 @@
 package dev.understudy.node.mail;
 
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.node.replica.Lead;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -180,7 +181,7 @@ final class Recipient {
               messages.get(messageAt++),
               batch.backlogBytes(),
               freesRoom,
-              batch.isOverdue());
+              batch.isOverdue(), office.switchboard.level() >= Levels.SECOND);
       previous = stamp;
       boolean isLast = messageAt == messages.size();
       if (isLast) {

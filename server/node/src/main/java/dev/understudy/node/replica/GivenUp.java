@@ -25,6 +25,12 @@ final class GivenUp {
   /** By partition, the latest recovery for which nothing is left to set aside. */
   private final Map<Integer, Long> settled = new HashMap<>();
 
+  /**
+   * The same for one that keeps all that is known here to be committed. An absent node may have
+   * committed the rest.
+   */
+  private final Map<Integer, Long> superseded = new HashMap<>();
+
   GivenUp(Replicas node) {
     this.node = node;
     files = new GivenUpFiles(node.parts);
@@ -47,7 +53,9 @@ final class GivenUp {
             && (before.forcedAt() <= end.term() || isSettled(before))
             && !node.divergences.contains(partition)
             && before.evidence().gaps().stream().allMatch(gap -> gap.beforeTerm() <= end.term());
-    if (isSuperseded || (end.term() == kept.term() && end.index() <= kept.index())) {
+    if (isSuperseded) {
+      superseded.put(partition, next.forcedAt());
+    } else if (end.term() == kept.term() && end.index() <= kept.index()) {
       settled.put(partition, next.forcedAt());
     }
   }
@@ -56,12 +64,16 @@ final class GivenUp {
    * Whether all of the copy may go that follows an index through which the history shares it. If
    * not, it is set aside first, and the partition is then taken up again.
    */
-  boolean mayDestroyAfter(long sharedIndex, Config config) {
+  boolean mayDestroyAfter(long matchedIndex, Config config) {
     if (isSettled(config)) {
       return true;
     }
     int partition = config.partition();
     PartitionLog log = node.parts.log().partition(partition);
+    long sharedIndex =
+        superseded.getOrDefault(partition, 0L) == config.forcedAt()
+            ? Math.max(matchedIndex, Math.max(log.baseIndex(), log.committedIndex()))
+            : matchedIndex;
     if (underWay.contains(partition)) {
       return false;
     } else if (config.forcedAt() <= log.termAt(log.lastIndex())

@@ -18,6 +18,7 @@ import dev.understudy.state.mail.Stamp;
  * @param backlogBytes what waits at the source for this partition, or 0 from an earlier release
  * @param freesRoom whether its copy at the source lies on every disk of this partition
  * @param isOverdue whether it has waited long enough for backlogs that move
+ * @param notesTerms whether the marks may say where each term ended, which needs level 2
  */
 public record Deliver(
     int source,
@@ -27,7 +28,7 @@ public record Deliver(
     Parcel.Message message,
     long backlogBytes,
     boolean freesRoom,
-    boolean isOverdue)
+    boolean isOverdue, boolean notesTerms)
     implements SystemCommand {
   /** Written out, since each replica reads it for every message. */
   static final Codec<Deliver> CODEC =
@@ -39,7 +40,7 @@ public record Deliver(
             Parcel.Message message = deliver.message;
             out.putBytes(message.from()).putBytes(message.to()).putBytes(message.call());
             out.putVar(deliver.backlogBytes).putBoolean(deliver.freesRoom);
-            out.putBoolean(deliver.isOverdue);
+            out.putBoolean(deliver.isOverdue).putBoolean(deliver.notesTerms);
           },
           in ->
               new Deliver(
@@ -50,11 +51,11 @@ public record Deliver(
                   new Parcel.Message(in.getBytes(), in.getBytes(), in.getBytes()),
                   in.remaining() > 0 ? in.getVar() : 0,
                   in.remaining() > 0 && in.getBoolean(),
-                  in.remaining() > 0 && in.getBoolean()));
+                  in.remaining() > 0 && in.getBoolean(), in.remaining() > 0 && in.getBoolean()));
 
   public Deliver(
       int source, long sourceIndex, Stamp previous, Stamp stamp, Parcel.Message message) {
-    this(source, sourceIndex, previous, stamp, message, 0, false, false);
+    this(source, sourceIndex, previous, stamp, message, 0, false, false, false);
   }
 
   @Override
@@ -79,6 +80,6 @@ public record Deliver(
 
   /** Returns whether it is the next message, which it no longer is afterwards. */
   public boolean take(SystemRows store, Marks marks) {
-    return marks.tryRaise(store, source, previous, stamp);
+    return marks.tryRaise(store, source, previous, stamp, notesTerms);
   }
 }

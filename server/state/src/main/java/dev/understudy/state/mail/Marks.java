@@ -1,4 +1,5 @@
 package dev.understudy.state.mail;
+import org.jspecify.annotations.Nullable;
 
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Setbacks;
@@ -26,6 +27,7 @@ public final class Marks {
   private final Map<Integer, Stamp> known = new HashMap<>(0);
 
   private int unsavedSource = -1;
+  private @Nullable TermEnds unsavedEnds;
   private boolean noneIsPutOff;
 
   /** Whether a message may have to queue behind another. No call makes that true by itself. */
@@ -46,22 +48,44 @@ public final class Marks {
   /**
    * Raises a source's mark to a message, or returns false if that has been taken before or the one
    * before it has not. The same write must then {@link #save} it.
+   *
+   * @param notesTerms whether {@link TermEnds} may be stored
    */
-  public boolean tryRaise(SystemRows store, int source, Stamp previous, Stamp stamp) {
+  public boolean tryRaise(SystemRows store, int source, Stamp previous, Stamp stamp, boolean notesTerms) {
     Stamp mark = known.get(source);
     if (mark == null) {
       byte[] value = store.system(GROUP).get(OutboxTable.keyOf(source));
       mark = value == null ? Stamp.NONE : decode(value);
     }
-    if (!stamp.isAfter(mark) || previous.isAfter(mark)) {
+    if (isTaken(stamp, store, source, mark) || !isTaken(previous, store, source, mark)) {
       return false;
+    }
+    Stamp raised = stamp.isAfter(mark) ? stamp : mark;
+    if (!stamp.isAfter(mark)) {
+      unsavedEnds = endsOf(store, source, mark).with(stamp, mark);
+    } else if (notesTerms && !stamp.hasTermOf(mark)) {
+      unsavedEnds = endsOf(store, source, mark).with(mark, stamp);
     }
     if (known.size() == MOST_KNOWN) {
       known.clear();
     }
-    known.put(source, stamp);
+    known.put(source, raised);
     unsavedSource = source;
     return true;
+  }
+
+  private static boolean isTaken(Stamp stamp, SystemRows store, int source, Stamp mark) {
+    return !stamp.isAfter(mark)
+        && (stamp.hasTermOf(mark) || stamp.hasTermOf(Stamp.NONE) || endsOf(store, source, mark).cover(stamp));
+  }
+
+  private static TermEnds endsOf(SystemRows store, int source, Stamp mark) {
+    byte[] value = store.system(GROUP).get(endsKeyOf(source));
+    return value == null ? TermEnds.since(mark) : TermEnds.decode(value).before(mark);
+  }
+
+  private static byte[] endsKeyOf(int source) {
+    return Arrays.copyOf(OutboxTable.keyOf(source), Integer.BYTES + 1);
   }
 
   /**
@@ -71,6 +95,10 @@ public final class Marks {
     if (unsavedSource >= 0) {
       Stamp mark = Objects.requireNonNull(known.get(unsavedSource));
       store.system(GROUP).put(OutboxTable.keyOf(unsavedSource), encode(mark));
+      if (unsavedEnds != null) {
+        store.system(GROUP).put(endsKeyOf(unsavedSource), unsavedEnds.encode());
+        unsavedEnds = null;
+      }
       unsavedSource = -1;
     }
   }
@@ -78,12 +106,16 @@ public final class Marks {
   /** The keys that take the place of a mark's when each partition becomes so many. */
   public static List<byte[]> dividedKeys(byte[] key, int factor) {
     int first = ByteBuffer.wrap(key).getInt() * factor;
-    return IntStream.range(first, first + factor).mapToObj(OutboxTable::keyOf).toList();
+    return IntStream.range(first, first + factor).mapToObj(source -> ByteBuffer.wrap(key.clone()).putInt(source).array()).toList();
   }
 
   /** The value that a row of any group has in a restored cluster. */
   public static byte[] restoredValue(byte[] group, byte[] value) {
-    return Arrays.equals(group, GROUP) ? encode(decode(value).restored()) : value;
+    if (!isGroup(group)) {
+      return value;
+    }
+    boolean areEnds = value.length > 0 && value[0] == TermEnds.FORMAT;
+    return areEnds ? TermEnds.UNKNOWN.encode() : encode(decode(value).restored());
   }
 
   private static byte[] encode(Stamp mark) {

@@ -28,6 +28,10 @@ public record Stamp(int restores, long term, long index, int ordinal) implements
     return new Stamp(restores + 1, term, index, ordinal);
   }
 
+  boolean hasTermOf(Stamp other) {
+    return term == other.term && restores == other.restores;
+  }
+
   public boolean isAfter(Stamp other) {
     return compareTo(other) > 0;
   }

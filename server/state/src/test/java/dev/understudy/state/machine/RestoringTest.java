@@ -22,7 +22,7 @@ class RestoringTest {
   void aRestoredPartitionTakesMessagesFromTheNewClustersLowerTerms() {
     GroupTable old = new GroupTable(1);
     Marks marks = new Marks();
-    marks.tryRaise(old::rows, SOURCE, Stamp.NONE, new Stamp(0, 900, 900, 0));
+    marks.tryRaise(old::rows, SOURCE, Stamp.NONE, new Stamp(0, 900, 900, 0), true);
     marks.save(old::rows);
     byte[] group = SystemGroups.ofPartition(SystemGroups.Space.RECEIVED);
     byte[] key = ByteBuffer.allocate(Integer.BYTES).putInt(SOURCE).array();
@@ -31,7 +31,7 @@ class RestoringTest {
 
     assertTrue(
         new Marks()
-            .tryRaise(restored::rows, SOURCE, new Stamp(1, 900, 900, 0), new Stamp(0, 1, 5, 0)));
+            .tryRaise(restored::rows, SOURCE, new Stamp(1, 900, 900, 0), new Stamp(0, 1, 5, 0), true));
   }
 
   private static GroupTable restore(byte[] group, RestoreStep.Row row) {

@@ -11,7 +11,7 @@ class MarksTest {
 
   private boolean takes(int source, Stamp previous, Stamp stamp) {
     Marks marks = new Marks();
-    boolean isTaken = marks.tryRaise(table::rows, source, previous, stamp);
+    boolean isTaken = marks.tryRaise(table::rows, source, previous, stamp, true);
     marks.save(table::rows);
     return isTaken;
   }
@@ -26,6 +26,36 @@ class MarksTest {
     assertFalse(takes(1, Stamp.NONE, first));
     assertFalse(takes(1, first, second));
     assertTrue(takes(2, Stamp.NONE, first));
+  }
+
+  @Test
+  void messagesThatARecoveryBringsBackAreTakenOnceAndInOrder() {
+    Stamp saved = new Stamp(0, 5, 9, 0);
+    Stamp givenUp = new Stamp(0, 7, 11, 0);
+    Stamp revived = new Stamp(0, 5, 10, 0);
+    Stamp later = new Stamp(0, 8, 12, 0);
+    assertTrue(takes(1, Stamp.NONE, saved));
+    assertTrue(takes(1, Stamp.NONE, givenUp));
+
+    assertFalse(takes(1, Stamp.NONE, saved));
+    assertFalse(takes(1, revived, later));
+    assertTrue(takes(1, saved, revived));
+    assertFalse(takes(1, saved, revived));
+    assertTrue(takes(1, revived, later));
+    assertFalse(takes(1, Stamp.NONE, revived));
+    assertFalse(takes(1, Stamp.NONE, givenUp));
+  }
+
+  @Test
+  void aTermThatWasNotNotedIsNotTakenAgain() {
+    assertTrue(takes(1, Stamp.NONE, new Stamp(0, 5, 9, 0)));
+    Stamp unnoted = new Stamp(0, 6, 11, 0);
+    Marks marks = new Marks();
+    assertTrue(marks.tryRaise(table::rows, 1, Stamp.NONE, unnoted, false));
+    marks.save(table::rows);
+    assertTrue(takes(1, Stamp.NONE, new Stamp(0, 7, 13, 0)));
+
+    assertFalse(takes(1, Stamp.NONE, unnoted));
   }
 
   @Test
