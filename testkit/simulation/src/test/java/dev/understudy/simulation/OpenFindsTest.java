@@ -23,7 +23,6 @@ class OpenFindsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the product or its checker is wrong", with = ", ran where ")
   void messagesKeepTheirOrderAfterARecoveryThatLostWrites() {
     search("messages-after-a-lossy-recovery", 9_600_002_965L, ", ran where ");
   }

@@ -61,7 +61,8 @@ class RebuildTest {
       String outcome = command.run(true);
       assertTrue(outcome.startsWith("the managers are rebuilt, and 3 of them vote"), outcome);
       boolean mayHaveMissedARecovery = wiped == 3 || nodesReboot;
-      assertEquals(mayHaveMissedARecovery, outcome.contains("8 partitions wait for `understudy recover`"));
+      assertEquals(
+          mayHaveMissedARecovery, outcome.contains("8 partitions wait for `understudy recover`"));
       if (mayHaveMissedARecovery) {
         operator.recoverAll();
       }

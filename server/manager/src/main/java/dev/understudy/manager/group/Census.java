@@ -1,5 +1,4 @@
 package dev.understudy.manager.group;
-import java.util.function.Predicate;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
@@ -31,7 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
-import java.util.function.ToLongFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -69,12 +68,7 @@ final class Census {
   private record Answer(Member life, RebuildMessage.Inventory inventory) {}
 
   /** What this manager remembers counts as one more answer, since the nodes' may be stale. */
-  Census(
-      Environment env,
-      long cluster,
-      long emptyCluster,
-      ClusterState own,
-      Muster muster) {
+  Census(Environment env, long cluster, long emptyCluster, ClusterState own, Muster muster) {
     this.muster = muster;
     this.env = env;
     this.cluster = cluster;
@@ -310,11 +304,13 @@ final class Census {
    * that, since no partition is recovered without one that is up.
    */
   private Predicate<Config> knowsEveryRecovery() {
-    boolean haveAllAnswered = isRemembered()
-        && everyone().stream()
-            .allMatch(node -> answers.containsKey(node) || removed.contains(node));
+    boolean haveAllAnswered =
+        isRemembered()
+            && everyone().stream()
+                .allMatch(node -> answers.containsKey(node) || removed.contains(node));
     boolean knowsEveryNode = muster.meetsEveryMajority(cluster);
-    return last -> haveAllAnswered && (knowsEveryNode || last.members().stream().anyMatch(this::hasRunOn));
+    return last ->
+        haveAllAnswered && (knowsEveryNode || last.members().stream().anyMatch(this::hasRunOn));
   }
 
   private boolean hasRunOn(Member member) {

@@ -52,12 +52,18 @@ final class Muster {
   /** Whether so many remember the cluster that the others can have decided nothing alone. */
   boolean meetsEveryMajority(long cluster) {
     List<RebuildMessage.Enlisted> mindful =
-        lines.stream().map(line -> line.answer).filter(Objects::nonNull)
-            .filter(each -> each.cluster() == cluster && !each.empty()).toList();
+        lines.stream()
+            .map(line -> line.answer)
+            .filter(Objects::nonNull)
+            .filter(each -> each.cluster() == cluster && !each.empty())
+            .toList();
     return mindful.stream()
         .max(Comparator.comparingLong(RebuildMessage.Enlisted::version))
         .map(RebuildMessage.Enlisted::seats)
-        .filter(seats -> 2 * mindful.stream().filter(each -> seats.contains(each.address())).count() >= seats.size())
+        .filter(
+            seats ->
+                2 * mindful.stream().filter(each -> seats.contains(each.address())).count()
+                    >= seats.size())
         .isPresent();
   }
 

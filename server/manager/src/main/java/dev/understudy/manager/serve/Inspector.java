@@ -59,16 +59,21 @@ final class Inspector {
     Map<Integer, Inspection> found = new TreeMap<>();
     Map<Integer, Interview> interviews = new TreeMap<>();
     fleet.views().forEach(view -> interviews.put(view.node(), new Interview(view.node(), found)));
-    for (int partition : new TreeSet<>(partitions)) {
-      Inspection inspection = new Inspection(state.config(partition));
-      found.put(partition, inspection);
-      inspection.config.nodes().stream()
-          .map(interviews::get)
-          .filter(Objects::nonNull)
-          .forEach(interview -> interview.subjects.add(inspection));
-    }
-    inspecting.add(interviews);
-    await(interviews, () -> then.accept(List.copyOf(found.values())));
+    new Slices(agenda)
+        .forEach(
+            partitions.stream().sorted().distinct().toList(),
+            partition -> {
+              Inspection inspection = new Inspection(state.config(partition));
+              found.put(partition, inspection);
+              inspection.config.nodes().stream()
+                  .map(interviews::get)
+                  .filter(Objects::nonNull)
+                  .forEach(interview -> interview.subjects.add(inspection));
+            },
+            () -> {
+              inspecting.add(interviews);
+              await(interviews, () -> then.accept(List.copyOf(found.values())));
+            });
   }
 
   private void await(Map<Integer, Interview> interviews, Runnable then) {

@@ -13,11 +13,14 @@ import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -45,6 +48,7 @@ final class Recoveries {
   private final StatusView view;
   private final Offers offers = new Offers();
   private final Inspector inspector;
+  private final Slices slices;
 
   Recoveries(
       ClusterState state,
@@ -59,6 +63,7 @@ final class Recoveries {
     this.fleet = fleet;
     this.orders = orders;
     this.view = view;
+    slices = new Slices(agenda);
   }
 
   void recover(OperatorMessage.Recover request, Consumer<Reply> reply) {
@@ -94,21 +99,25 @@ final class Recoveries {
 
   void recoverAll(OperatorMessage.RecoverAll request, Consumer<Reply> reply) {
     long accepted = request.acceptLossAt();
-    List<Integer> partitions =
-        accepted == 0
-            ? view.unavailable().stream()
-                .filter(config -> !isOnlyCutOff(config))
-                .map(Config::partition)
-                .toList()
-            : offers.partitionsAt(accepted);
-    if (accepted != 0 && partitions.isEmpty()) {
+    Consumer<List<Integer>> go =
+        partitions ->
+            run(
+                partitions,
+                accepted,
+                reply,
+                (found, version) -> new Summary(version, accepted != 0).make(found, reply));
+    if (accepted == 0) {
+      slices.filter(
+          view.unavailable(),
+          config -> !isOnlyCutOff(config),
+          configs -> go.accept(configs.stream().map(Config::partition).toList()));
+      return;
+    }
+    List<Integer> offered = offers.partitionsAt(accepted);
+    if (offered.isEmpty()) {
       reply.accept(new Refused(NO_SUCH_DRY_RUN));
     } else {
-      run(
-          partitions,
-          accepted,
-          reply,
-          (found, version) -> reply.accept(summary(found, version, accepted)));
+      go.accept(offered);
     }
   }
 
@@ -136,44 +145,71 @@ final class Recoveries {
     }
     return accepted && !isRecovered(found, version)
         ? new Refused(hasChanged(partition))
-        : describe(found, version, neededBeside(List.of(found)));
+        : describe(found, version, neededBeside(Set.of(partition), view.unavailable()));
   }
 
   private static String hasChanged(int partition) {
     return "partition " + partition + " has changed since the dry run; repeat it";
   }
 
-  private RecoveryOfAll summary(List<Inspection> found, long version, long accepted) {
-    List<Inspection> open = found.stream().filter(each -> !isRecovered(each, version)).toList();
-    List<Inspection> stuck =
-        open.stream()
-            .filter(each -> accepted == 0 || !view.isServing(state.config(each.config.partition())))
-            .toList();
-    Set<Integer> needed =
-        neededBeside(
-            accepted == 0
-                ? found
-                : found.stream().filter(each -> isRecovered(each, version)).toList());
-    return new RecoveryOfAll(
-        version,
-        found.size() - open.size(),
-        stuck.size(),
-        (int) stuck.stream().filter(each -> each.source().isEmpty()).count(),
-        accepted == 0 ? Math.max(0, view.unavailable().size() - found.size()) : 0,
-        MachineNames.of(stuck.stream().flatMap(each -> each.absent().stream()).toList(), ", "),
-        stuck.stream()
-            .sorted(Comparator.comparing(each -> each.source().isPresent()))
-            .limit(OperatorMessage.MAX_PAGE)
-            .map(each -> describe(each, version, needed))
-            .toList(),
-        Stakes.toErase(found, state, needed));
+  /** Sums up a dry run of many partitions, or its outcome. */
+  private final class Summary {
+    private final long version;
+    private final boolean isAccepted;
+    private final Set<Integer> taken = new HashSet<>();
+    private final Set<Integer> silent = new TreeSet<>();
+    private final Set<Integer> missingDisks = new TreeSet<>();
+    private final List<Inspection> empty = new ArrayList<>();
+    private final List<Inspection> withCopy = new ArrayList<>();
+    private int recovered;
+
+    Summary(long version, boolean isAccepted) {
+      this.version = version;
+      this.isAccepted = isAccepted;
+    }
+
+    void make(List<Inspection> found, Consumer<Reply> then) {
+      slices.forEach(found, this::add, () -> finish(then));
+    }
+
+    private void add(Inspection found) {
+      int partition = found.config.partition();
+      missingDisks.addAll(Stakes.missingDisks(found, state));
+      if (!isAccepted || isRecovered(found, version)) {
+        taken.add(partition);
+      }
+      if (isRecovered(found, version)) {
+        recovered++;
+      } else if (!isAccepted || !view.isServing(state.config(partition))) {
+        (found.source().isEmpty() ? empty : withCopy).add(found);
+        silent.addAll(found.absent());
+      }
+    }
+
+    private void finish(Consumer<Reply> then) {
+      List<Config> unavailable = view.unavailable();
+      Set<Integer> needed = neededBeside(taken, unavailable);
+      List<Recovery> sample = new ArrayList<>();
+      slices.forEach(
+          Stream.concat(empty.stream(), withCopy.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
+          each -> sample.add(describe(each, version, needed)),
+          () ->
+              then.accept(
+                  new RecoveryOfAll(
+                      version,
+                      recovered,
+                      empty.size() + withCopy.size(),
+                      empty.size(),
+                      isAccepted ? 0 : Math.max(0, unavailable.size() - taken.size()),
+                      MachineNames.of(silent, ", "),
+                      sample,
+                      Stakes.toErase(missingDisks, needed))));
+    }
   }
 
   /** The machines whose disks may hold the last copies of other partitions. */
-  private Set<Integer> neededBeside(List<Inspection> taken) {
-    Set<Integer> partitions =
-        taken.stream().map(each -> each.config.partition()).collect(Collectors.toSet());
-    return view.unavailable().stream()
+  private static Set<Integer> neededBeside(Set<Integer> partitions, List<Config> unavailable) {
+    return unavailable.stream()
         .filter(config -> !partitions.contains(config.partition()))
         .flatMap(config -> config.nodes().stream())
         .map(NodeIds::machine)
@@ -188,7 +224,7 @@ final class Recoveries {
         found.source().map(Member::node).orElse(NodeIds.NONE),
         found.kept().index(),
         Stakes.loss(found, state),
-        Stakes.toErase(List.of(found), state, needed));
+        Stakes.toErase(Stakes.missingDisks(found, state), needed));
   }
 
   private boolean isRecovered(Inspection found, long version) {
@@ -211,12 +247,19 @@ final class Recoveries {
                     "no answer came from %s, which is up and may hold more; repeat the command, or stop it"
                         .formatted(MachineNames.of(overdue, ", "))));
           } else if (accepted == 0) {
-            orders.afterFreshCommit(() -> then.accept(found, offer(found)));
-          } else if (found.stream()
-              .anyMatch(each -> mayForce(each, accepted) && mayBeOutdated(each))) {
-            forceWhileStill(found, accepted, latest -> then.accept(latest, accepted));
+            orders.afterFreshCommit(() -> offer(found, then));
           } else {
-            force(found, accepted, FORCE_ATTEMPTS, () -> then.accept(found, accepted));
+            slices.filter(
+                found,
+                each -> mayForce(each, accepted),
+                due -> {
+                  if (due.stream().anyMatch(this::mayBeOutdated)) {
+                    forceWhileStill(
+                        due, accepted, afresh -> then.accept(updated(found, afresh), accepted));
+                  } else {
+                    force(due, accepted, FORCE_ATTEMPTS, () -> then.accept(found, accepted));
+                  }
+                });
           }
         });
   }
@@ -228,11 +271,7 @@ final class Recoveries {
    */
   private void forceWhileStill(
       List<Inspection> found, long accepted, Consumer<List<Inspection>> then) {
-    List<Integer> due =
-        found.stream()
-            .filter(each -> mayForce(each, accepted))
-            .map(each -> each.config.partition())
-            .toList();
+    List<Integer> due = found.stream().map(each -> each.config.partition()).toList();
     inBatches(
         due,
         orders::still,
@@ -246,7 +285,7 @@ final class Recoveries {
                         FORCE_ATTEMPTS,
                         () -> {
                           orders.release(due);
-                          then.accept(updated(found, afresh));
+                          then.accept(afresh);
                         })));
   }
 
@@ -267,9 +306,12 @@ final class Recoveries {
     return List.copyOf(latest.values());
   }
 
-  private long offer(List<Inspection> found) {
-    found.forEach(each -> offers.add(state.version(), each, silentMembers(each), agenda.now()));
-    return state.version();
+  private void offer(List<Inspection> found, ObjLongConsumer<List<Inspection>> then) {
+    long version = state.version();
+    slices.forEach(
+        found,
+        each -> offers.add(version, each, silentMembers(each), agenda.now()),
+        () -> then.accept(found, version));
   }
 
   private List<Integer> silentMembers(Inspection found) {
@@ -280,18 +322,21 @@ final class Recoveries {
   }
 
   private void force(List<Inspection> found, long accepted, int attempts, Runnable then) {
-    List<Inspection> due = found.stream().filter(each -> mayForce(each, accepted)).toList();
-    if (due.isEmpty() || attempts == 0) {
+    if (found.isEmpty() || attempts == 0) {
       then.run();
       return;
     }
-    inBatches(
-        due,
-        (batch, next) -> {
-          batch.stream().filter(each -> mayForce(each, accepted)).forEach(this::restart);
-          orders.afterCommit(next);
-        },
-        () -> force(due, accepted, attempts - 1, then));
+    slices.filter(
+        found,
+        each -> mayForce(each, accepted),
+        due ->
+            inBatches(
+                due,
+                (batch, next) -> {
+                  batch.stream().filter(each -> mayForce(each, accepted)).forEach(this::restart);
+                  orders.afterCommit(next);
+                },
+                () -> force(due, accepted, attempts - 1, then)));
   }
 
   private void restart(Inspection found) {

@@ -7,6 +7,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.service.Schema;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 
@@ -26,7 +27,8 @@ final class Stakes {
     if (found.source().isPresent()
         && found.kept().term() < config.forcedAt()
         && !found.kept().equals(config.evidence().floor())) {
-      sentences.add("That copy is older than the last recovery, and may bring back writes that it gave up.");
+      sentences.add(
+          "That copy is older than the last recovery, and may bring back writes that it gave up.");
     }
     if (!found.absent().isEmpty()) {
       sentences.add(
@@ -62,17 +64,20 @@ final class Stakes {
             : "");
   }
 
+  /** The nodes that are away, or run without the disks that they had. */
+  static List<Integer> missingDisks(Inspection found, ClusterState state) {
+    List<Integer> nodes = new ArrayList<>(found.absent());
+    nodes.addAll(Wait.withoutTheirDisks(found.config.partition(), state));
+    return nodes;
+  }
+
   /**
    * What could bring the given-up history back with nothing to show it.
    *
    * @param needed the machines of other partitions that are unavailable
    */
-  static String toErase(List<Inspection> found, ClusterState state, Set<Integer> needed) {
-    List<Integer> nodes = new ArrayList<>();
-    for (Inspection each : found) {
-      nodes.addAll(each.absent());
-      nodes.addAll(Wait.withoutTheirDisks(each.config.partition(), state));
-    }
+  static String toErase(Collection<Integer> missingDisks, Set<Integer> needed) {
+    List<Integer> nodes = new ArrayList<>(missingDisks);
     List<Integer> kept =
         nodes.stream().filter(node -> needed.contains(NodeIds.machine(node))).distinct().toList();
     nodes.removeAll(kept);

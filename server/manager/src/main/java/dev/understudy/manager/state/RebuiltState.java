@@ -1,5 +1,4 @@
 package dev.understudy.manager.state;
-import java.util.function.Predicate;
 
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.protocol.Config;
@@ -13,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +42,10 @@ public final class RebuiltState {
    * @param knowsEveryRecovery whether none can have followed a configuration unseen
    */
   public RebuiltState(
-      ClusterPlan plan, long epoch, Map<Integer, Disk> disks, Predicate<Config> knowsEveryRecovery) {
+      ClusterPlan plan,
+      long epoch,
+      Map<Integer, Disk> disks,
+      Predicate<Config> knowsEveryRecovery) {
     this.knowsEveryRecovery = knowsEveryRecovery;
     this.plan = plan;
     this.version = epoch << ClusterState.INDEX_BITS;

@@ -58,6 +58,7 @@ class RebuiltStateTest {
   }
 
   private boolean goesOn() {
-    return new RebuiltState(new ClusterPlan(1, 2, 3), 1, disks, any -> true).goesOn(LAST, List.of());
+    return new RebuiltState(new ClusterPlan(1, 2, 3), 1, disks, any -> true)
+        .goesOn(LAST, List.of());
   }
 }

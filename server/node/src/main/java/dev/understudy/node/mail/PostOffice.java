@@ -1,5 +1,4 @@
 package dev.understudy.node.mail;
-import dev.understudy.protocol.wire.Switchboard;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
@@ -9,6 +8,7 @@ import dev.understudy.node.replica.Lead;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.SystemWork;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package dev.understudy.node.mail;
 
-import dev.understudy.protocol.wire.Levels;
 import dev.understudy.node.replica.Lead;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;
@@ -181,7 +181,8 @@ final class Recipient {
               messages.get(messageAt++),
               batch.backlogBytes(),
               freesRoom,
-              batch.isOverdue(), office.switchboard.level() >= Levels.SECOND);
+              batch.isOverdue(),
+              office.switchboard.level() >= Levels.SECOND);
       previous = stamp;
       boolean isLast = messageAt == messages.size();
       if (isLast) {

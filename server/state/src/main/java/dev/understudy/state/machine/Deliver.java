@@ -28,7 +28,8 @@ public record Deliver(
     Parcel.Message message,
     long backlogBytes,
     boolean freesRoom,
-    boolean isOverdue, boolean notesTerms)
+    boolean isOverdue,
+    boolean notesTerms)
     implements SystemCommand {
   /** Written out, since each replica reads it for every message. */
   static final Codec<Deliver> CODEC =
@@ -51,7 +52,8 @@ public record Deliver(
                   new Parcel.Message(in.getBytes(), in.getBytes(), in.getBytes()),
                   in.remaining() > 0 ? in.getVar() : 0,
                   in.remaining() > 0 && in.getBoolean(),
-                  in.remaining() > 0 && in.getBoolean(), in.remaining() > 0 && in.getBoolean()));
+                  in.remaining() > 0 && in.getBoolean(),
+                  in.remaining() > 0 && in.getBoolean()));
 
   public Deliver(
       int source, long sourceIndex, Stamp previous, Stamp stamp, Parcel.Message message) {

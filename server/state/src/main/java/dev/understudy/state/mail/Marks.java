@@ -1,5 +1,4 @@
 package dev.understudy.state.mail;
-import org.jspecify.annotations.Nullable;
 
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Setbacks;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The stamp of the last message that a partition has taken from each partition. It remembers those
@@ -51,7 +51,8 @@ public final class Marks {
    *
    * @param notesTerms whether {@link TermEnds} may be stored
    */
-  public boolean tryRaise(SystemRows store, int source, Stamp previous, Stamp stamp, boolean notesTerms) {
+  public boolean tryRaise(
+      SystemRows store, int source, Stamp previous, Stamp stamp, boolean notesTerms) {
     Stamp mark = known.get(source);
     if (mark == null) {
       byte[] value = store.system(GROUP).get(OutboxTable.keyOf(source));
@@ -76,7 +77,9 @@ public final class Marks {
 
   private static boolean isTaken(Stamp stamp, SystemRows store, int source, Stamp mark) {
     return !stamp.isAfter(mark)
-        && (stamp.hasTermOf(mark) || stamp.hasTermOf(Stamp.NONE) || endsOf(store, source, mark).cover(stamp));
+        && (stamp.hasTermOf(mark)
+            || stamp.hasTermOf(Stamp.NONE)
+            || endsOf(store, source, mark).cover(stamp));
   }
 
   private static TermEnds endsOf(SystemRows store, int source, Stamp mark) {
@@ -106,7 +109,9 @@ public final class Marks {
   /** The keys that take the place of a mark's when each partition becomes so many. */
   public static List<byte[]> dividedKeys(byte[] key, int factor) {
     int first = ByteBuffer.wrap(key).getInt() * factor;
-    return IntStream.range(first, first + factor).mapToObj(source -> ByteBuffer.wrap(key.clone()).putInt(source).array()).toList();
+    return IntStream.range(first, first + factor)
+        .mapToObj(source -> ByteBuffer.wrap(key.clone()).putInt(source).array())
+        .toList();
   }
 
   /** The value that a row of any group has in a restored cluster. */

@@ -31,7 +31,8 @@ class RestoringTest {
 
     assertTrue(
         new Marks()
-            .tryRaise(restored::rows, SOURCE, new Stamp(1, 900, 900, 0), new Stamp(0, 1, 5, 0), true));
+            .tryRaise(
+                restored::rows, SOURCE, new Stamp(1, 900, 900, 0), new Stamp(0, 1, 5, 0), true));
   }
 
   private static GroupTable restore(byte[] group, RestoreStep.Row row) {
