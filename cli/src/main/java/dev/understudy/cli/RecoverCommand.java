@@ -8,6 +8,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.RecoverAll;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -22,6 +23,9 @@ import picocli.CommandLine.Parameters;
     description =
         "Says what forcing unavailable partitions back into service would lose, and on a second call does it.")
 final class RecoverCommand implements Callable<Integer> {
+  /** Many partitions take a while, and the leader may change at the end of it. */
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+
   private static final int SHOWN = 10;
   private static final String GO_AHEAD =
       "Nothing has changed. To go ahead, repeat the command with --accept-loss ";
@@ -61,7 +65,7 @@ final class RecoverCommand implements Callable<Integer> {
   }
 
   private int recoverAll(Operations operations) {
-    RecoveryOfAll all = operations.ask(new RecoverAll(version), RecoveryOfAll.class);
+    RecoveryOfAll all = operations.ask(new RecoverAll(version), RecoveryOfAll.class, PATIENCE);
     System.out.println(output.json() ? Json.line(all) : version == 0 ? offer(all) : outcome(all));
     return version != 0 && all.remaining() > 0 ? 1 : 0;
   }

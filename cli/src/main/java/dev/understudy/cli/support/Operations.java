@@ -55,7 +55,11 @@ public final class Operations implements AutoCloseable {
 
   /** The reply, or a {@link Failure} that says why there is none. */
   public <R extends Reply> R ask(Request request, Class<R> type) {
-    Reply reply = send(request, PATIENCE).join();
+    return ask(request, type, PATIENCE);
+  }
+
+  public <R extends Reply> R ask(Request request, Class<R> type, Duration patience) {
+    Reply reply = send(request, patience).join();
     if (reply instanceof Refused || reply instanceof Leaderless) {
       throw new Failure(problem(reply));
     }

@@ -2,7 +2,6 @@ package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.workload.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.List;

@@ -56,6 +56,20 @@ class RecoverySourcesTest {
   }
 
   @Test
+  void theNextLeaderTellsThatARecoveryWasCarriedOut() {
+    try (Story story = new Story(1)) {
+      story.client.append("kept");
+      List.of(0, 1, 2).forEach(node -> story.stop(node, Machine::powerLoss));
+      List.of(0, 1).forEach(story::start);
+      StoryOperator operator = new StoryOperator(story);
+      RecoverAll repeat = new RecoverAll(operator.recoverAll().version());
+      story.cluster.managers.get(story.cluster.managerLeader()).hold(Machine::kill);
+
+      assertEquals(1, operator.ask(repeat, RecoveryOfAll.class).recovered());
+    }
+  }
+
+  @Test
   void aStandInThatARebuildHasMadeAFormer() {
     try (Story story = new Story(1, "fleet.replicas", 2, "fleet.ballast", "20GB")) {
       List<Integer> first = story.config().nodes();

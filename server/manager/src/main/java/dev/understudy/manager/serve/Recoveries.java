@@ -23,8 +23,10 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjLongConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -115,10 +117,37 @@ final class Recoveries {
     }
     List<Integer> offered = offers.partitionsAt(accepted);
     if (offered.isEmpty()) {
-      reply.accept(new Refused(NO_SUCH_DRY_RUN));
+      reply.accept(outcomeUnderAnEarlierLeader(accepted));
     } else {
       go.accept(offered);
     }
+  }
+
+  private Reply outcomeUnderAnEarlierLeader(long accepted) {
+    IntPredicate isRecovered =
+        each -> state.hasPartition(each) && state.config(each).forcedAt() > accepted;
+    int recovered =
+        accepted < 0 || !state.isLaidOut()
+            ? 0
+            : (int) IntStream.range(0, state.plan().partitions()).filter(isRecovered).count();
+    if (recovered == 0) {
+      return new Refused(NO_SUCH_DRY_RUN);
+    }
+    int left =
+        (int)
+            view.unavailable().stream()
+                .mapToInt(Config::partition)
+                .filter(isRecovered.negate())
+                .count();
+    return new RecoveryOfAll(
+        accepted,
+        recovered,
+        left,
+        0,
+        0,
+        "",
+        List.of(),
+        "Once no partition waits, erase what the dry run named.");
   }
 
   /** Members that run out of the managers' sight may be saving writes. */
