@@ -10,4 +10,4 @@
 
 **Test.** `GivenUpTest`, which fails with the gate held open (`checks/planted/undone/given-up-writes-erased`).
 
-**Cost.** Such a node joins the partition two syncs later, or after writing its state once. One that returns after it was replaced cannot tell where the fork was, and keeps its whole copy even if nothing was lost. The space comes back only when an operator deletes the file. No command reads the file yet.
+**Cost.** Such a node joins the partition two syncs later, or after writing its state once. One that returns late, and whose log ends in another term than the kept entry, cannot tell where the fork was, and keeps its whole copy. The space comes back only when an operator deletes the file. No command reads the file yet.

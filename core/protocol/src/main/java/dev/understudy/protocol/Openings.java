@@ -25,6 +25,22 @@ public record Openings(List<EntryId> doubted, List<EntryId> restarted, long forg
     return new Openings(List.of(), openings, 0);
   }
 
+  /**
+   * For a history that a recovery begins after that entry. Earlier restarts tell nothing of it, so
+   * their list starts anew with the entry, behind a mark that no real opening equals.
+   */
+  public Openings recoveredAfter(EntryId kept) {
+    return new Openings(
+        doubted, kept.index() == 0 ? List.of() : List.of(EntryId.START, kept), forgottenTerm);
+  }
+
+  /** An entry that the last recovery is known to have kept. */
+  public EntryId recovered() {
+    return restarted.size() > 1 && restarted.get(0).equals(EntryId.START)
+        ? restarted.get(1)
+        : EntryId.START;
+  }
+
   public boolean isEmpty() {
     return doubted.isEmpty() && restarted.isEmpty();
   }

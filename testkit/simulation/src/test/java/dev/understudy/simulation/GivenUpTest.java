@@ -106,6 +106,22 @@ class GivenUpTest {
     }
   }
 
+  @Test
+  void norIsThatOfANodeThatReturnsLongAfterARecoveryWithoutALoss() {
+    try (Story story = Story.withSmallLog(1, "memory", "2KB", "settings.log_bytes", "8KB")) {
+      story.client.append("on three disks");
+      List.of(0, 1, 2).forEach(node -> story.stop(node, Machine::powerLoss));
+      List.of(0, 1).forEach(story::start);
+      new StoryOperator(story).recover();
+      fill(story, 60);
+
+      story.start(2);
+      story.awaitWhole(3);
+
+      assertEquals("", setAsideOn(story, 2));
+    }
+  }
+
   private static int recoverWithoutThePrimary(Story story, int laterWrites) {
     story.client.append("on three disks");
     int primary = story.primary();

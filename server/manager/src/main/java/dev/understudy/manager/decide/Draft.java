@@ -319,6 +319,11 @@ final class Draft {
     appoint(source, false);
   }
 
+  /** Lets a node that returns long after a restart tell whether it holds anything given up. */
+  void noteKeptEntry() {
+    openings = openings.recoveredAfter(floor);
+  }
+
   /** Has a restart's term take the end of its log from a node that lacks the state. */
   void takeLogOf(Member standIn) {
     forget(standIn.node());

@@ -12,6 +12,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
+import dev.understudy.protocol.wire.Levels;
 
 /** Changes that come from outside the rules: from an operator, or from a forgotten past. */
 final class Overrides {
@@ -63,6 +64,10 @@ final class Overrides {
         .forEach(draft::keepCopyOf);
     facts.state.doubts().gapsAfter(draft.base).forEach(draft::addGap);
     draft.restartFrom(source, kept);
+    // An earlier build would leave the note in place at its next recovery.
+    if (facts.state.level() >= Levels.SECOND) {
+      draft.noteKeptEntry();
+    }
     if (!restart.logSource().equals(source)) {
       draft.takeLogOf(restart.logSource());
     }

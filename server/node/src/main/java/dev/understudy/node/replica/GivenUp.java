@@ -74,6 +74,7 @@ final class GivenUp {
         superseded.getOrDefault(partition, 0L) == config.forcedAt()
             ? Math.max(matchedIndex, Math.max(log.baseIndex(), log.committedIndex()))
             : matchedIndex;
+    sharedIndex = Math.max(sharedIndex, keptIndex(config));
     if (underWay.contains(partition)) {
       return false;
     } else if (config.forcedAt() <= log.termAt(log.lastIndex())
@@ -90,6 +91,15 @@ final class GivenUp {
             sharedIndex < log.baseIndex() || hasStateApartFromLog(partition, sharedIndex),
             () -> onSetAside(config)));
     return false;
+  }
+
+  /** How much of the copy leads to the entry that the recovery kept. */
+  private long keptIndex(Config config) {
+    EntryId kept = config.evidence().openings().recovered();
+    EntryId end = endOf(config.partition());
+    return kept.index() > 0 && end.term() == kept.term()
+        ? Math.min(end.index(), kept.index())
+        : UNKNOWN;
   }
 
   boolean isUnderWay(int partition) {
@@ -118,7 +128,9 @@ final class GivenUp {
   private EntryId endOf(int partition) {
     PartitionLog log = node.parts.log().partition(partition);
     Position state = node.parts.state().partition(partition).recoverableEnd();
-    return state != null && state.index() > log.lastIndex()
+    return state != null
+            && state.index() > log.lastIndex()
+            && state.term() >= log.termAt(log.lastIndex())
         ? new EntryId(state.term(), state.index())
         : new EntryId(log.termAt(log.lastIndex()), log.lastIndex());
   }
