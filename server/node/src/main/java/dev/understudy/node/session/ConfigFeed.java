@@ -54,8 +54,9 @@ final class ConfigFeed {
     return syncedVersion;
   }
 
+  /** Managers of an earlier release do not say, and may require two. */
   boolean allowsOneCopy() {
-    return minCopies <= 1;
+    return minCopies == 1;
   }
 
   Era era() {
