@@ -7,33 +7,49 @@ import org.junit.jupiter.api.Test;
 import org.opentest4j.TestAbortedException;
 
 class OwnFailureTest {
-  private static final Runnable FINE = () -> {};
-  private static final Runnable WAITS = () -> fail("still waiting");
-  private static final Runnable LOSES = () -> fail("a write is lost");
+  private static void fine() {}
+
+  private static void waits() {
+    fail("still waiting");
+  }
+
+  private static void loses() {
+    fail("a write is lost");
+  }
 
   @Test
   void theDescribedFailureIsExcused() {
-    assertThrows(TestAbortedException.class, () -> judge(FINE, WAITS, FINE));
+    assertThrows(
+        TestAbortedException.class,
+        () -> judge(OwnFailureTest::fine, OwnFailureTest::waits, OwnFailureTest::fine));
   }
 
   @Test
   void aPassIsNot() {
-    assertThrows(AssertionError.class, () -> judge(FINE, FINE, FINE));
+    assertThrows(
+        AssertionError.class,
+        () -> judge(OwnFailureTest::fine, OwnFailureTest::fine, OwnFailureTest::fine));
   }
 
   @Test
   void norIsAnotherMessage() {
-    assertThrows(AssertionError.class, () -> judge(FINE, LOSES, FINE));
+    assertThrows(
+        AssertionError.class,
+        () -> judge(OwnFailureTest::fine, OwnFailureTest::loses, OwnFailureTest::fine));
   }
 
   @Test
   void norTheSameMessageFromTheSetUp() {
-    assertThrows(AssertionError.class, () -> judge(WAITS, WAITS, FINE));
+    assertThrows(
+        AssertionError.class,
+        () -> judge(OwnFailureTest::waits, OwnFailureTest::waits, OwnFailureTest::fine));
   }
 
   @Test
   void norASecondFailureBehindIt() {
-    assertThrows(AssertionError.class, () -> judge(FINE, WAITS, LOSES));
+    assertThrows(
+        AssertionError.class,
+        () -> judge(OwnFailureTest::fine, OwnFailureTest::waits, OwnFailureTest::loses));
   }
 
   /** JUnit's own would cut the stack up to the enclosing assertion. */
