@@ -510,3 +510,29 @@ A model that wrote none of these changes read them, through 84238d03, and anothe
 | Later: 13 more scripts are in `checks/bugs/open` | **Open bugs.** No existing script changed, and each is a known issue. `cramped-disk-refuses-deletes` is a regression, and the promise that it quotes was weakened, which is no fix. |
 
 Of 23 planted bugs that had moved or whose stories were near a change, 20 failed their guards. Two are above, and the story of `segment-skipped-for-salt` has been mended. Tests that were only added were mostly not read.
+
+## Since 57424061
+
+Judged by reading, up to b67fd571. Nothing was run.
+
+| Change | Verdict |
+|---|---|
+| `anOverloadWithAllFeaturesMovesNoRole` runs 6 timings, not up to 150 | **Against the rule.** Its mark is gone and it has 1 s to settle, not 16, but a failing test lost 144 seeds to save time. Six miss a failure of one in three 9% of the time, and one in thirty mostly. The three tests that stood beside it kept 150. |
+| Slow calls go to seeds that end in 84 to 99, and not by dice | **Against the rule.** Seed 53 of `ExplorationTest` broke P4, and its workload was changed, so none of that test's seeds has slow calls. The draw was new, so no older coverage is lost. The scenario is marked in `OpenScenariosTest`, and [not fixed](bugs/checks-never-met-unusual-nodes.md). |
+| `RebuildTest` expects `recover` after two managers are wiped and all nodes reboot | **Looser, as a [recorded cost](bugs/last-manager-missed-a-recovery.md).** It demands the wait, and the same data. |
+| Two stories of `StandInTest` wait 7.9 s, not 2.9 | **Looser, as a [recorded cost](two-copies-or-15-seconds.md).** Writes stop for 5 s more. The assertions stay. |
+| The check for storms leaves out the ballast of the archiver's finished copies | **Looser for the archiver, as [recorded](bugs/storm-check-counts-the-archivers-copies.md).** That loop is the harness's own, and the nodes' copies still count. The allowance went from 4 to 7 events after a seed still failed, but 7 is the least measured. It has no cap, so a bug that keeps the archiver copying may no longer show as a storm. |
+| Six stories have about 1.1 GB more ballast | **As strict.** The copy must outlast the longer wait to reach the same state. |
+| `AcceptedLosses` after a second recovery | **As strict.** The [checker was wrong](bugs/checker-misjudges-a-second-recovery.md), and two existing rules now last through a second fork. Reviving a given-up history is still not explored. |
+| `RecoverTest`'s damaged source may refuse | **As strict.** It could already give no answer. Status must name the cause, and an empty inbox still fails. |
+| `DamagedRowsTest` deletes the parity, and `DamageTest` skips empty files | **As strict.** The damage stays, as before. The marked story passes with parity, and stays marked without. |
+| `aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks` | **As strict.** A looser form was withdrawn. It can still fail. |
+| The audit allows `--post` beside `--loss`; removed nodes may halt; one replica is not rolled | **As strict.** Each excuse is for a kind of run that is new. Rolls are promised only for two replicas. |
+| The model saves and loads as a node does; planted bugs follow moved code; the senders' optional arguments; changed signatures and shared set-up | **As strict.** They ask the same questions. |
+| `HeapOrderTest`'s sorting `load`, and `StateGuardsTest`'s lossy one | **Stricter.** The first demanded the bug. The second has its harder case back. |
+| `OneTimeTest`'s split clocks, and a script's clock that is two days slow, not 30 s | **Stricter.** Four errors for one, and no wait, skip or early removal. The script no longer tries a small error. |
+| `OnceAndInOrder`, drawn overloads, true time for timers and events, `TrueOrder`, `GoingAloneTest`, `SaturationTest` | **Stricter.** Two excuses are gone, more is compared, 15 s became 12, and one seed ten. The gateway's deleted search is now a rule for every seed. |
+| Marks name their failure, and known issues name methods | **Stricter.** Most took any failed assertion. |
+| Marks are gone from `OpenFindsTest`, `OpenSeedsTest`, `ArchiveTest`, `DiskSpaceTest` and `RebuildMemoryTest` | **Stricter.** Limits and seeds stay. `aRecoveredPartitionGoesOnBesideItsPausedPrimary` passes as its copy ends sooner, and the [checker's mistake](bugs/only-whole-copy-deposed-for-its-cuts.md) behind it remains. |
+| 18 scripts left `checks/bugs/open`, and 14 joined | **Stricter** for the 18, whose own files did not change. The 14 are open bugs. |
+| All other changes | **Stricter.** They add cases, faults, draws or a model. About a quarter of the seeds draw another scenario. |
