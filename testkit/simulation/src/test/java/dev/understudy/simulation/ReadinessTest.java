@@ -259,6 +259,39 @@ class ReadinessTest {
   }
 
   @Test
+  void soIsOneThatLostItsPeerBeforeTheManagers() {
+    try (Story story = withSlowCopies(2, "fleet.replicas", 2)) {
+      Runnable heal = story.world.cut(List.of(story.node(0)), List.of(story.node(1)));
+      story.run(ofSeconds(4));
+      story.world.cut(List.of(story.node(0)), story.managers());
+      story.run(ofSeconds(20));
+      story.client.append("missed");
+      assertEquals(1, story.primary());
+      heal.run();
+
+      assertFalse(story.world.runUntil(story.cluster.nodes.get(0)::isReady, ofSeconds(20)));
+    }
+  }
+
+  @Test
+  void soIsOneThatWasWaitingForItsPeerToStart() {
+    try (Story story = withSlowCopies(2, "fleet.replicas", 2)) {
+      Host first = story.cluster.nodes.get(0);
+      story.cluster.nodes.forEach(host -> host.hold(Machine::kill));
+      story.start(0);
+      story.run(ofSeconds(10));
+      story.await(first::isReady);
+      story.world.cut(List.of(story.node(0)), story.managers());
+      story.world.cut(List.of(story.node(0)), List.of(story.node(1)));
+      story.start(1);
+      story.run(ofSeconds(10));
+      story.client.append("missed");
+
+      assertFalse(story.world.runUntil(first::isReady, ofSeconds(20)));
+    }
+  }
+
+  @Test
   void aLastCopyIsAnnouncedBeforeItsNodeHasMetTheManagers() {
     try (Story story = withSlowCopies(2, "fleet.replicas", 2)) {
       story.stop(0, Machine::kill);

@@ -148,9 +148,7 @@ public final class ManagerSession implements Managers {
   public void suspect(List<Suspicion> suspicions, boolean isNews) {
     petitions.suspect(suspicions, isNews);
     leave.onSuspicions(suspicions);
-    if (!suspicions.isEmpty()) {
-      reporter.readiness().onTrouble();
-    }
+    reporter.readiness().onComplaints(!suspicions.isEmpty());
   }
 
   @Override

@@ -18,6 +18,7 @@ final class Readiness {
   private long nextWordNanos;
   private boolean hasAsked;
   private boolean mayBeDropped;
+  private boolean isComplaining;
 
   Readiness(Disk disk, boolean blank) {
     this.disk = disk;
@@ -31,7 +32,12 @@ final class Readiness {
   /** A node that waits for its peers cannot serve, and they may start only once it is ready. */
   boolean isReady(boolean serving, long nanos) {
     boolean isStale = nanos > nextWordNanos && (mayBeDropped || !hasAsked);
-    return debt == Debt.DEFERRED || (debt == Debt.NONE && serving && !isStale);
+    return !isStale && (debt == Debt.DEFERRED || (debt == Debt.NONE && serving));
+  }
+
+  void onComplaints(boolean anyStands) {
+    isComplaining = anyStands;
+    mayBeDropped |= anyStands;
   }
 
   void onTrouble() {
@@ -48,7 +54,8 @@ final class Readiness {
   void onCurrent(long dueNanos) {
     nextWordNanos = dueNanos;
     hasAsked = false;
-    mayBeDropped = false;
+    // A peer that is still missing may go on without this node at any time.
+    mayBeDropped = isComplaining || debt == Debt.DEFERRED;
   }
 
   /** The managers may be a new cluster, in which a replacement would be ready with no data. */

@@ -136,6 +136,9 @@ final class Reporter {
       readiness.onCurrent(env.nanos() + interval + PATIENCE_NANOS);
       // The spread keeps nodes that started together from reporting together for ever.
       reportAfter(interval - env.random().nextLong(interval / 8 + 1));
+    } else if (answer.sequence() == sequence) {
+      // A repeated complaint can ask for the next report before every answer.
+      readiness.onCurrent(dueNanos + PATIENCE_NANOS);
     }
   }
 
