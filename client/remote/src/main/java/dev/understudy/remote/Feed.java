@@ -53,8 +53,8 @@ public final class Feed<E> implements AutoCloseable {
 
   /**
    * Waits for the events behind a cursor, through any outage. It gives the same batch until it is
-   * called with that batch's cursor, so no way of waiting can lose one. If a future fails or is
-   * cancelled, so is every later one.
+   * called with that batch's cursor, so no way of waiting can lose one. If the feed fails or a
+   * future is cancelled, so is every later one. A time-out fails only its own future.
    *
    * @param dealtWith the cursor of the last batch that has been dealt with, or at first the feed's
    */

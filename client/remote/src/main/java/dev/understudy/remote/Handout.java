@@ -1,11 +1,17 @@
 package dev.understudy.remote;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A future that knows whether its value has left it and its stages, and reached the program. That
@@ -32,6 +38,15 @@ final class Handout<T> extends CompletableFuture<T> {
     private int callbacks;
     private volatile boolean hasArrived;
 
+    /** Without a stage, only code that has waited for the value can use it. */
+    private final List<CompletableFuture<?>> stages = new ArrayList<>();
+
+    /** Those callbacks that pass the value on, perhaps to a wait that has been given up. */
+    private int observers;
+
+    /** Threads within a stage's function. One that asks for more has not only converted. */
+    private final Set<Thread> converting = ConcurrentHashMap.newKeySet();
+
     synchronized void onWait(Wait ended) {
       if (latest != Wait.CUT_SHORT && latest != Wait.GOT_THE_VALUE) {
         latest = ended;
@@ -46,17 +61,41 @@ final class Handout<T> extends CompletableFuture<T> {
       callbacks += more;
     }
 
+    synchronized <U> CompletableFuture<U> onStage(CompletableFuture<U> stage) {
+      onInterest();
+      callbacks++;
+      stages.add(stage);
+      return stage;
+    }
+
+    synchronized void onObserver() {
+      observers++;
+    }
+
+    synchronized void onArrival(CompletableFuture<?> first) {
+      hasArrived = true;
+      int dependents =
+          first.getNumberOfDependents()
+              + stages.stream().mapToInt(CompletableFuture::getNumberOfDependents).sum();
+      // A dependent that is no stage is a wait, as by anyOf.
+      if (dependents > stages.size()) {
+        callbacks -= observers;
+      }
+    }
+
     synchronized boolean isGiven(boolean wasUsed) {
       return switch (latest) {
         case GOT_A_STAGE, GOT_THE_VALUE -> true;
-        case GIVEN_UP, CUT_SHORT -> false;
-        case NONE -> wasUsed || callbacks > 0;
+        case CUT_SHORT -> false;
+        case GIVEN_UP -> wasUsed && stages.isEmpty();
+        case NONE -> wasUsed || callbacks > 0 || converting.contains(Thread.currentThread());
       };
     }
 
     synchronized void clear() {
       latest = Wait.NONE;
       callbacks = 0;
+      observers = 0;
     }
   }
 
@@ -67,12 +106,20 @@ final class Handout<T> extends CompletableFuture<T> {
 
   static <T> Handout<T> of(CompletableFuture<T> source) {
     Handout<T> handout = new Handout<>(new Receipt(), false);
-    var unused = source.handle(handout::settle);
+    // Through anyOf, a quiet source lets go of each handout that has timed out.
+    var unused =
+        anyOf(source, handout)
+            .whenComplete(
+                (value, failure) -> {
+                  if (source.isDone()) {
+                    var unusedToo = source.handle(handout::settle);
+                  }
+                });
     return handout;
   }
 
   private boolean settle(T value, Throwable failure) {
-    receipt.hasArrived = true;
+    receipt.onArrival(this);
     return failure == null ? super.complete(value) : super.completeExceptionally(failure);
   }
 
@@ -88,7 +135,7 @@ final class Handout<T> extends CompletableFuture<T> {
   /** A future of the same value. */
   Handout<T> again(CompletableFuture<T> source) {
     receipt.clear();
-    return hasSucceeded() ? of(source) : this;
+    return super.isDone() && !isCancelled() ? of(source) : this;
   }
 
   private boolean hasSucceeded() {
@@ -170,25 +217,23 @@ final class Handout<T> extends CompletableFuture<T> {
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    receipt.onInterest();
-    receipt.countCallbacks(1);
-    return new Handout<>(receipt, true);
+    return receipt.onStage(new Handout<>(receipt, true));
   }
 
   @Override
   public <U> CompletableFuture<U> thenApply(Function<? super T, ? extends U> convert) {
-    return noCallback(super.thenApply(convert));
+    return noCallback(super.thenApply(noting(convert)));
   }
 
   @Override
   public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> convert) {
-    return noCallback(super.thenApplyAsync(convert));
+    return noCallback(super.thenApplyAsync(noting(convert)));
   }
 
   @Override
   public <U> CompletableFuture<U> thenApplyAsync(
       Function<? super T, ? extends U> convert, Executor executor) {
-    return noCallback(super.thenApplyAsync(convert, executor));
+    return noCallback(super.thenApplyAsync(noting(convert), executor));
   }
 
   @Override
@@ -197,8 +242,47 @@ final class Handout<T> extends CompletableFuture<T> {
   }
 
   @Override
+  public CompletableFuture<T> whenComplete(BiConsumer<? super T, ? super Throwable> action) {
+    return super.whenComplete(observing(action));
+  }
+
+  @Override
+  public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action) {
+    return super.whenCompleteAsync(observing(action));
+  }
+
+  @Override
+  public CompletableFuture<T> whenCompleteAsync(
+      BiConsumer<? super T, ? super Throwable> action, Executor executor) {
+    return super.whenCompleteAsync(observing(action), executor);
+  }
+
+  @Override
   public CompletableFuture<T> copy() {
     return noCallback(super.copy());
+  }
+
+  private <U> Function<T, U> noting(Function<? super T, ? extends U> convert) {
+    return value -> withinStage(() -> convert.apply(value));
+  }
+
+  private BiConsumer<T, Throwable> observing(BiConsumer<? super T, ? super Throwable> action) {
+    receipt.onObserver();
+    return (value, failure) ->
+        withinStage(
+            () -> {
+              action.accept(value, failure);
+              return true;
+            });
+  }
+
+  private <U> U withinStage(Supplier<U> code) {
+    receipt.converting.add(Thread.currentThread());
+    try {
+      return code.get();
+    } finally {
+      receipt.converting.remove(Thread.currentThread());
+    }
   }
 
   private <U> CompletableFuture<U> noCallback(CompletableFuture<U> stage) {

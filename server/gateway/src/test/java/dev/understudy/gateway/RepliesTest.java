@@ -47,4 +47,12 @@ class RepliesTest extends GatewayFixture {
     client.ask("info");
     assertEquals(":1799406390123148291", client.ask("SERIALS.LAST k"));
   }
+
+  @Test
+  void anInfoThatIsNotSpelledAsByIoredisLeavesLongsAsIntegers() throws IOException {
+    cluster.script = call -> call.returns(out -> out.putSigned(1799406390123148291L));
+    RespClient client = connect();
+    client.ask("INFO");
+    assertEquals(":1799406390123148291", client.ask("SERIALS.LAST k"));
+  }
 }

@@ -89,8 +89,8 @@ final class Housekeeping {
       case "CLIENT" -> first.startsWith("SET") ? noteLibrary(command) : wrongUse(name);
       case "INFO" -> {
         // Before 5.8, ioredis gives no name, and shows itself only by this check that a server is
-        // ready.
-        roundsLongs |= !isPastGreeting && command.size() == 1;
+        // ready, which it spells in lower case.
+        roundsLongs |= !isPastGreeting && command.size() == 1 && command.text(0).equals("info");
         yield "# Server\r\nserver_name:understudy\r\nloading:0\r\n";
       }
       case "CONFIG" ->
