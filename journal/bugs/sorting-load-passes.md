@@ -8,8 +8,10 @@
 
 Reversing the instance's lists to see which of them feed the save would be exact. But a field may lead to a static list that other partitions are using. So a sorted queue passes if its items are saved as another type and a table has its size, as does an instance that the walk cannot see into. Its answers do not depend on failures, since every write goes on with a loaded instance.
 
+A tester found two faults in that. A table that is saved as one flat list was taken for an equally long history, so no key could be written after any upgrade. Where the old instance is gone, sizes now count only if the instance holds no table of several items. Beside one, a new version's sorted queue passes if its items are saved as another type. And a `load` that sorted passed if it also filled a field of the items. They are now compared once more, without the fields whose values have changed.
+
 A version that came under e2c9c0e7 keeps that release's check, or an upgrade of Understudy alone would drop its writes.
 
-**Test.** `StateGuardsTest`, and `checks/bugs/upgrades/sorting-load-passes-the-check-of-a-write`.
+**Test.** `StateGuardsTest`, and `checks/bugs/upgrades/sorting-load-passes-the-check-of-a-write`, `listed-hash-table-blocks-writes-after-any-upgrade` and `sorting-load-passes-beside-a-filled-field`.
 
-**Cost.** One more save and two passes over the state, for a write whose state does not come back byte for byte.
+**Cost.** One more save and two passes over the state, for a write whose state does not come back byte for byte, and two more passes if a value has changed.

@@ -4,7 +4,9 @@ import dev.understudy.protocol.wire.Decoder;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
@@ -17,6 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class FieldValues {
   private static final Pattern DATE_OR_TIME =
       Pattern.compile("20\\d\\d-\\d\\d-\\d\\d|\\d:\\d\\d:\\d\\d");
+
+  /** A run of what the usual formats put around a date or a time of day. */
+  private static final Pattern TIME_WORDS =
+      Pattern.compile(
+          "(?:[-+:.,/\\h\\d]|(?<=\\d)[TZ]|\\b(?:at|[AP]M|[ap]m|UTC|[A-Z]{2,3}T"
+              + "|(?:Mon|Tue|Wed|Thu|Fri|Sat|Sun)(?:[a-z]*day)?"
+              + "|Jan(?:uary)?|Feb(?:ruary)?|Mar(?:ch)?|Apr(?:il)?|May|June?|July?|Aug(?:ust)?"
+              + "|(?:Sept?|Oct|Nov|Dec)(?:[a-z]*ber)?)\\b)++");
+
   private static final long FIRST_SECOND = Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
   private static final long LAST_SECOND = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
 
@@ -30,6 +41,14 @@ final class FieldValues {
   private final LongStream.Builder scalars = LongStream.builder();
   private long[] sortedScalars = {};
   private boolean holdsOnlyTimes = true;
+
+  /** What the texts that hold a time say besides. */
+  private final LongStream.Builder wordings = LongStream.builder();
+
+  private long[] sortedWordings = {};
+
+  /** Whether it adds nothing to the digest of what holds it. */
+  private boolean isLeftOut;
 
   /** Of the collections that can have more than one order. */
   private final List<Integer> sizes = new ArrayList<>();
@@ -53,19 +72,28 @@ final class FieldValues {
   }
 
   static FieldValues of(Shape shape, byte[] state) {
-    FieldValues all = new FieldValues("", shape);
-    var unused = all.read(new Decoder(state));
-    all.sort();
-    return all;
+    return new FieldValues("", shape).fill(state);
+  }
+
+  private FieldValues fill(byte[] state) {
+    var unused = read(new Decoder(state));
+    sort();
+    return this;
   }
 
   private void sort() {
     sortedScalars = scalars.build().sorted().toArray();
+    sortedWordings = wordings.build().sorted().toArray();
     parts.forEach(FieldValues::sort);
   }
 
   /** Returns a digest of the value, which leaves out orders and absent fields. */
   private long read(Decoder in) {
+    long digest = readValue(in);
+    return isLeftOut ? 0 : digest;
+  }
+
+  private long readValue(Decoder in) {
     return switch (shape.kind()) {
       case RECORD -> {
         long digest = 0;
@@ -114,20 +142,37 @@ final class FieldValues {
     scalars.add(digest);
     count += isZero ? 0 : 1;
     holdsOnlyTimes =
-        holdsOnlyTimes && (isZero || isTime(new Decoder(in.array(), start, in.position() - start)));
+        holdsOnlyTimes
+            && (isZero || readTime(new Decoder(in.array(), start, in.position() - start)));
     return digest;
   }
 
-  private boolean isTime(Decoder value) {
+  /** Returns whether the value holds a time. */
+  private boolean readTime(Decoder value) {
     return switch (shape.kind()) {
       case INSTANT -> isSecond(((Instant) Scalars.read(shape.kind(), value)).getEpochSecond());
-      case STRING -> DATE_OR_TIME.matcher((String) Scalars.read(shape.kind(), value)).find();
-      case LONG ->
-          LongStream.iterate((Long) Scalars.read(shape.kind(), value), units -> units / 1000)
+      case STRING -> {
+        String text = (String) Scalars.read(shape.kind(), value);
+        boolean holdsTime = DATE_OR_TIME.matcher(text).find();
+        if (holdsTime) {
+          wordings.add(withoutTimes(text).hashCode());
+        }
+        yield holdsTime;
+      }
+      case INT, LONG, FLOAT, DOUBLE, DECIMAL ->
+          LongStream.iterate(
+                  (long) ((Number) Scalars.read(shape.kind(), value)).doubleValue(),
+                  units -> units / 1000)
               .limit(4)
               .anyMatch(FieldValues::isSecond);
       default -> false;
     };
+  }
+
+  private static String withoutTimes(String text) {
+    return TIME_WORDS
+        .matcher(text)
+        .replaceAll(run -> DATE_OR_TIME.matcher(run.group()).find() ? "" : "$0");
   }
 
   private static boolean isSecond(long number) {
@@ -145,10 +190,10 @@ final class FieldValues {
   /** See {@link StateCheck#lostField}. */
   @Nullable String lostIn(FieldValues after, FieldValues oneSave, FieldValues nextSave) {
     boolean movesByItself =
-        (holdsOnlyTimes && after.holdsOnlyTimes)
+        (holdsOnlyTimes && after.holdsOnlyTimes && holdsAll(after.sortedWordings, sortedWordings))
             || !Arrays.equals(oneSave.sortedScalars, nextSave.sortedScalars);
     if ((after.count < count && oneSave.count == nextSave.count)
-        || !(movesByItself || after.holdsAll(sortedScalars))) {
+        || !(movesByItself || holdsAll(after.sortedScalars, sortedScalars))) {
       return shownName();
     }
     for (int i = 0; i < parts.size(); i++) {
@@ -161,15 +206,39 @@ final class FieldValues {
     return null;
   }
 
-  private boolean holdsAll(long[] sorted) {
+  private static boolean holdsAll(long[] held, long[] sorted) {
     int found = 0;
-    for (long each : sortedScalars) {
+    for (long each : held) {
       found += found < sorted.length && sorted[found] == each ? 1 : 0;
     }
     return found == sorted.length;
   }
 
-  void listReorderedIn(FieldValues after, List<StateCheck.Reordered> found) {
+  /** Items are compared whole, and then by those of their fields that have kept their values. */
+  static List<StateCheck.Reordered> reordered(Shape shape, byte[] before, byte[] after) {
+    Set<StateCheck.Reordered> found = new LinkedHashSet<>();
+    FieldValues one = of(shape, before);
+    FieldValues other = of(shape, after);
+    one.listReorderedIn(other, found);
+    FieldValues keptBefore = new FieldValues("", shape);
+    FieldValues keptAfter = new FieldValues("", shape);
+    if (keptBefore.leaveOutChanges(one, other) && keptAfter.leaveOutChanges(one, other)) {
+      keptBefore.fill(before).listReorderedIn(keptAfter.fill(after), found);
+    }
+    return List.copyOf(found);
+  }
+
+  /** Returns whether there are any. */
+  private boolean leaveOutChanges(FieldValues one, FieldValues other) {
+    isLeftOut = one.count != other.count || !Arrays.equals(one.sortedScalars, other.sortedScalars);
+    boolean hasChanges = isLeftOut;
+    for (int i = 0; i < parts.size(); i++) {
+      hasChanges |= parts.get(i).leaveOutChanges(one.parts.get(i), other.parts.get(i));
+    }
+    return hasChanges;
+  }
+
+  private void listReorderedIn(FieldValues after, Set<StateCheck.Reordered> found) {
     if (contentDigest == after.contentDigest && orderDigest != after.orderDigest) {
       found.add(new StateCheck.Reordered(shownName(), sizes));
     }

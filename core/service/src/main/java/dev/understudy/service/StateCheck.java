@@ -1,12 +1,16 @@
 package dev.understudy.service;
 
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Judges what one instance of a service has loaded and saved. */
 public final class StateCheck {
   static final StateCheck NOTHING_SAVED = new StateCheck(null, new Object(), false, false);
+
+  /** An optional value that is absent. */
+  private static final byte[] ABSENT = {0};
 
   /** The object of the service's own class. */
   public final Object instance;
@@ -30,6 +34,20 @@ public final class StateCheck {
     this.migrates = migrates;
   }
 
+  /**
+   * Whether a key that saves this loses its row, and goes on with a new instance. Any other state
+   * keeps its row, since a later version's new instances may start otherwise.
+   */
+  public static boolean isNothing(Service code, byte[] saved, Supplier<byte[]> savedByNew) {
+    if (!Arrays.equals(saved, ABSENT)) {
+      return false;
+    }
+    Shape shape = code.description().keyState();
+    return shape != null
+        && shape.kind() == Shape.Kind.OPTIONAL
+        && Arrays.equals(savedByNew.get(), ABSENT);
+  }
+
   /** Whether two saved states differ at most in the order within their collections. */
   public boolean sameContent(byte[] one, byte[] other) {
     return codec == null || codec.sameContent(one, other);
@@ -41,12 +59,7 @@ public final class StateCheck {
   }
 
   public List<Reordered> reorderedFields(byte[] before, byte[] after) {
-    List<Reordered> found = new ArrayList<>();
-    if (codec != null) {
-      FieldValues.of(codec.shape(), before)
-          .listReorderedIn(FieldValues.of(codec.shape(), after), found);
-    }
-    return found;
+    return codec == null ? List.of() : FieldValues.reordered(codec.shape(), before, after);
   }
 
   /**

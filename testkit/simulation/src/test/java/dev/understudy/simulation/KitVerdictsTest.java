@@ -22,6 +22,7 @@ import java.time.Clock;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -149,6 +150,32 @@ class KitVerdictsTest {
     }
   }
 
+  /** Every second tag erases the key, and a node never gives it nothing to load. */
+  public static class Erasing implements Tags, KeyState<Optional<String>> {
+    private Optional<String> held = Optional.empty();
+
+    @Override
+    public boolean tag(String key, String tag) {
+      held = held.isPresent() ? Optional.empty() : Optional.of(tag);
+      return held.isPresent();
+    }
+
+    @Override
+    public List<String> all(String key) {
+      return held.stream().toList();
+    }
+
+    @Override
+    public Optional<String> save() {
+      return held;
+    }
+
+    @Override
+    public void load(Optional<String> saved) {
+      held = Optional.of(saved.orElseThrow());
+    }
+  }
+
   public record Overreaching(Store store) implements Tags {
     @Override
     public boolean tag(String key, String tag) {
@@ -214,7 +241,8 @@ class KitVerdictsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(classes = {Hashing.class, HashingFromTheStart.class, Overreaching.class})
+  @ValueSource(
+      classes = {Hashing.class, HashingFromTheStart.class, Erasing.class, Overreaching.class})
   void theModelSavesLoadsAndRefusesAsANodeDoes(Class<?> service) {
     assertEquals(List.of(), run(service, Tagging.class, CALM, 1).violations());
   }

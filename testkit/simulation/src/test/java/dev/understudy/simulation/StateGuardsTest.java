@@ -25,8 +25,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -248,6 +250,149 @@ class StateGuardsTest {
       table = new HashSet<>(4096);
       table.addAll(saved.get(1));
     }
+  }
+
+  /** It saves a table of lists as one list, which is as long as its history. */
+  static class Flattening implements Notes, KeyState<Flat> {
+    private final List<String> history = new ArrayList<>();
+    Map<Character, List<String>> byInitial = new HashMap<>();
+
+    private void put(String note) {
+      byInitial.computeIfAbsent(note.charAt(0), none -> new ArrayList<>()).add(note);
+    }
+
+    @Override
+    public void add(String key, String note) {
+      put(note);
+      history.add("+" + note);
+    }
+
+    @Override
+    public List<String> all(String key) {
+      return history;
+    }
+
+    @Override
+    public Flat save() {
+      return new Flat(byInitial.values().stream().flatMap(List::stream).toList(), history);
+    }
+
+    @Override
+    public void load(Flat saved) {
+      saved.notes.forEach(this::put);
+      history.addAll(saved.history);
+    }
+  }
+
+  record Flat(List<String> notes, List<String> history) {}
+
+  static final class FlatteningWider extends Flattening {
+    FlatteningWider() {
+      byInitial = new HashMap<>(4096);
+    }
+  }
+
+  record Line(String text, Optional<Integer> tries) {}
+
+  record Diary(List<Line> lines, int second, double exactSecond, List<String> stamps) {}
+
+  static class Dating implements Notes, KeyState<Diary> {
+    final List<Line> lines = new ArrayList<>();
+    int second = 1_700_000_000;
+    List<String> stamps = List.of("saved 2023-11-14T22:13:20Z", "Tue Nov 14 23:13:20 CET 2023");
+
+    @Override
+    public void add(String key, String note) {
+      lines.add(new Line(note, Optional.empty()));
+    }
+
+    @Override
+    public List<String> all(String key) {
+      return lines.stream().map(Line::text).toList();
+    }
+
+    @Override
+    public Diary save() {
+      return new Diary(lines, second, second + 0.5, stamps);
+    }
+
+    @Override
+    public void load(Diary saved) {
+      lines.addAll(saved.lines);
+    }
+  }
+
+  static final class DatingLater extends Dating {
+    DatingLater() {
+      second = 1_720_000_000;
+      stamps = List.of("saved 2024-07-03T09:46:40.500Z", "Wed Jul 03 11:46:40 CEST 2024");
+    }
+  }
+
+  static final class Cutting extends Dating {
+    @Override
+    public void load(Diary saved) {
+      saved.lines.forEach(line -> lines.add(new Line(line.text.replace(" 30", ""), line.tries)));
+    }
+  }
+
+  static class Filling extends Dating {
+    @Override
+    public void add(String key, String note) {
+      lines.add(new Line(note, Optional.of(3)));
+    }
+
+    @Override
+    public void load(Diary saved) {
+      saved.lines.forEach(line -> add("", line.text));
+    }
+  }
+
+  static final class FillingAndSorting extends Filling {
+    @Override
+    public void load(Diary saved) {
+      super.load(saved);
+      lines.sort(Comparator.comparing(Line::text));
+    }
+  }
+
+  /** The answer to a write under the second version, and the notes after it. */
+  private static String afterUpgrade(Class<?> first, Class<?> second, String... notes) {
+    try (HeapRig rig = new HeapRig(Services.bind(first), lastOf(first))) {
+      Stream.of(notes).forEach(note -> rig.call("add", "ann", note));
+      rig.restartAll(lastOf(first, second));
+      return rig.call("add", "ann", "z") + " " + rig.call("all", "ann");
+    }
+  }
+
+  @Test
+  void aFlattenedTableIsNotTakenForAnEquallyLongList() {
+    String answers = afterUpgrade(Flattening.class, FlatteningWider.class, "a", "p", "ab");
+
+    assertTrue(answers.endsWith("[+a, +p, +ab, +z]"), answers);
+  }
+
+  @Test
+  void aTimeMayBeNotedAsAnyNumberOrWithinAText() {
+    String answers = afterUpgrade(Dating.class, DatingLater.class, "a");
+
+    assertTrue(answers.endsWith("[a, z]"), answers);
+  }
+
+  @Test
+  void aDateHidesNoLossInTheRestOfItsText() {
+    String answers = afterUpgrade(Dating.class, Cutting.class, "2026-03-01 paid 30 to bob");
+
+    assertTrue(answers.contains("stored values of lines.text,"), answers);
+  }
+
+  @Test
+  void aFilledFieldHidesNoLostOrder() {
+    String sorted = afterUpgrade(Dating.class, FillingAndSorting.class, "c", "a", "b");
+    String kept = afterUpgrade(Dating.class, Filling.class, "c", "a", "b");
+
+    assertTrue(sorted.contains("stored values of lines,"), sorted);
+    assertTrue(kept.endsWith("[c, a, b, z]"), kept);
   }
 
   static final class KeepingHeap extends Keeping implements HeapState<Page> {}

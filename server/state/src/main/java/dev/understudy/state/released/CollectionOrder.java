@@ -157,6 +157,18 @@ public final class CollectionOrder {
     return holdsAll(ordered, sizes) && !holdsAll(tables, sizes);
   }
 
+  /**
+   * Whether it holds items that have no order of their own. It throws where a {@link FieldWalk}
+   * does.
+   */
+  public static boolean holdsTable(Object instance, int savedBytes) {
+    return !keysIn(
+            instance,
+            savedBytes,
+            (collection, kind) -> !hasOwnOrder(collection, kind) && itemsOf(collection).length > 1)
+        .isEmpty();
+  }
+
   private static boolean holdsAll(List<Integer> held, List<Integer> wanted) {
     Map<Integer, Integer> left = new HashMap<>();
     held.forEach(size -> left.merge(size, 1, Integer::sum));

@@ -4,7 +4,7 @@ import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.service.RowLimits;
 import dev.understudy.service.Service;
-import dev.understudy.service.Shape;
+import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.state.rows.Groups;
@@ -14,7 +14,6 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +28,6 @@ public final class KeyMachine implements StateMachine {
   private static final byte FORMAT = 1;
   private static final byte[] ROW = {};
 
-  /** An optional value that is absent. */
-  private static final byte[] ABSENT = {0};
-
   private final Service code;
   private final Store store;
   private final Groups groups;
@@ -42,7 +38,7 @@ public final class KeyMachine implements StateMachine {
   private final Map<ByteBuffer, Loaded> cache = new LinkedHashMap<>(0, 0.75f, true);
 
   private long cachedBytes;
-  private @Nullable Boolean mayBeAbsent;
+  private byte @Nullable [] savedByNew;
 
   /** The row is null if the key has none. */
   private record Loaded(byte[] group, Saving.Restored state, byte @Nullable [] row) {
@@ -126,22 +122,16 @@ public final class KeyMachine implements StateMachine {
       throw new Breach(
           "left its key with a state of over 1 MiB, which is saved whole at each write: keep so much in a Store");
     }
-    return isNothing(saved)
+    return StateCheck.isNothing(code, saved, this::savedByNew)
         ? null
         : ByteBuffer.allocate(1 + saved.length).put(FORMAT).put(saved).array();
   }
 
-  /** Any other state keeps its row, since a later version's new instances may start otherwise. */
-  private boolean isNothing(byte[] saved) {
-    if (!Arrays.equals(saved, ABSENT)) {
-      return false;
+  private byte[] savedByNew() {
+    if (savedByNew == null) {
+      savedByNew = Saving.save(code.open(store));
     }
-    if (mayBeAbsent == null) {
-      mayBeAbsent =
-          Objects.requireNonNull(code.description().keyState()).kind() == Shape.Kind.OPTIONAL
-              && Arrays.equals(Saving.save(code.open(store)), ABSENT);
-    }
-    return mayBeAbsent;
+    return savedByNew;
   }
 
   private void remember(Loaded loaded) {

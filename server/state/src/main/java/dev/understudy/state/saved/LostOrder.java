@@ -32,9 +32,13 @@ final class LostOrder {
                   source.check().instance, check.instance, saved.length))) {
         return null;
       }
-      // Sizes show it even if the items are saved as another type.
+      // Sizes show it even if the items are saved as another type. But a table may be saved as a
+      // list of any size, so beside one they count only if the source has shown a change of order.
+      boolean sizesTell =
+          source != null || !CollectionOrder.holdsTable(check.instance, saved.length);
       for (StateCheck.Reordered field : fields) {
-        if (CollectionOrder.keepsInOwnOrder(check.instance, field.sizes(), saved.length)) {
+        if (sizesTell
+            && CollectionOrder.keepsInOwnOrder(check.instance, field.sizes(), saved.length)) {
           return field.name();
         }
       }

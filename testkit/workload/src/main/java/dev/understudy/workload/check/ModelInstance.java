@@ -1,5 +1,7 @@
 package dev.understudy.workload.check;
 
+import dev.understudy.service.Service;
+import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -9,13 +11,16 @@ import org.jspecify.annotations.Nullable;
  * an instance that has loaded it.
  */
 final class ModelInstance {
+  private final Service service;
   private final Supplier<StateMachine> instances;
   private byte[] saved;
   private @Nullable StateMachine machine;
 
   /** The state is empty if none has been saved. */
-  ModelInstance(Supplier<StateMachine> code, HostedMachine.Watcher watcher, byte[] saved) {
+  ModelInstance(
+      Service service, Supplier<StateMachine> code, HostedMachine.Watcher watcher, byte[] saved) {
     instances = () -> new HostedMachine(code.get(), watcher);
+    this.service = service;
     this.saved = saved;
   }
 
@@ -30,6 +35,9 @@ final class ModelInstance {
           byte[] result = machine().write(command, inputs.wallMillis(), inputs.seed());
           saved = machine().saveState();
           machine = saved.length == 0 ? machine : null;
+          if (StateCheck.isNothing(service, saved, () -> instances.get().saveState())) {
+            saved = new byte[0];
+          }
           return result;
         });
   }

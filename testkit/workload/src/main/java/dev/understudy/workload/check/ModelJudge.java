@@ -163,7 +163,7 @@ final class ModelJudge implements Judge {
   private long digestOfRun(BoundService code, String key, List<Step> steps) {
     ModelStore store = new ModelStore(key);
     ModelInstance machine =
-        new ModelInstance(() -> code.open(store), reruns.watcher(), new byte[0]);
+        new ModelInstance(code, () -> code.open(store), reruns.watcher(), new byte[0]);
     long digest = 0;
     for (Step step : steps) {
       byte[] result =
@@ -278,6 +278,7 @@ final class ModelJudge implements Judge {
 
     private ModelInstance open(int wanted) {
       return new ModelInstance(
+          versions.get(wanted),
           () -> versions.get(wanted).open(store, () -> trial.usedContext = true),
           reruns.watcher(),
           heap);
