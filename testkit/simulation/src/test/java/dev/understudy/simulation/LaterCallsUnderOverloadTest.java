@@ -3,9 +3,10 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Overloads whose writes set timers, and send messages to a few keys. */
 class LaterCallsUnderOverloadTest {
@@ -24,8 +25,12 @@ class LaterCallsUnderOverloadTest {
     assertHolds(9_700_003_495L);
   }
 
+  static LongStream timings() {
+    return LongStream.range(1795, 1795 + 150);
+  }
+
   @ParameterizedTest
-  @ValueSource(longs = {1795, 1796, 1797, 1798, 1799, 1800})
+  @MethodSource("timings")
   void anOverloadWithAllFeaturesMovesNoRole(long seed) {
     assertHolds(1795, seed);
   }
