@@ -7,6 +7,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
@@ -281,6 +282,34 @@ class RebuildMemoryTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a member that ran on is taken as proof that there was no recovery",
+      with = "it served \\[old history\\]")
+  void norDoesOneBesideAMemberThatRanOnBehindACut() {
+    try (Story story = new Story(1, "fleet.nodes", 6)) {
+      Host away = story.cluster.managers.get(2);
+      List<Integer> stopped = story.backups();
+      Machine cutOff = story.node(story.primary());
+      recoverOnNewcomers(
+          story,
+          stopped,
+          () -> {
+            story.world.cut(List.of(cutOff), story.world.machines());
+            away.hold(Machine::kill);
+          });
+      // These go first, or they would tell the member of the recovery once the cut ends.
+      story.cluster.managers.subList(0, 2).forEach(manager -> manager.hold(Machine::wipe));
+      story.world.heal();
+      away.release();
+      rebuild(story, 2, stopped);
+
+      StoryClient.Pending read = story.client.send("unread", Story.USER);
+      story.run(Story.LIMIT);
+      assertNull(read.outcome, () -> "it served " + story.client.bodies());
+    }
+  }
+
+  @Test
   void aRebuildFromNodesThatMissedARecoveryServesNothingOld() {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       forgetARecovery(story);
@@ -359,6 +388,11 @@ class RebuildMemoryTest {
   }
 
   private static List<Integer> recoverOnNewcomers(Story story, Runnable beforeTheyJoin) {
+    return recoverOnNewcomers(story, story.config().nodes(), beforeTheyJoin);
+  }
+
+  private static List<Integer> recoverOnNewcomers(
+      Story story, List<Integer> stopped, Runnable beforeTheyJoin) {
     List<Integer> first = story.config().nodes();
     List<Integer> late = IntStream.range(0, 6).filter(n -> !first.contains(n)).boxed().toList();
     StoryOperator operator = new StoryOperator(story);
@@ -368,7 +402,7 @@ class RebuildMemoryTest {
     }
     story.client.append("old history");
     story.run(ofSeconds(3));
-    first.forEach(node -> story.stop(node, Machine::powerLoss));
+    stopped.forEach(node -> story.stop(node, Machine::powerLoss));
     beforeTheyJoin.run();
     late.forEach(story::start);
     operator.recover();

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.client.ClientSettings;
 import dev.understudy.emulator.Machine;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.simulation.gateway.Conversation;
 import dev.understudy.simulation.gateway.EmulatedGateway;
@@ -61,6 +62,26 @@ class WriteOrderTest {
       String elsewhere = "ID %s INBOX.APPEND ann hi".formatted(the.newId());
       assertEquals("1", the.ask(the.connect(), append(the.newId())));
       assertEquals("1 2", the.ask(the.connect(), elsewhere, append(first)));
+    }
+  }
+
+  /** The connections share a name, since nothing else tells this from the two clients above. */
+  @Test
+  @ExpectedToFail(
+      value = "the gateway compares only the ids of one connection",
+      with = "expected: <LATE> but was: <2>")
+  void aWriteIsLateThoughItsSenderOvertookItOnAnotherConnection() {
+    try (GatewayStory the = new GatewayStory()) {
+      String name = "CLIENT SETNAME sender";
+      String first = the.newId();
+      String second = the.newId();
+      Conversation earlier = the.connect();
+      the.ask(earlier, name);
+      assertEquals("1", the.ask(earlier, append(second)));
+
+      Conversation again = the.connect();
+      the.ask(again, name);
+      assertEquals("LATE", the.ask(again, append(first)));
     }
   }
 
