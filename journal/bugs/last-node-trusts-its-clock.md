@@ -11,3 +11,5 @@
 **Cost.** A field in two of the leader's messages. With one replica, a manager's wrong clock makes timers late. A slow lone node still dates writes by its own clock until it has given up on its peers.
 
 **Test.** `OneTimeTest.theLastNodeDoesNotTrustTheClockThatItRestartsWith`.
+
+**Still open.** In `flows/fast-manager-sets-a-lone-nodes-time`, a fast manager makes a lone node's timers late, and they stay late. The node cannot tell that from being slow itself. Ignoring a manager that is ahead was tried: the test above then fired a timer a day early. Early timers delete data, so the rule stays. A mend would have to date such timers again when the dispute ends.

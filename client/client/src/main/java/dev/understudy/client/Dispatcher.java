@@ -219,6 +219,8 @@ final class Dispatcher implements NodeConnection.Listener {
       clock.onNodeTime(pong.clusterWallMillis(), env.nanos());
       survey.onTimeFrom(link);
       poll.onTimeFrom(link, pong.clusterWallMillis());
+    } else if (message instanceof CallMessage.EarlierTime time) {
+      poll.onTimeFrom(link, time.wallMillis());
     } else if (message instanceof CallMessage.Bearings bearings) {
       switchboard.onHeardLevel(bearings.level());
       directory.learnManagers(bearings.managers());

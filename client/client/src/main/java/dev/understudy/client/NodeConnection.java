@@ -154,6 +154,10 @@ final class NodeConnection implements Channel.Handler<CallMessage> {
     }
   }
 
+  void askEarlierTime() {
+    send(builtLevel >= Levels.SECOND ? new CallMessage.AskEarlierTime() : new CallMessage.Ping());
+  }
+
   void askBearings() {
     if (builtLevel >= Levels.SECOND) {
       send(new CallMessage.AskBearings());

@@ -2,7 +2,6 @@ package dev.understudy.client;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
-import dev.understudy.protocol.CallMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -41,7 +40,7 @@ final class TimePoll {
     if (timer == null) {
       leastOffsetNanos = Long.MAX_VALUE;
       awaited.addAll(links.someThatAreWell(MOST_NODES));
-      awaited.forEach(link -> link.send(new CallMessage.Ping()));
+      awaited.forEach(NodeConnection::askEarlierTime);
       timer = env.schedule(PATIENCE_NANOS, this::finish);
     }
   }

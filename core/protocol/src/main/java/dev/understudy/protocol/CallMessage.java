@@ -143,6 +143,12 @@ public sealed interface CallMessage {
   /** Only for a node whose greeting shows a build of the second feature level. */
   record AskBearings() implements CallMessage {}
 
+  /** Asks for an {@link EarlierTime}. It is for the same nodes as {@link AskBearings}. */
+  record AskEarlierTime() implements CallMessage {}
+
+  /** Under split clocks, readers start from this, while ids need the later time of a pong. */
+  record EarlierTime(long wallMillis) implements CallMessage {}
+
   /** What a client learned at its start, and may have changed since. */
   record Bearings(int level, List<Address> managers) implements CallMessage {}
 
@@ -186,5 +192,11 @@ public sealed interface CallMessage {
           .with(80, Suspected.class)
           .with(81, AskForSuspects.class)
           .with(90, AskBearings.class)
-          .with(91, Bearings.class);
+          .with(91, Bearings.class)
+          .frozen(92, AskEarlierTime.class, (m, out) -> {}, in -> new AskEarlierTime())
+          .frozen(
+              93,
+              EarlierTime.class,
+              (m, out) -> out.putLong(m.wallMillis),
+              in -> new EarlierTime(in.getLong()));
 }

@@ -183,6 +183,8 @@ final class StubCluster implements AutoCloseable {
     public void onMessage(Channel<CallMessage> channel, CallMessage message) {
       if (message instanceof CallMessage.Ping) {
         channel.send(new CallMessage.Pong(env.wallMillis() + clockStepMillis));
+      } else if (message instanceof CallMessage.AskEarlierTime) {
+        channel.send(new CallMessage.EarlierTime(env.wallMillis() + clockStepMillis));
       } else if (message instanceof CallMessage.WriteRequest write && isNew(write)) {
         script.accept(
             new Call(channel, write.tag(), write.write().command(), write.write().client()));

@@ -243,6 +243,25 @@ class OneTimeTest {
     }
   }
 
+  @Test
+  void aReaderThatAsksTheTimeOfSplitClocksSkipsNothingOnceTheyAgree() {
+    BoundService room = Services.bind(Minute.class);
+    try (HeapRig rig = new HeapRig(room, room)) {
+      startTwoThatDisagree(rig, room, Duration.ofDays(1));
+      var env = rig.world.add("asker").start();
+      var asker = rig.connect(env);
+      rig.run(2);
+      CompletableFuture<Long> told = new CompletableFuture<>();
+      env.schedule(0, () -> asker.askTime(at -> told.complete(at.applyAsLong(env.nanos()))));
+      rig.run(1);
+      assertTrue(told.isDone());
+
+      rig.restart(2, room);
+      rig.call("post", "hall");
+      assertEquals(1, follow(rig, new Cursor(told.join(), 0)).cursors.size());
+    }
+  }
+
   private static Follower follow(HeapRig rig, Cursor after) {
     String name = "reader" + rig.world.nanos();
     Follower reader = new Follower(rig.connect(rig.world.add(name).start()), "hall", after);

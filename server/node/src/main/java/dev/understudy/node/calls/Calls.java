@@ -72,6 +72,7 @@ public final class Calls {
                 CallMessage.ReadRequest.class,
                 CallMessage.Locate.class,
                 CallMessage.Ping.class,
+                CallMessage.AskEarlierTime.class,
                 CallMessage.AskBearings.class,
                 CallMessage.AskForSuspects.class),
             () -> new ClientConnection(this));

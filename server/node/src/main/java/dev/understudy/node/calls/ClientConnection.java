@@ -98,6 +98,8 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
       calls.locator.locate(locate, sender);
     } else if (message instanceof CallMessage.Ping) {
       send(new CallMessage.Pong(parts.clock().wallMillis()));
+    } else if (message instanceof CallMessage.AskEarlierTime) {
+      send(new CallMessage.EarlierTime(parts.clock().earlierMillis()));
     } else if (message instanceof CallMessage.AskBearings) {
       send(new CallMessage.Bearings(parts.switchboard().level(), parts.managers().addresses()));
     } else if (message instanceof CallMessage.AskForSuspects) {

@@ -55,6 +55,11 @@ public final class NodeClock {
     return cluster.reachedMillisAt(turnNanos());
   }
 
+  /** {@link #wallMillis}, or the earlier time while the clocks are split. */
+  public long earlierMillis() {
+    return cluster.undisputedMillisAt(turnNanos(), wallMillis());
+  }
+
   /** That time of a write, or the earlier one while the clocks are split. It is for a worker. */
   public long undisputedMillis(long wallMillis) {
     return cluster.undisputedMillisAt(env.workerNanos(), wallMillis);
