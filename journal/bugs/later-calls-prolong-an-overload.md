@@ -12,4 +12,4 @@
 
 Drawn overloads with all features must again settle within 1 s, or 10 s beside a fault, and not 15 s later.
 
-**Tests.** `LaterCallsUnderOverloadTest`. Its `anOverloadWithAllFeaturesMovesNoRole` was a search of up to 150 timings that was expected to fail, and did in one of three. It now runs six timings, as each takes tens of seconds, with 1 s to settle where it had 16.
+**Tests.** `LaterCallsUnderOverloadTest`. Its `anOverloadWithAllFeaturesMovesNoRole` was a search of up to 150 timings that was expected to fail, and did in one of three. All 150 must now hold, with 1 s to settle where it had 16.

@@ -2,6 +2,8 @@ package dev.understudy.state.machine;
 
 import dev.understudy.service.KeyedStore;
 import dev.understudy.service.RowLimits;
+import dev.understudy.service.SystemGroups;
+import dev.understudy.service.events.EventRows;
 import java.util.Arrays;
 
 /**
@@ -42,8 +44,11 @@ public record VisitIfThere(Visit visit, byte[] group) implements SystemCommand {
             new byte[0],
             LAST_ROW,
             (key, value) -> {
-              isThere[0] = true;
-              return false;
+              // The head of a key's events outlasts them.
+              isThere[0] =
+                  SystemGroups.spaceOf(group) != SystemGroups.Space.EVENTS
+                      || EventRows.isEvent(key);
+              return !isThere[0];
             });
     if (!isThere[0]) {
       new Visit(doubtsOf(visit.job()), visit.run(), null, visit.key(), call()).pass(store, "");
