@@ -9,3 +9,5 @@
 **Test.** `WatchdogTest.anExcusedCallIsStoppedOnlyIfWhatFillsTheHeapIsNoGarbage`, and `checks/bugs/upgrades/endless-load-of-many-small-values-fills-the-heap`.
 
 **Cost.** A full collection, when a load or a save has nearly filled the heap.
+
+**Still open.** The script passed once, and failed a later run on a machine with three times as much work as cores.
