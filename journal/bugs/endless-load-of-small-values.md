@@ -10,4 +10,4 @@
 
 **Cost.** A full collection, when a load or a save has nearly filled the heap.
 
-**Still open.** The script passed once, and failed a later run on a machine with three times as much work as cores.
+**Still open.** The script passed once, and failed a later run on a machine with three times as much work as cores. No heap ran out, but a write waited 19 s.

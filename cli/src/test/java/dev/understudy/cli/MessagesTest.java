@@ -148,7 +148,7 @@ class MessagesTest {
   @Test
   @ExpectedToFail(
       value = "No history holds the deliveries",
-      with = "^undecided: this answer may depend on a message")
+      with = "(?m)^undecided: this answer may depend on a message")
   void aRightOneIsCalledRight() throws Exception {
     check(
             """
