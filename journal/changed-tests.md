@@ -518,6 +518,7 @@ Judged by reading, up to b67fd571. Nothing was run.
 | Change | Verdict |
 |---|---|
 | `anOverloadWithAllFeaturesMovesNoRole` runs 6 timings, not up to 150 | **Against the rule.** Its mark is gone and it has 1 s to settle, not 16, but a failing test lost 144 seeds to save time. Six miss a failure of one in three 9% of the time, and one in thirty mostly. The three tests that stood beside it kept 150. It has since got all 150 back, and they pass. |
+| The plant `restored-voucher-counts-as-blank` also undoes the doubt of a minority | **Enlarged, and not read by a second person.** That newer rule makes its guard wait too, so the plant alone no longer showed. The guard is unchanged. |
 | Slow calls go to seeds that end in 84 to 99, and not by dice | **Against the rule.** Seed 53 of `ExplorationTest` broke P4, and its workload was changed, so none of that test's seeds has slow calls. The draw was new, so no older coverage is lost. The scenario is marked in `OpenScenariosTest`, and [not fixed](bugs/checks-never-met-unusual-nodes.md). |
 | `RebuildTest` expects `recover` after two managers are wiped and all nodes reboot | **Looser, as a [recorded cost](bugs/last-manager-missed-a-recovery.md).** It demands the wait, and the same data. |
 | Two stories of `StandInTest` wait 7.9 s, not 2.9 | **Looser, as a [recorded cost](two-copies-or-15-seconds.md).** Writes stop for 5 s more. The assertions stay. |
