@@ -12,4 +12,4 @@
 
 `no-commit-after-many-faults` was [a copy that kept turning to a paused source](stand-ins-copy-never-arrives.md).
 
-In the scenario of seed 6000129080 the only whole copy paused for good, 6 s into a copy of 30 MB, so nothing could serve. The checker took the stand-in for whole, since it had replayed given-up entries beyond its new base. The scenario passes since urgent copies ignore the pace. That mistake of the checker is still there.
+In the scenario of seed 6000129080 the only whole copy paused for good, 6 s into a copy of 30 MB, so nothing could serve. The checker took the stand-in for whole, since it had replayed given-up entries beyond its new base. The scenario passes since urgent copies ignore the pace. The checker no longer counts a given-up entry towards a copy's state. That has no test of its own.

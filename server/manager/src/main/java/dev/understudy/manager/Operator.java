@@ -85,6 +85,7 @@ public final class Operator {
     private @Nullable Leaderless leaderless;
     private int leaderlessAnswers;
     private boolean isFinished;
+    private @Nullable String lastFailure;
 
     Call(Request request, long deadlineNanos, Consumer<Reply> then) {
       this.request = request;
@@ -155,13 +156,22 @@ public final class Operator {
 
     private void giveUpAfter(long patience, Channel<OperatorMessage> channel) {
       timer.cancel();
-      timer = env.schedule(patience, () -> retry(null, "no answer"));
+      timer = env.schedule(patience, () -> onSilence(patience));
       endAttempt =
           () -> {
             isSent = false;
             timer.cancel();
             channel.close();
           };
+    }
+
+    /** An attempt that the deadline cut short says less than the one before it. */
+    private void onSilence(long waitedNanos) {
+      if (waitedNanos < ATTEMPT_NANOS && lastFailure != null) {
+        fail(lastFailure);
+      } else {
+        retry(null, "no answer");
+      }
     }
 
     @Override
@@ -189,11 +199,9 @@ public final class Operator {
     }
 
     private void retry(@Nullable Address hint, String reason) {
+      lastFailure = asked + ": " + reason;
       if (env.nanos() >= deadlineNanos) {
-        String summary = reachedFollower ? "no manager leads" : "no manager answers";
-        finish(
-            Objects.requireNonNullElse(
-                leaderless, new Refused(summary + " (last tried " + asked + ": " + reason + ")")));
+        fail(lastFailure);
         return;
       }
       endAttempt.run();
@@ -202,6 +210,13 @@ public final class Operator {
       }
       target = hint == null ? managers.get(turn) : hint;
       env.schedule(hint == null ? PAUSE_NANOS : PAUSE_NANOS / 10, this::attempt);
+    }
+
+    private void fail(String failure) {
+      String summary = reachedFollower ? "no manager leads" : "no manager answers";
+      finish(
+          Objects.requireNonNullElse(
+              leaderless, new Refused(summary + " (last tried " + failure + ")")));
     }
 
     private void finish(Reply reply) {

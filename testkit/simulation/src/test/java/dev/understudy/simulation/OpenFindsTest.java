@@ -5,36 +5,36 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.understudy.workload.scenario.Scenario;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
 
-/**
- * Explored scenarios that fail with one timing in ten or more. Each accepts only its own failure.
- */
+/** Explored scenarios whose bugs showed with about one timing in ten. */
 class OpenFindsTest {
-  @Test
-  void aDryRunSeesALearnerThatWasJustLetGo() {
-    search("learner-let-go-before-a-dry-run", 2929, "although live disks hold");
+  @TestFactory
+  Stream<DynamicTest> aDryRunSeesALearnerThatWasJustLetGo() {
+    return holdsInEach("learner-let-go-before-a-dry-run", 2929);
   }
 
-  @Test
-  void aPrimaryCommitsInTimeAfterManyFaults() {
-    search("no-commit-after-many-faults", 3169, "P4 in partition");
+  @TestFactory
+  Stream<DynamicTest> aPrimaryCommitsInTimeAfterManyFaults() {
+    return holdsInEach("no-commit-after-many-faults", 3169);
   }
 
-  @Test
-  void messagesKeepTheirOrderAfterARecoveryThatLostWrites() {
-    search("messages-after-a-lossy-recovery", 9_600_002_965L, ", ran where ");
+  @TestFactory
+  Stream<DynamicTest> messagesKeepTheirOrderAfterARecoveryThatLostWrites() {
+    return holdsInEach("messages-after-a-lossy-recovery", 9_600_002_965L);
   }
 
-  private static void search(String name, long firstSeed, String failure) {
+  private static Stream<DynamicTest> holdsInEach(String name, long firstSeed) {
     Scenario scenario = Scenario.read(Path.of("src/test/resources/open", name + ".toml"));
-    for (long seed = firstSeed; seed < firstSeed + 150; seed++) {
-      List<?> violations =
-          new Simulation(scenario, Subject.inbox(), seed).run().report().violations();
-      if (!violations.stream().allMatch(each -> each.toString().contains(failure))) {
-        throw new IllegalStateException("seed " + seed + ": " + violations);
-      }
-      assertEquals(List.of(), violations);
-    }
+    return Seeds.sideBySide(
+        firstSeed,
+        150,
+        seed ->
+            assertEquals(
+                List.of(),
+                new Simulation(scenario, Subject.inbox(), seed).run().report().violations(),
+                "seed " + seed));
   }
 }

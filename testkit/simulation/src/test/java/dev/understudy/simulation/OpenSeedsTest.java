@@ -5,7 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.understudy.marks.ExpectedToFail;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
 
 /** Failures from exploration, as drawn. A change of timing can hide one without mending it. */
 class OpenSeedsTest {
@@ -25,10 +28,10 @@ class OpenSeedsTest {
     assertHoldsWithOtherTimingsToo(2_100_042_194);
   }
 
-  @Test
-  void anOverloadOfSlowCallsOnFewPartitionsEndsWithinASecond() {
+  @TestFactory
+  Stream<DynamicTest> anOverloadOfSlowCallsOnFewPartitionsEndsWithinASecond() {
     long drawn = 3_100_028_695L;
-    LongStream.range(drawn, drawn + 600).forEach(seed -> assertHolds(drawn, seed));
+    return Seeds.sideBySide(drawn, 600, seed -> assertHolds(drawn, seed));
   }
 
   @Test
@@ -61,14 +64,16 @@ class OpenSeedsTest {
     assertHoldsWithOtherTimingsToo(6_000_017_293L);
   }
 
-  @Test
-  void aRecoveredPartitionGoesOnBesideItsPausedPrimary() {
-    assertNeverShows("for 15 s no primary has committed", 6_000_129_080L, 50);
+  @TestFactory
+  Stream<DynamicTest> aRecoveredPartitionGoesOnBesideItsPausedPrimary() {
+    long drawn = 6_000_129_080L;
+    return Seeds.sideBySide(drawn, 50, seed -> assertHolds(drawn, seed));
   }
 
-  @Test
-  void aBackupThatIsCutOffAfterAZonesLossAndAWipeCostsUnder15Seconds() {
-    assertNeverShows("P4 in partition", 6_000_022_831L, 400);
+  @TestFactory
+  Stream<DynamicTest> aBackupThatIsCutOffAfterAZonesLossAndAWipeCostsUnder15Seconds() {
+    long drawn = 6_000_022_831L;
+    return Seeds.sideBySide(drawn, 400, seed -> assertHolds(drawn, seed));
   }
 
   @Test
@@ -85,7 +90,7 @@ class OpenSeedsTest {
   }
 
   private static void assertHolds(long drawn, long seed) {
-    assertEquals(List.of(), violations(drawn, seed));
+    assertEquals(List.of(), violations(drawn, seed), "seed " + seed);
   }
 
   /** Any other failure throws what no mark expects. */

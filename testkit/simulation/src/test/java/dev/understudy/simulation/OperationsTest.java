@@ -131,6 +131,24 @@ class OperationsTest {
   }
 
   @Test
+  void aLastAttemptThatTheDeadlineCutsShortDoesNotHideWhyTheOthersFailed() {
+    try (Story story = new Story(1, "fleet.managers", 1)) {
+      Machine leader = story.managers().get(story.cluster.managerLeader());
+      long anotherCluster = 42;
+      Operator stranger =
+          new Operator(story.world.add("desk").start(), List.of(leader.address()), anotherCluster);
+      List<OperatorMessage.Reply> replies = new ArrayList<>();
+      stranger.ask(new OperatorMessage.Drain(0), 1, replies::add);
+      stranger.ask(new OperatorMessage.Drain(0), Duration.ofMillis(500).toNanos(), replies::add);
+      story.run(Duration.ofMillis(300));
+      leader.pause();
+      story.await(() -> replies.size() == 2);
+      leader.resume();
+      assertEquals(replies.get(0), replies.get(1));
+    }
+  }
+
+  @Test
   void aDeadNodeIsRemovedWithoutTheCopyDelay() {
     try (Story story = sixNodes()) {
       StoryOperator operator = new StoryOperator(story);

@@ -275,6 +275,7 @@ public final class Checkers {
     } else if (recovery != null && recovery.forksAt(entry)) {
       fork(partition, entry, recovery);
     }
+    copies.of(partition, node).onApplied(entry.index());
     losses.onApplied(
         partition, entry, replicas.knowsAnother(partition, entry.index(), applied.entryDigest));
     if (losses.hasLost(partition)
@@ -460,12 +461,7 @@ public final class Checkers {
       stock(partition, salvage -> salvage.onApplied(node, entry.index()));
       Application applied =
           new Application(entry, executed, (int) stamp, results, machine.trueNanos());
-      judge(
-          partition,
-          () -> {
-            copies.of(partition, node).onApplied(entry.index());
-            Checkers.this.onApplied(node, partition, applied);
-          });
+      judge(partition, () -> Checkers.this.onApplied(node, partition, applied));
     }
 
     private void stock(int partition, Consumer<Salvage> note) {
