@@ -7,6 +7,7 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** What a node keeps of a configuration on its disk, from which lost managers can be rebuilt. */
 public record StoredConfig(Config config) {
@@ -81,6 +82,11 @@ public record StoredConfig(Config config) {
     for (int i = 0; i < items.size(); i++) {
       codec.encode(items.get(i), out);
     }
+  }
+
+  /** The configuration in a partition's note, which is empty until one has been stored. */
+  public static @Nullable Config in(byte[] note) {
+    return note.length == 0 ? null : fromBytes(note).config();
   }
 
   public static StoredConfig fromBytes(byte[] bytes) {

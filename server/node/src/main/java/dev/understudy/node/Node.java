@@ -281,7 +281,7 @@ public final class Node {
 
     private @Nullable Config storedConfigOf(int partition) {
       byte[] note = log.holds(partition) ? log.partition(partition).note() : new byte[0];
-      return note.length == 0 ? null : StoredConfig.fromBytes(note).config();
+      return StoredConfig.in(note);
     }
 
     /** Where a partition never had a second machine, every stop would raise the alarm. */

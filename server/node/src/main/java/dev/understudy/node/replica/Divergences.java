@@ -34,7 +34,7 @@ final class Divergences {
     return config.hasForgotten(
         self,
         new EntryId(log.summary().lastTerm(), log.lastIndex()),
-        () -> log.note().length == 0 ? null : StoredConfig.fromBytes(log.note()).config());
+        () -> StoredConfig.in(log.note()));
   }
 
   /** Raises an alarm if the log here has committed writes that the history has lost (rule 7). */

@@ -2,6 +2,7 @@ package dev.understudy.node.session;
 
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.StoredConfig;
 
 /**
@@ -25,9 +26,9 @@ final class HeardVersion {
   /** The stored configurations count too, and are durable before anything rests on them. */
   void read(NodeLog log, Runnable then) {
     for (int partition : log.partitions()) {
-      byte[] note = log.partition(partition).note();
-      if (note.length > 0) {
-        version = Math.max(version, StoredConfig.fromBytes(note).config().version());
+      Config stored = StoredConfig.in(log.partition(partition).note());
+      if (stored != null) {
+        version = Math.max(version, stored.version());
       }
     }
     file.read((in, format) -> version = Math.max(version, in.getLong()), then);

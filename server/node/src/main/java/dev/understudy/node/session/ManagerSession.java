@@ -346,7 +346,7 @@ public final class ManagerSession implements Managers {
         end == null ? 0 : end.term(),
         end == null ? 0 : end.index(),
         log.partition(partition).isDamaged() ? null : log.partition(partition).summary(),
-        note.length == 0 ? null : StoredConfig.fromBytes(note).config(),
+        StoredConfig.in(note),
         end == null ? 0 : Math.max(0, end.index() - settled));
   }
 

@@ -161,9 +161,9 @@ final class Recollection {
     ReportMessage.Ping versions = ping.get();
     boolean rolledBack = versions.syncedVersion() == 0 && log.isBehindProof();
     for (int partition : held) {
-      byte[] note = log.partition(partition).note();
-      if (note.length > 0) {
-        configs.add(StoredConfig.fromBytes(note).config());
+      Config stored = StoredConfig.in(log.partition(partition).note());
+      if (stored != null) {
+        configs.add(stored);
         if (!rolledBack && !log.partition(partition).isDamaged()) {
           intact.add(partition);
         }
