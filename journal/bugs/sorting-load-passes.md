@@ -15,3 +15,5 @@ A version that came under e2c9c0e7 keeps that release's check, or an upgrade of 
 **Test.** `StateGuardsTest`, and `checks/bugs/upgrades/sorting-load-passes-the-check-of-a-write`, `listed-hash-table-blocks-writes-after-any-upgrade` and `sorting-load-passes-beside-a-filled-field`.
 
 **Cost.** One more save and two passes over the state, for a write whose state does not come back byte for byte, and two more passes if a value has changed.
+
+The guess has since been [replaced by an experiment](load-check-guessed.md).

@@ -15,3 +15,5 @@ A `load` that forgets a time and puts the present one in its place is the same p
 **Test.** `StateGuardsTest`, whose lossy version resets a value to 1 again, and `checks/bugs/upgrades/upgrade-that-resets-values-erases-them`, `time-noted-as-a-number-blocks-writes-after-any-upgrade` and `lossy-load-erases-texts-that-hold-a-date`.
 
 **Cost.** A version that recomputes a stored value needs `@Migrates`.
+
+The guess has since been [replaced by an experiment](load-check-guessed.md).

@@ -1,131 +1,120 @@
 package dev.understudy.service;
 
 import dev.understudy.protocol.wire.Decoder;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a saved state holds in one field, in however many items of collections that field stands,
- * and the same for the fields within it.
+ * What a saved state holds in one field, in however many items of collections that field stands:
+ * the digests of its scalars, or of the items of its collections. An optional value is such an
+ * item.
  */
 final class FieldValues {
-  private static final Pattern DATE_OR_TIME =
-      Pattern.compile("20\\d\\d-\\d\\d-\\d\\d|\\d:\\d\\d:\\d\\d");
-
-  /** A run of what the usual formats put around a date or a time of day. */
-  private static final Pattern TIME_WORDS =
-      Pattern.compile(
-          "(?:[-+:.,/\\h\\d]|(?<=\\d)[TZ]|\\b(?:at|[AP]M|[ap]m|UTC|[A-Z]{2,3}T"
-              + "|(?:Mon|Tue|Wed|Thu|Fri|Sat|Sun)(?:[a-z]*day)?"
-              + "|Jan(?:uary)?|Feb(?:ruary)?|Mar(?:ch)?|Apr(?:il)?|May|June?|July?|Aug(?:ust)?"
-              + "|(?:Sept?|Oct|Nov|Dec)(?:[a-z]*ber)?)\\b)++");
-
-  private static final long FIRST_SECOND = Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
-  private static final long LAST_SECOND = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
-
   private final String name;
   private final Shape shape;
-  private final List<FieldValues> parts;
+  private final List<FieldValues> parts = new ArrayList<>();
 
-  /** The items of a collection, or the scalars that are not zero, false or empty. */
-  private long count;
+  /** The nearest collection around it. */
+  private final @Nullable FieldValues holder;
 
-  private final LongStream.Builder scalars = LongStream.builder();
-  private long[] sortedScalars = {};
+  /** Whether it adds nothing to the digest of the item that holds it. */
+  private final boolean isLeftOut;
+
+  private long[] digests = {};
+
+  /** For each item, the position of the holder's item in which it stands. */
+  private int[] places = {};
+
+  private int count;
+  private int zeros;
   private boolean holdsOnlyTimes = true;
 
-  /** What the texts that hold a time say besides. */
-  private final LongStream.Builder wordings = LongStream.builder();
+  /** Sums up what the texts that hold a time say besides. */
+  private long wordings;
 
-  private long[] sortedWordings = {};
-
-  /** Whether it adds nothing to the digest of what holds it. */
-  private boolean isLeftOut;
-
-  /** Of the collections that can have more than one order. */
-  private final List<Integer> sizes = new ArrayList<>();
-
-  private long contentDigest;
-  private long orderDigest;
-
-  private FieldValues(String name, Shape shape) {
+  private FieldValues(
+      String name,
+      Shape shape,
+      @Nullable FieldValues holder,
+      BitSet leftOut,
+      List<FieldValues> all) {
     this.name = name;
     this.shape = shape;
-    parts =
-        shape.kind() == Shape.Kind.ENUM
-            ? List.of()
-            : shape.parts().stream()
-                .map(part -> new FieldValues(nameOf(name, part), part.shape()))
-                .toList();
+    this.holder = holder;
+    isLeftOut = leftOut.get(all.size());
+    all.add(this);
+    if (shape.kind() != Shape.Kind.ENUM) {
+      for (Field part : shape.parts()) {
+        String inner = name + (name.isEmpty() || part.name().isEmpty() ? "" : ".") + part.name();
+        parts.add(new FieldValues(inner, part.shape(), hasItems() ? this : holder, leftOut, all));
+      }
+    }
   }
 
-  private static String nameOf(String outer, Field part) {
-    return outer + (outer.isEmpty() || part.name().isEmpty() ? "" : ".") + part.name();
+  /**
+   * All fields of a state, each before those within it.
+   *
+   * @param leftOut positions in that list
+   */
+  static List<FieldValues> of(Shape shape, byte[] state, BitSet leftOut) {
+    List<FieldValues> all = new ArrayList<>();
+    var unused = new FieldValues("", shape, null, leftOut, all).read(new Decoder(state));
+    all.forEach(FieldValues::finish);
+    return all;
   }
 
-  static FieldValues of(Shape shape, byte[] state) {
-    return new FieldValues("", shape).fill(state);
+  /** Equal items differ from here on, unless they stand in equal items. */
+  private void finish() {
+    digests = Arrays.copyOf(digests, count);
+    for (int i = 0; i < count && holder != null && hasItems(); i++) {
+      digests[i] += mix(holder.digests[places[i]]);
+    }
   }
 
-  private FieldValues fill(byte[] state) {
-    var unused = read(new Decoder(state));
-    sort();
-    return this;
-  }
-
-  private void sort() {
-    sortedScalars = scalars.build().sorted().toArray();
-    sortedWordings = wordings.build().sorted().toArray();
-    parts.forEach(FieldValues::sort);
+  boolean hasItems() {
+    return switch (shape.kind()) {
+      case OPTIONAL, LIST, SET, MAP -> true;
+      default -> false;
+    };
   }
 
   /** Returns a digest of the value, which leaves out orders and absent fields. */
   private long read(Decoder in) {
-    long digest = readValue(in);
+    long digest =
+        switch (shape.kind()) {
+          case RECORD -> readRecord(in);
+          case OPTIONAL -> readItems(in.getBoolean() ? 1 : 0, in);
+          case LIST, SET, MAP -> readItems(in.getCount(), in);
+          default -> readScalar(in);
+        };
     return isLeftOut ? 0 : digest;
   }
 
-  private long readValue(Decoder in) {
-    return switch (shape.kind()) {
-      case RECORD -> {
-        long digest = 0;
-        int end = Tuples.readEnd(in);
-        for (int i = 0; i < parts.size() && in.position() < end; i++) {
-          digest += parts.get(i).read(in) * (mix(i) | 1);
-        }
-        Tuples.skipRest(in, end);
-        yield digest;
-      }
-      case OPTIONAL -> readItems(in.getBoolean() ? 1 : 0, in);
-      case LIST, SET, MAP -> readItems(in.getCount(), in);
-      default -> readScalar(in);
-    };
+  private long readRecord(Decoder in) {
+    long digest = 0;
+    int end = Tuples.readEnd(in);
+    for (int i = 0; i < parts.size() && in.position() < end; i++) {
+      digest += parts.get(i).read(in) * (mix(i) | 1);
+    }
+    Tuples.skipRest(in, end);
+    return digest;
   }
 
   private long readItems(int items, Decoder in) {
-    count += items;
     long content = 0;
-    long order = 0;
     for (int i = 0; i < items; i++) {
       long item = 0;
       for (FieldValues part : parts) {
         item = mix(item + part.read(in));
       }
       content += item;
-      order = mix(order + item);
-    }
-    if (items > 1) {
-      sizes.add(items);
-      contentDigest += mix(content);
-      orderDigest += order;
+      add(item);
     }
     return content;
   }
@@ -139,111 +128,143 @@ final class FieldValues {
       digest = mix(digest + in.array()[at]);
       isZero &= in.array()[at] == 0;
     }
-    scalars.add(digest);
-    count += isZero ? 0 : 1;
+    add(digest);
+    zeros += isZero ? 1 : 0;
     holdsOnlyTimes =
         holdsOnlyTimes
             && (isZero || readTime(new Decoder(in.array(), start, in.position() - start)));
     return digest;
   }
 
+  private void add(long digest) {
+    if (count == digests.length) {
+      digests = Arrays.copyOf(digests, 4 + count + count / 2);
+      places = hasItems() ? Arrays.copyOf(places, digests.length) : places;
+    }
+    if (holder != null && hasItems()) {
+      places[count] = holder.count;
+    }
+    digests[count++] = digest;
+  }
+
   /** Returns whether the value holds a time. */
-  private boolean readTime(Decoder value) {
+  private boolean readTime(Decoder in) {
     return switch (shape.kind()) {
-      case INSTANT -> isSecond(((Instant) Scalars.read(shape.kind(), value)).getEpochSecond());
-      case STRING -> {
-        String text = (String) Scalars.read(shape.kind(), value);
-        boolean holdsTime = DATE_OR_TIME.matcher(text).find();
-        if (holdsTime) {
-          wordings.add(withoutTimes(text).hashCode());
+      case INSTANT, STRING, INT, LONG, FLOAT, DOUBLE, DECIMAL -> {
+        Object value = Scalars.read(shape.kind(), in);
+        boolean holdsTime = Times.holdsTime(value);
+        if (holdsTime && value instanceof String text) {
+          wordings += mix(Times.withoutTimes(text).hashCode());
         }
         yield holdsTime;
       }
-      case INT, LONG, FLOAT, DOUBLE, DECIMAL ->
-          LongStream.iterate(
-                  (long) ((Number) Scalars.read(shape.kind(), value)).doubleValue(),
-                  units -> units / 1000)
-              .limit(4)
-              .anyMatch(FieldValues::isSecond);
       default -> false;
     };
-  }
-
-  private static String withoutTimes(String text) {
-    return TIME_WORDS
-        .matcher(text)
-        .replaceAll(run -> DATE_OR_TIME.matcher(run.group()).find() ? "" : "$0");
-  }
-
-  private static boolean isSecond(long number) {
-    return number >= FIRST_SECOND && number < LAST_SECOND;
   }
 
   private static long mix(long value) {
     return new SplittableRandom(value).nextLong();
   }
 
-  private String shownName() {
+  String name() {
     return name.isEmpty() ? "the state" : name;
   }
 
-  /** See {@link StateCheck#lostField}. */
-  @Nullable String lostIn(FieldValues after, FieldValues oneSave, FieldValues nextSave) {
-    boolean movesByItself =
-        (holdsOnlyTimes && after.holdsOnlyTimes && holdsAll(after.sortedWordings, sortedWordings))
-            || !Arrays.equals(oneSave.sortedScalars, nextSave.sortedScalars);
-    if ((after.count < count && oneSave.count == nextSave.count)
-        || !(movesByItself || holdsAll(after.sortedScalars, sortedScalars))) {
-      return shownName();
+  int count() {
+    return count;
+  }
+
+  /** Whether that item is the first of its collection. */
+  boolean isFirst(int position) {
+    return position == 0 || places[position] != places[position - 1];
+  }
+
+  /** The same scalars in any order, or as many items. */
+  boolean isLike(FieldValues other) {
+    return count == other.count && (hasItems() || isWithin(other));
+  }
+
+  boolean isWithin(FieldValues other) {
+    return IntStream.of(positionsIn(other)).allMatch(position -> position >= 0);
+  }
+
+  /** Whether the other has a time in the place of each value, which is one too. */
+  boolean differsOnlyInTimes(FieldValues other) {
+    return holdsOnlyTimes
+        && other.holdsOnlyTimes
+        && other.count - other.zeros >= count - zeros
+        && (wordings == 0 || wordings == other.wordings);
+  }
+
+  /** Where the other has each value, or -1. Equal values are taken to keep their order. */
+  int[] positionsIn(FieldValues other) {
+    if (Arrays.equals(digests, other.digests)) {
+      return IntStream.range(0, count).toArray();
     }
-    for (int i = 0; i < parts.size(); i++) {
-      String lost =
-          parts.get(i).lostIn(after.parts.get(i), oneSave.parts.get(i), nextSave.parts.get(i));
-      if (lost != null) {
-        return lost;
+    long[] sorted = LongStream.of(other.digests).sorted().toArray();
+    int[] positions = new int[sorted.length];
+    int[] ranks = ranksIn(sorted, other.digests);
+    for (int i = 0; i < ranks.length; i++) {
+      positions[ranks[i]] = i;
+    }
+    return IntStream.of(ranksIn(sorted, digests))
+        .map(rank -> rank < 0 ? -1 : positions[rank])
+        .toArray();
+  }
+
+  private static int[] ranksIn(long[] sorted, long[] values) {
+    int[] taken = new int[sorted.length + 1];
+    int[] ranks = new int[values.length];
+    for (int i = 0; i < values.length; i++) {
+      int first = firstRank(sorted, values[i]);
+      int rank = first + taken[first];
+      boolean isFound = rank < sorted.length && sorted[rank] == values[i];
+      ranks[i] = isFound ? rank : -1;
+      taken[first] += isFound ? 1 : 0;
+    }
+    return ranks;
+  }
+
+  /** The JDK's search finds any of several equal values. */
+  private static int firstRank(long[] sorted, long value) {
+    int found = sorted.length;
+    while (found >= 0) {
+      found = Arrays.binarySearch(sorted, 0, found, value);
+    }
+    return -found - 1;
+  }
+
+  /** Whether its collections have their orders in the other, which may have more items. */
+  boolean keepsOrderIn(FieldValues other) {
+    if (!hasItems() || Arrays.equals(digests, other.digests)) {
+      return true;
+    }
+    BitSet all = new BitSet();
+    all.set(0, count);
+    BitSet shared = new BitSet();
+    IntStream.of(positionsIn(other)).filter(position -> position >= 0).forEach(shared::set);
+    return orders(all) == other.orders(shared);
+  }
+
+  /** The same for all collections within its items. */
+  boolean keepsInnerOrdersIn(FieldValues other) {
+    return IntStream.range(0, parts.size())
+        .allMatch(
+            i ->
+                parts.get(i).keepsOrderIn(other.parts.get(i))
+                    && parts.get(i).keepsInnerOrdersIn(other.parts.get(i)));
+  }
+
+  private long orders(BitSet positions) {
+    long sum = 0;
+    long order = 0;
+    for (int i = 0; i < count; i++) {
+      if (isFirst(i)) {
+        sum += order;
+        order = 0;
       }
+      order = positions.get(i) ? mix(order + digests[i]) : order;
     }
-    return null;
-  }
-
-  private static boolean holdsAll(long[] held, long[] sorted) {
-    int found = 0;
-    for (long each : held) {
-      found += found < sorted.length && sorted[found] == each ? 1 : 0;
-    }
-    return found == sorted.length;
-  }
-
-  /** Items are compared whole, and then by those of their fields that have kept their values. */
-  static List<StateCheck.Reordered> reordered(Shape shape, byte[] before, byte[] after) {
-    Set<StateCheck.Reordered> found = new LinkedHashSet<>();
-    FieldValues one = of(shape, before);
-    FieldValues other = of(shape, after);
-    one.listReorderedIn(other, found);
-    FieldValues keptBefore = new FieldValues("", shape);
-    FieldValues keptAfter = new FieldValues("", shape);
-    if (keptBefore.leaveOutChanges(one, other) && keptAfter.leaveOutChanges(one, other)) {
-      keptBefore.fill(before).listReorderedIn(keptAfter.fill(after), found);
-    }
-    return List.copyOf(found);
-  }
-
-  /** Returns whether there are any. */
-  private boolean leaveOutChanges(FieldValues one, FieldValues other) {
-    isLeftOut = one.count != other.count || !Arrays.equals(one.sortedScalars, other.sortedScalars);
-    boolean hasChanges = isLeftOut;
-    for (int i = 0; i < parts.size(); i++) {
-      hasChanges |= parts.get(i).leaveOutChanges(one.parts.get(i), other.parts.get(i));
-    }
-    return hasChanges;
-  }
-
-  private void listReorderedIn(FieldValues after, Set<StateCheck.Reordered> found) {
-    if (contentDigest == after.contentDigest && orderDigest != after.orderDigest) {
-      found.add(new StateCheck.Reordered(shownName(), sizes));
-    }
-    for (int i = 0; i < parts.size(); i++) {
-      parts.get(i).listReorderedIn(after.parts.get(i), found);
-    }
+    return sum + order;
   }
 }

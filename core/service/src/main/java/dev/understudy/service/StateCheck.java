@@ -1,7 +1,7 @@
 package dev.understudy.service;
 
 import java.util.Arrays;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +22,6 @@ public final class StateCheck {
   public final boolean migrates;
 
   private final @Nullable StateCodec codec;
-
-  /** A field whose collections have changed only their order, and the number of items in each. */
-  public record Reordered(String name, List<Integer> sizes) {}
 
   StateCheck(
       @Nullable StateCodec codec, Object instance, boolean isLoadedInPart, boolean migrates) {
@@ -53,29 +50,8 @@ public final class StateCheck {
     return codec == null || codec.sameContent(one, other);
   }
 
-  /** What {@code load} would be given. */
-  public @Nullable Object decode(byte[] saved) {
-    return codec == null ? null : codec.decode(saved);
-  }
-
-  public List<Reordered> reorderedFields(byte[] before, byte[] after) {
-    return codec == null ? List.of() : FieldValues.reordered(codec.shape(), before, after);
-  }
-
-  /**
-   * Names a field that lacks a value which it had before, or is null. A time may become another,
-   * since a state may note when it was saved. Two saves of one instance show which other fields
-   * change by themselves.
-   */
-  public @Nullable String lostField(byte[] before, byte[] after, byte[] oneSave, byte[] nextSave) {
-    if (codec == null) {
-      return null;
-    }
-    Shape shape = codec.shape();
-    return FieldValues.of(shape, before)
-        .lostIn(
-            FieldValues.of(shape, after),
-            FieldValues.of(shape, oneSave),
-            FieldValues.of(shape, nextSave));
+  /** Takes a state, what became of it, and two saves of one instance. */
+  public StateChange change(byte[] given, byte[] result, byte[] oneSave, byte[] nextSave) {
+    return new StateChange(Objects.requireNonNull(codec).shape(), given, result, oneSave, nextSave);
   }
 }

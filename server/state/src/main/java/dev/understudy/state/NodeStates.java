@@ -365,18 +365,8 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
-    public boolean isSuperseded() {
-      return lineage.isSuperseded(ownVersion);
-    }
-
-    @Override
-    public boolean checksLoads() {
-      return lineage.checksLoadsOf(ownVersion);
-    }
-
-    @Override
-    public boolean isUnchecked(long version) {
-      return lineage.isUnchecked(version);
+    public Lineage lineage() {
+      return lineage;
     }
 
     @Override

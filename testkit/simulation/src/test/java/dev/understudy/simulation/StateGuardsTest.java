@@ -172,7 +172,6 @@ class StateGuardsTest {
 
   static class Keeping implements Notes {
     final List<Note> notes = new ArrayList<>();
-    long savedMillis = 1_700_000_000_000L;
     Optional<String> title = Optional.empty();
 
     @Override
@@ -185,8 +184,12 @@ class StateGuardsTest {
       return notes.stream().map(note -> note.text + note.stars).toList();
     }
 
+    long clockMillis() {
+      return 1_700_000_000_000L;
+    }
+
     public Page save() {
-      return new Page(notes, savedMillis, title);
+      return new Page(notes, clockMillis(), title);
     }
 
     public void load(Page saved) {
@@ -210,8 +213,12 @@ class StateGuardsTest {
 
   static final class TitlingKeys extends Keeping implements KeyState<Page> {
     TitlingKeys() {
-      savedMillis += 60_000;
       title = Optional.of("untitled");
+    }
+
+    @Override
+    long clockMillis() {
+      return super.clockMillis() + 60_000;
     }
   }
 
@@ -298,8 +305,6 @@ class StateGuardsTest {
 
   static class Dating implements Notes, KeyState<Diary> {
     final List<Line> lines = new ArrayList<>();
-    int second = 1_700_000_000;
-    List<String> stamps = List.of("saved 2023-11-14T22:13:20Z", "Tue Nov 14 23:13:20 CET 2023");
 
     @Override
     public void add(String key, String note) {
@@ -313,7 +318,11 @@ class StateGuardsTest {
 
     @Override
     public Diary save() {
-      return new Diary(lines, second, second + 0.5, stamps);
+      return savedAt(1_700_000_000, "saved 2023-11-14T22:13:20Z", "Tue Nov 14 23:13:20 CET 2023");
+    }
+
+    Diary savedAt(int second, String... stamps) {
+      return new Diary(lines, second, second + 0.5, List.of(stamps));
     }
 
     @Override
@@ -323,9 +332,10 @@ class StateGuardsTest {
   }
 
   static final class DatingLater extends Dating {
-    DatingLater() {
-      second = 1_720_000_000;
-      stamps = List.of("saved 2024-07-03T09:46:40.500Z", "Wed Jul 03 11:46:40 CEST 2024");
+    @Override
+    public Diary save() {
+      return savedAt(
+          1_720_000_000, "saved 2024-07-03T09:46:40.500Z", "Wed Jul 03 11:46:40 CEST 2024");
     }
   }
 
@@ -357,7 +367,7 @@ class StateGuardsTest {
   }
 
   /** The answer to a write under the second version, and the notes after it. */
-  private static String afterUpgrade(Class<?> first, Class<?> second, String... notes) {
+  static String afterUpgrade(Class<?> first, Class<?> second, String... notes) {
     try (HeapRig rig = new HeapRig(Services.bind(first), lastOf(first))) {
       Stream.of(notes).forEach(note -> rig.call("add", "ann", note));
       rig.restartAll(lastOf(first, second));

@@ -160,7 +160,7 @@ public class ReloadingServiceTest {
     StateCheck check = host("OnHeap").open(UNUSED).check();
     byte[] zero = {0};
 
-    assertEquals("the state", check.lostField(new byte[] {2}, zero, zero, zero));
+    assertEquals("the state", check.change(new byte[] {2}, zero, zero, zero).lostValues());
     assertTrue(check.migrates);
   }
 }

@@ -174,15 +174,10 @@ final class Instance {
   private StateMachine open() {
     var events = shared.host.events();
     if (service instanceof Versions versions) {
-      return new HeapMachine(versions, store, CallRows::new, events::isUnchecked);
+      return new HeapMachine(versions, store, CallRows::new, events::lineage);
     }
     return service.hasKeyState()
-        ? new KeyMachine(
-            service,
-            store,
-            CallRows::new,
-            events::checksLoads,
-            () -> events.isUnchecked(NamedService.versionOf(service)))
+        ? new KeyMachine(service, store, CallRows::new, events::lineage)
         : service.open(store);
   }
 
@@ -194,7 +189,7 @@ final class Instance {
 
     @Override
     public boolean isSuperseded() {
-      return shared.host.events().isSuperseded();
+      return shared.host.events().lineage().isSuperseded(NamedService.versionOf(service));
     }
 
     @Override

@@ -74,19 +74,9 @@ public record Host(
       return false;
     }
 
-    /** See {@link Lineage#isSuperseded}, for this node's version. It is asked on any thread. */
-    default boolean isSuperseded() {
-      return false;
-    }
-
-    /** The same for {@link Lineage#checksLoadsOf}. */
-    default boolean checksLoads() {
-      return false;
-    }
-
-    /** See {@link Lineage#isUnchecked}. It is asked on any thread. */
-    default boolean isUnchecked(long version) {
-      return false;
+    /** That of the enabled schema. It is asked on any thread. */
+    default Lineage lineage() {
+      return Lineage.NONE;
     }
 
     /** Whether the disk is close to its reserve, or into it. It is asked on any thread. */

@@ -3,7 +3,6 @@ package dev.understudy.state.released;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Records;
 import java.util.AbstractMap;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,9 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -109,70 +106,6 @@ public final class CollectionOrder {
         .allMatch(
             each ->
                 found.getOrDefault(each.getKey(), each.getValue()).containsAll(each.getValue()));
-  }
-
-  /**
-   * Whether one of an instance's lists or queues has an order that the state which it saves has,
-   * and that the state which it loaded lacks. It throws where a {@link FieldWalk} does.
-   */
-  public static boolean holdsNewOrder(
-      Object instance, Object loaded, Object saved, int savedBytes) {
-    Set<Long> orders = sequencesIn(saved, savedBytes);
-    orders.removeAll(sequencesIn(loaded, savedBytes));
-    return !Collections.disjoint(orders, sequencesIn(instance, savedBytes));
-  }
-
-  private static Set<Long> sequencesIn(Object root, int savedBytes) {
-    Set<Long> found = new HashSet<>();
-    FieldWalk.over(
-        root,
-        savedBytes,
-        (collection, kind, key, items) -> {
-          if (items.length > 1 && hasOwnOrder(collection, kind)) {
-            found.add(LongStream.of(items).reduce(0, (sum, item) -> Fingerprint.mix(sum + item)));
-          }
-          return collection;
-        });
-    return found;
-  }
-
-  private static boolean hasOwnOrder(Object collection, CollectionKind kind) {
-    return kind.isOrdered() && !(collection instanceof PriorityQueue<?>);
-  }
-
-  /**
-   * Whether collections of those sizes are found among those that have an order of their own, and
-   * not among the tables. It throws where a {@link FieldWalk} does.
-   */
-  public static boolean keepsInOwnOrder(Object instance, List<Integer> sizes, int savedBytes) {
-    List<Integer> ordered = new ArrayList<>();
-    List<Integer> tables = new ArrayList<>();
-    FieldWalk.over(
-        instance,
-        savedBytes,
-        (collection, kind, key, items) -> {
-          (hasOwnOrder(collection, kind) ? ordered : tables).add(items.length);
-          return collection;
-        });
-    return holdsAll(ordered, sizes) && !holdsAll(tables, sizes);
-  }
-
-  /**
-   * Whether it holds items that have no order of their own. It throws where a {@link FieldWalk}
-   * does.
-   */
-  public static boolean holdsTable(Object instance, int savedBytes) {
-    return !keysIn(
-            instance,
-            savedBytes,
-            (collection, kind) -> !hasOwnOrder(collection, kind) && itemsOf(collection).length > 1)
-        .isEmpty();
-  }
-
-  private static boolean holdsAll(List<Integer> held, List<Integer> wanted) {
-    Map<Integer, Integer> left = new HashMap<>();
-    held.forEach(size -> left.merge(size, 1, Integer::sum));
-    return wanted.stream().allMatch(size -> left.merge(size, -1, Integer::sum) >= 0);
   }
 
   /**

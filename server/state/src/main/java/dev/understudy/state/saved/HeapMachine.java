@@ -2,6 +2,7 @@ package dev.understudy.state.saved;
 
 import dev.understudy.api.Store;
 import dev.understudy.service.Dropped;
+import dev.understudy.service.Lineage;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
@@ -9,7 +10,7 @@ import dev.understudy.service.SystemGroups;
 import dev.understudy.service.Versions;
 import dev.understudy.state.rows.Groups;
 import java.util.Objects;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +21,14 @@ public final class HeapMachine implements StateMachine {
   private final Versions versions;
   private final Store store;
   private final HeapRows rows;
-  private final LongPredicate isUnchecked;
+  private final Supplier<Lineage> lineage;
   private long version;
   private @Nullable StateMachine instance;
   private @Nullable Schema schema;
   private volatile int stateBytes;
 
-  public HeapMachine(Versions versions, Store store, Groups groups, LongPredicate isUnchecked) {
-    this.isUnchecked = isUnchecked;
+  public HeapMachine(Versions versions, Store store, Groups groups, Supplier<Lineage> lineage) {
+    this.lineage = lineage;
     this.versions = versions;
     this.store = store;
     rows = new HeapRows(groups.rows(SystemGroups.heapState()));
@@ -71,7 +72,8 @@ public final class HeapMachine implements StateMachine {
     StateMachine old = Objects.requireNonNull(instance);
     byte[] saved = Saving.save(old);
     stateBytes = saved.length;
-    instance = Saving.reload(old, saved, isUnchecked.test(version), () -> code().open(store));
+    boolean isUnchecked = lineage.get().isUnchecked(version);
+    instance = Saving.reload(old, saved, isUnchecked, () -> code().open(store));
     rows.write(version, saved);
   }
 

@@ -2,6 +2,8 @@ package dev.understudy.state.saved;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
+import dev.understudy.service.Lineage;
+import dev.understudy.service.NamedService;
 import dev.understudy.service.RowLimits;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateCheck;
@@ -14,7 +16,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One partition of a {@code KeyState} service: a row for each key, and the latest instances. */
@@ -31,8 +33,8 @@ public final class KeyMachine implements StateMachine {
   private final Service code;
   private final Store store;
   private final Groups groups;
-  private final BooleanSupplier hasOtherCodeRun;
-  private final BooleanSupplier isUnchecked;
+  private final Supplier<Lineage> lineage;
+  private final long version;
 
   /** By group, the least recently used first. */
   private final Map<ByteBuffer, Loaded> cache = new LinkedHashMap<>(0, 0.75f, true);
@@ -48,14 +50,9 @@ public final class KeyMachine implements StateMachine {
   }
 
   /** It must not be used after one of its methods has thrown. */
-  public KeyMachine(
-      Service code,
-      Store store,
-      Groups groups,
-      BooleanSupplier hasOtherCodeRun,
-      BooleanSupplier isUnchecked) {
-    this.isUnchecked = isUnchecked;
-    this.hasOtherCodeRun = hasOtherCodeRun;
+  public KeyMachine(Service code, Store store, Groups groups, Supplier<Lineage> lineage) {
+    this.lineage = lineage;
+    version = NamedService.versionOf(code);
     this.code = code;
     this.store = store;
     this.groups = groups;
@@ -78,7 +75,8 @@ public final class KeyMachine implements StateMachine {
     StateMachine next =
         row == null
             ? code.open(store)
-            : Saving.reload(instance, saved, isUnchecked.getAsBoolean(), () -> code.open(store));
+            : Saving.reload(
+                instance, saved, lineage.get().isUnchecked(version), () -> code.open(store));
     if (!Arrays.equals(row, before.row)) {
       Rows rows = groups.rows(before.group);
       if (row == null) {
@@ -111,7 +109,7 @@ public final class KeyMachine implements StateMachine {
             row == null
                 ? new Saving.Restored(code.open(store), null)
                 : Saving.restore(
-                    stateIn(row), hasOtherCodeRun.getAsBoolean(), () -> code.open(store)),
+                    stateIn(row), lineage.get().checksLoadsOf(version), () -> code.open(store)),
             row);
     remember(loaded);
     return loaded;

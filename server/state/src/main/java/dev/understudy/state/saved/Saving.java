@@ -1,6 +1,7 @@
 package dev.understudy.state.saved;
 
 import dev.understudy.service.Lineage;
+import dev.understudy.service.StateChange;
 import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.work.Invocation;
@@ -65,13 +66,12 @@ final class Saving {
       return new Restored(first, null);
     }
     byte[] again = save(first);
-    StateMachine instance =
-        StateMachine.inOrder(first, saved, again, state -> load(instances.get(), state));
-    if (!mayBeOfOtherCode || check.migrates || Arrays.equals(saved, again)) {
-      return new Restored(instance, null);
+    if (Arrays.equals(saved, again)) {
+      return new Restored(first, null);
     }
-    String lost = check.lostField(saved, again, again, save(first));
-    return new Restored(instance, lost != null ? lost : LostOrder.in(instance, saved, null));
+    RoundTrip trip = new RoundTrip(saved, first, again, state -> load(instances.get(), state));
+    return new Restored(
+        trip.instance, mayBeOfOtherCode && !check.migrates ? trip.lostField() : null);
   }
 
   private static StateMachine load(StateMachine fresh, byte[] saved) {
@@ -104,14 +104,13 @@ final class Saving {
       throw new Invocation.Breach(
           "left a state that differs once it is loaded, so load does not take all that save gives");
     }
-    StateMachine next =
-        StateMachine.inOrder(first, saved, again, state -> load(instances.get(), state));
-    String reordered = isUnchecked ? null : LostOrder.in(next, saved, old);
+    RoundTrip trip = new RoundTrip(saved, first, again, state -> load(instances.get(), state));
+    String reordered = isUnchecked ? null : trip.lostOrder();
     if (reordered != null) {
       throw new Invocation.Breach(
           "left a state that differs once it is loaded, as load changes the order of " + reordered);
     }
-    return next;
+    return trip.instance;
   }
 
   private static boolean differ(StateMachine old, byte[] saved, byte[] again, boolean isUnchecked) {
@@ -122,8 +121,15 @@ final class Saving {
     byte[] next = save(old);
     return check.sameContent(saved, next)
         || (!isUnchecked
-            && (check.lostField(saved, again, saved, next) != null
-                || check.lostField(again, saved, saved, next) != null));
+            && (losesAny(check.change(saved, again, saved, next))
+                || losesAny(check.change(again, saved, saved, next))));
+  }
+
+  /**
+   * The old instance has saved before and after the new one, so a noted time has moved there too.
+   */
+  private static boolean losesAny(StateChange change) {
+    return change.changesTimes() || change.lostValues() != null;
   }
 
   static void requireFormat(int found, int known) {
