@@ -134,6 +134,9 @@ class CallersTest {
     List<Function<CompletableFuture<?>, CompletableFuture<?>>> styles =
         List.of(
             next -> next.thenApply(batch -> batch),
+            next ->
+                CompletableFuture.anyOf(
+                    next.handle((batch, failure) -> batch), new CompletableFuture<>()),
             next -> next.copy().orTimeout(5, MILLISECONDS),
             next -> CompletableFuture.anyOf(next, new CompletableFuture<>()));
     try (Feed<String> feed = events.feed(FeedCursor.OLDEST)) {

@@ -5,10 +5,8 @@ import dev.understudy.client.FeedReader;
 import dev.understudy.client.Outcome;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.StoredEvent;
-import java.util.AbstractList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The events of all keys, as for a search index. Each key's come in order, and none is left out.
@@ -17,24 +15,28 @@ import org.jspecify.annotations.Nullable;
 public final class Feed<E> implements AutoCloseable {
   private final RemoteEvents<E> events;
   private final FeedReader reader;
-  private @Nullable Delivery open;
-
-  /** What the open batch follows. */
-  private FeedCursor position;
+  private final FeedOffers<E> offers;
 
   /**
-   * At least one event, until a feed that does not wait has ended.
+   * At least one event, until a feed that does not wait has ended. But a batch of {@link #next()}
+   * that lies unread while a later one is read may have left its events to that.
    *
    * @param cursor stands behind these and all earlier batches
    */
-  public record Batch<E>(List<Event<E>> events, FeedCursor cursor) {}
+  public record Batch<E>(List<Event<E>> events, FeedCursor cursor) {
+    /** Stands behind these and all earlier batches. */
+    @Override
+    public FeedCursor cursor() {
+      return events instanceof Unread<?>.Share share ? share.cursor() : cursor;
+    }
+  }
 
   Feed(RemoteEvents<E> events, FeedCursor after, boolean waits) {
     this.events = events;
-    position = after;
     Connection cluster = events.cluster;
     requireFits(after, events);
     reader = cluster.onLoop(() -> new FeedReader(cluster.client().watches(), after, waits));
+    offers = new FeedOffers<>(after, this::read);
   }
 
   /**
@@ -58,33 +60,26 @@ public final class Feed<E> implements AutoCloseable {
    *
    * @param dealtWith the cursor of the last batch that has been dealt with, or at first the feed's
    */
-  public synchronized CompletableFuture<Batch<E>> next(FeedCursor dealtWith) {
-    boolean movesOn = open != null && open.endsAt(dealtWith);
-    if (!movesOn && !dealtWith.equals(position)) {
-      throw new IllegalArgumentException(
-          "the cursor is of neither of this feed's last two batches");
-    }
-    return handOut(movesOn);
+  public CompletableFuture<Batch<E>> next(FeedCursor dealtWith) {
+    return offers.next(dealtWith);
   }
 
   /**
-   * As {@link #next(FeedCursor)} behind the last batch that has reached the program: a wait has
-   * returned it, or a callback has got it or its events were read while no wait had timed out.
+   * As {@link #next(FeedCursor)} behind the events that the program has got. While they are
+   * awaited, it returns the same future. Those of a batch that a wait has missed come with the
+   * next.
+   *
+   * <p>It fails with an {@link IllegalStateException} once it finds that a stage converts events
+   * behind a wait that is given up unseen, as through {@code anyOf}.
    */
-  public synchronized CompletableFuture<Batch<E>> next() {
-    return handOut(open != null && open.handout.wasTaken(open.wasRead));
+  public CompletableFuture<Batch<E>> next() {
+    return offers.next();
   }
 
-  private CompletableFuture<Batch<E>> handOut(boolean movesOn) {
-    if (open == null || movesOn) {
-      position = open == null ? position : open.future.join().cursor();
-      Delivery next = new Delivery();
-      open = next;
-      events.cluster.startFor(next.future, () -> reader.next(next));
-    } else {
-      open.handout = open.handout.again(open.future);
-    }
-    return open.handout;
+  private CompletableFuture<Batch<E>> read() {
+    Delivery next = new Delivery();
+    events.cluster.startFor(next.future, () -> reader.next(next));
+    return next.future;
   }
 
   /** Fails the batch that is awaited, and all later ones. */
@@ -95,34 +90,10 @@ public final class Feed<E> implements AutoCloseable {
 
   private final class Delivery implements FeedReader.Reader {
     private final CompletableFuture<Batch<E>> future = new CompletableFuture<>();
-    private Handout<Batch<E>> handout = Handout.of(future);
-    private volatile boolean wasRead;
-
-    boolean endsAt(FeedCursor cursor) {
-      return future.isDone()
-          && !future.isCompletedExceptionally()
-          && future.join().cursor().equals(cursor);
-    }
-
-    private List<Event<E>> notingReads(List<Event<E>> decoded) {
-      return new AbstractList<>() {
-        @Override
-        public Event<E> get(int index) {
-          wasRead = true;
-          return decoded.get(index);
-        }
-
-        @Override
-        public int size() {
-          wasRead = true;
-          return decoded.size();
-        }
-      };
-    }
 
     @Override
     public void onEvents(List<StoredEvent> found, FeedCursor cursor) {
-      RemoteEvents.settle(future, () -> new Batch<>(notingReads(events.decode(found)), cursor));
+      RemoteEvents.settle(future, () -> new Batch<>(events.decode(found), cursor));
     }
 
     @Override
