@@ -9,7 +9,4 @@ Each wait in the known issues has a harmless run and a harmful one that show the
 | Most managers reboot while a node is away, though the other members ran on | The managers are images from before that node went on without the others. Members that ran on know what they acknowledged, but not that they were dropped. | `images without=HEAR_EVERY_MEMBER` |
 | The managers are rebuilt, and a member's disk is lost | That member had gone on alone, which only the lost disks knew. | `rebuild without=EVERY_MEMBER_ANSWERS` |
 
-Two rows have no such reason, and are plain bugs.
 
-- **A rebuild waits for a removed node.** A node's list of nodes has no version, so the later list cannot be told from the earlier. It needs a new format of `charter`, which was not tried.
-- **A held-up `rebuild-managers` fails though its rebuild worked.** Keeping the outcome for longer was tried, and did not help, since the repeat can reach another manager. Answering "done" for a while after any rebuild would be wrong if the managers were lost again meanwhile. The order needs an id that the new group stores.

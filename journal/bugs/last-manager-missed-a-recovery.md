@@ -10,6 +10,6 @@
 
 **Cost.** After a write-off in a rebuild, `recover` is needed for all partitions and not only for that node's.
 
-**Nodes that nobody knows.** Those that joined after that manager left, and are all down, cannot be waited for. So if the missing managers are a majority, a partition goes on unasked only if one of its members has run on. That costs a `recover` when most managers lose their disks and the nodes restart too, which looks just the same. Making every partition wait was rejected: it would stop members that still serve, and one that ran on can have missed a recovery only if that was run while it was cut off, against the command's advice.
+**Nodes that nobody knows.** Those that joined after that manager left, and are all down, cannot be waited for. So if the missing managers are a majority, a partition goes on unasked only if one of its members has run on. That costs a `recover` when most managers lose their disks and the nodes restart too, which looks just the same. Making every partition wait was rejected: it would stop members that still serve, and one that ran on can have missed a recovery only if that was run while it was cut off, against the command's advice. That exception was [too wide](rebuild-revives-a-history-beside-a-cut-member.md).
 
 **Test.** `RebuildMemoryTest.aManagerThatMissedARecoveryDoesNotReviveWhatWasGivenUp` and `norDoesOneThatHasMissedThoseNodesToo`.

@@ -8,6 +8,7 @@ import dev.understudy.process.support.Json;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.RebuildManagers;
+import java.security.SecureRandom;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +26,8 @@ final class RebuildCommand implements Callable<Integer> {
   @Option(names = "--yes", description = "Go ahead. Without it, only say what is at stake.")
   private boolean confirmed;
 
+  private final long id = new SecureRandom().nextLong();
+
   @Override
   public Integer call() {
     ProgressLine line = new ProgressLine();
@@ -40,7 +43,7 @@ final class RebuildCommand implements Callable<Integer> {
   /** A client keeps to the cluster that it first finds, which these managers may be leaving. */
   private Progress ask() {
     try (Operations operations = cluster.operationsAtBareAddress()) {
-      return operations.ask(new RebuildManagers(cluster.managers(), confirmed), Progress.class);
+      return operations.ask(new RebuildManagers(cluster.managers(), confirmed, id), Progress.class);
     }
   }
 }

@@ -206,7 +206,7 @@ final class Leadership implements NodeLinks.Listener {
     batch.events.stream()
         .filter(Event::isVerdict)
         .forEach(verdict -> timeline.note(Span.Step.VERDICT, verdict.wallMillis()));
-    if (!batch.removedNodes.isEmpty() || batch.enabledSchema.length > 0) {
+    if (!batch.removedNodes.isEmpty() || batch.enabledSchema.length > 0 || batch.level > 0) {
       charter = null;
     }
     if (batch.enabledSchema.length > 0 || (batch.role != null && batch.layout == null)) {

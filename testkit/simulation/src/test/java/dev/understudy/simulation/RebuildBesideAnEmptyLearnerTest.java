@@ -26,7 +26,8 @@ class RebuildBesideAnEmptyLearnerTest {
   /** The same by steps, since a change of timing can hide the bug from a seed. */
   @Test
   void norIsOneThatLostPowerBeforeItHeardOfThePartition() {
-    try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+    try (Story story =
+        new Story(1, "fleet.managers", 4, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
       makeAnEmptyVoucher(story);
       List<Integer> members = membersIn(story);
 

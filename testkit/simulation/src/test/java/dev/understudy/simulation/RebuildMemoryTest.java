@@ -281,20 +281,22 @@ class RebuildMemoryTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a member that ran on is taken as proof that there was no recovery",
-      with = "it served \\[old history\\]")
-  void norDoesOneBesideAMemberThatRanOnBehindACut() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void norDoesOneBesideAMemberThatRanOnBehindACut(int stoppedBackups) {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       Host away = story.cluster.managers.get(2);
-      List<Integer> stopped = story.backups();
-      Machine cutOff = story.node(story.primary());
+      List<Integer> stopped = story.backups().subList(0, stoppedBackups);
+      List<Machine> cutOff =
+          story.config().nodes().stream()
+              .filter(node -> !stopped.contains(node))
+              .map(story::node)
+              .toList();
       recoverOnNewcomers(
           story,
           stopped,
           () -> {
-            story.world.cut(List.of(cutOff), story.world.machines());
+            story.world.cut(cutOff, story.world.machines());
             away.hold(Machine::kill);
           });
       // These go first, or they would tell the member of the recovery once the cut ends.

@@ -277,7 +277,7 @@ class RebuildTest {
   /** The connection of its earlier boot stays open on the manager's side. */
   @Test
   void aNodeThatRebootsDuringItIsAskedAgain() {
-    try (Story story = new Story(1)) {
+    try (Story story = new Story(1, "fleet.managers", 4)) {
       story.client.append("before");
       wipeManagers(story, 2);
       story.node(0).pause();

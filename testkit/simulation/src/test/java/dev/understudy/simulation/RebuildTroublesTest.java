@@ -48,23 +48,27 @@ class RebuildTroublesTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "a late repeat is taken for a new order",
-      with = "but was: <.*Refused>",
-      at = "end(true)")
-  void aCommandThatWasHeldUpHearsThatItsRebuildWorked() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCommandThatWasHeldUpHearsThatItsRebuildWorked(boolean managersRestart) {
     try (Story story = new Story(1)) {
       story.client.append("before");
       wipeManagers(story, 2);
       story.run(ofSeconds(10));
       StoryOperator operator = new StoryOperator(story);
-      RebuildManagers order = new RebuildManagers(story.cluster.managerAddresses, true);
+      RebuildManagers order = new RebuildManagers(story.cluster.managerAddresses, true, 7);
       while (story.count(logged(Level.WARN, "were rebuilt")) == 0) {
         operator.ask(order, Progress.class);
       }
       story.run(ofSeconds(10));
-      assertInstanceOf(Progress.class, new Command(story).end(true));
+      if (managersRestart) {
+        story.cluster.managers.forEach(manager -> manager.hold(Machine::kill));
+        story.cluster.managers.forEach(Host::release);
+        story.run(ofSeconds(5));
+      }
+      operator.finish(order);
+      assertEquals(1, story.count(logged(Level.WARN, "were rebuilt")));
+      assertInstanceOf(Refused.class, new Command(story).end(true));
     }
   }
 
@@ -327,9 +331,6 @@ class RebuildTroublesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing shows which of the nodes' lists is the later",
-      with = "the rebuild waits for node:3,")
   void norOnceNoManagerIsLeft() {
     try (Story story = new Story(1, "fleet.nodes", 4)) {
       story.client.append("before");
@@ -346,6 +347,44 @@ class RebuildTroublesTest {
       story.start(member);
       new Command(story).end(true);
       assertEquals(3, new StoryOperator(story).status().nodes());
+    }
+  }
+
+  @Test
+  void norIfTheLastManagerMissedTheRemoval() {
+    try (Story story = new Story(1, "fleet.nodes", 4)) {
+      story.client.append("before");
+      int spare = spareOf(story);
+      story.stop(spare, Machine::kill);
+      story.cluster.managers.get(2).hold(Machine::kill);
+      new StoryOperator(story).finish(new RemoveNode(spare));
+      story.run(ofSeconds(3));
+      wipeManagers(story, 2);
+      story.cluster.managers.get(2).release();
+      new Command(story).end(true);
+      assertEquals(3, new StoryOperator(story).status().nodes());
+    }
+  }
+
+  @Test
+  void itDoesWaitForANodeThatHasJoinedUnderARemovedOnesNumber() {
+    try (Story story = new Story(1, "fleet.nodes", 4)) {
+      int spare = spareOf(story);
+      int member = story.backups().get(0);
+      story.wipe(spare);
+      new StoryOperator(story).finish(new RemoveNode(spare));
+      story.run(ofSeconds(3));
+      story.stop(member, Machine::kill);
+      story.start(spare);
+      story.run(ofSeconds(3));
+      story.stop(spare, Machine::kill);
+      story.cluster.managers.forEach(manager -> manager.damaged = true);
+      wipeManagers(story, 3);
+      story.start(member);
+      new Command(story).startAndInterrupt();
+      story.run(ofSeconds(10));
+      String wait = new StoryOperator(story).ask(new AskStatus(), Leaderless.class).explanation();
+      assertTrue(wait.contains("node:" + spare), wait);
     }
   }
 

@@ -86,7 +86,12 @@ public sealed interface OperatorMessage {
       implements Request {}
 
   /** Makes a new group of managers from what the nodes store. Answered with {@link Progress}. */
-  record RebuildManagers(List<Address> managers, boolean confirmed) implements Request {}
+  record RebuildManagers(List<Address> managers, boolean confirmed, long id) implements Request {
+    /** Without an id, a late repeat is taken for a new order. */
+    public RebuildManagers(List<Address> managers, boolean confirmed) {
+      this(managers, confirmed, 0);
+    }
+  }
 
   /**
    * Lets a heap service's partition go on that has stopped on all its replicas. Answered with

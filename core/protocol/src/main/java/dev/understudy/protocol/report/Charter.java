@@ -11,8 +11,14 @@ import java.util.stream.IntStream;
  * @param plan as the managers encode it
  * @param schema the enabled schema, with the service's settings; empty if the node was never told
  * @param schemaVersion the version that enabled it
+ * @param removals empty below the second feature level
  */
-public record Charter(byte[] plan, List<Run> roster, byte[] schema, long schemaVersion) {
+public record Charter(
+    byte[] plan, List<Run> roster, byte[] schema, long schemaVersion, List<Removal> removals) {
+
+  /** How many directories an operator has removed under a node's number. */
+  public record Removal(int node, int disks) {}
+
   /** Nodes with consecutive ids. */
   public record Run(int first, int count) {}
 

@@ -46,7 +46,7 @@ final class Census {
   private final long emptyCluster;
   private final Muster muster;
   private ClusterState remembered;
-  private final Set<Integer> roster = new TreeSet<>();
+  private final Roster roster = new Roster();
 
   /** Removed nodes that still run, whose charters may go on listing them. */
   private final Set<Integer> removed = new TreeSet<>();
@@ -89,7 +89,7 @@ final class Census {
       plan = remembered.plan();
       role = role.orIfLater(remembered.role());
       schema.offer(remembered.enabledSchema(), remembered.schemaVersion());
-      remembered.entries().forEach(entry -> roster.add(entry.record().node()));
+      roster.add(remembered.charter(), true);
       consider(IntStream.range(0, plan.partitions()).mapToObj(remembered::config).toList());
     }
   }
@@ -144,7 +144,10 @@ final class Census {
     Charter charter = inventory.charter();
     if (charter != null) {
       plan = ClusterPlan.decode(charter.plan()).orElse(plan);
-      charter.nodes().forEach(roster::add);
+      roster.add(
+          charter,
+          RebuiltState.raftTermOf(latestVersion(inventory))
+              >= RebuiltState.raftTermOf(remembered.version()));
       schema.offer(charter.schema(), charter.schemaVersion());
     }
     if (inventory.askedEpoch() == epoch) {
@@ -152,14 +155,18 @@ final class Census {
     }
   }
 
+  private static long latestVersion(RebuildMessage.Inventory inventory) {
+    return Math.max(inventory.syncedVersion(), inventory.knownVersion());
+  }
+
   private boolean knowsMore(RebuildMessage.Inventory inventory) {
-    return Math.max(inventory.syncedVersion(), inventory.knownVersion()) > remembered.version()
+    return latestVersion(inventory) > remembered.version()
         || remembered.hasForgotten(inventory.knownVersion());
   }
 
   /** Without the nodes that are listed only by those who missed their removal. */
   private Set<Integer> currentRoster() {
-    Set<Integer> nodes = new TreeSet<>(roster);
+    Set<Integer> nodes = new TreeSet<>(roster.nodes());
     List<Charter> later =
         inventories().stream()
             .filter(this::knowsMore)
@@ -300,8 +307,8 @@ final class Census {
 
   /**
    * The managers that are left may have missed one, which then only its nodes can tell of. If the
-   * others were a majority, those nodes may be unknown too. Only a member that has run on denies
-   * that, since no partition is recovered without one that is up.
+   * others were a majority, those nodes may be unknown too. Then only a partition goes on that
+   * serves without any manager, so that a rebuild brings no history back.
    */
   private Predicate<Config> knowsEveryRecovery() {
     boolean haveAllAnswered =
@@ -309,13 +316,17 @@ final class Census {
             && everyone().stream()
                 .allMatch(node -> answers.containsKey(node) || removed.contains(node));
     boolean knowsEveryNode = muster.meetsEveryMajority(cluster);
-    return last ->
-        haveAllAnswered && (knowsEveryNode || last.members().stream().anyMatch(this::hasRunOn));
+    return last -> haveAllAnswered && (knowsEveryNode || servesAnyway(last));
+  }
+
+  private boolean servesAnyway(Config last) {
+    return last.members().contains(last.primary())
+        && last.members().stream().allMatch(this::hasRunOn);
   }
 
   private boolean hasRunOn(Member member) {
     Answer answer = answers.get(member.node());
-    return answer != null && answer.inventory.syncedVersion() != 0;
+    return answer != null && answer.life.equals(member);
   }
 
   private RebuiltState.Disk diskOf(Answer answer) {

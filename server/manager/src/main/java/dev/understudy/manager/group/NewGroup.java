@@ -10,6 +10,7 @@ import dev.understudy.protocol.report.RebuildMessage.Enlisted;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.Seat;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,13 @@ final class NewGroup {
   private long ledNanos;
 
   /** Founds it. */
-  NewGroup(Coordinator self, NewSeats newSeats, Census asked, long epoch, long fencedNanos) {
+  NewGroup(
+      Coordinator self,
+      NewSeats newSeats,
+      Census asked,
+      long epoch,
+      long fencedNanos,
+      Set<Long> orders) {
     this.env = self.env();
     this.raft = self.raft();
     this.newSeats = newSeats;
@@ -55,6 +62,7 @@ final class NewGroup {
     ledNanos = env.nanos();
     List<Seat> learners = newSeats.learners();
     batch.unseatedManagers.addAll(newSeats.unseatedBeside(learners));
+    batch.rebuildOrders.addAll(orders);
     raft.refound(asked.cluster, epoch, learners, batch.encode());
   }
 

@@ -12,6 +12,7 @@ import dev.understudy.protocol.report.RebuildMessage.Enlisted;
 import dev.understudy.raft.Raft;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,10 @@ final class Rebuild {
           + " start them all as the cluster was created";
 
   final Cause cause;
+
+  /** The ids of the commands that have asked for it. */
+  final Set<Long> orders = new TreeSet<>();
+
   private final Coordinator self;
   private final Environment env;
   private final Raft raft;
@@ -307,7 +312,7 @@ final class Rebuild {
     } else if (hasEveryAnswer()) {
       phase = Phase.FOUNDED;
       reply = progress("the other managers are joining");
-      founded = new NewGroup(self, newSeats, asked, epoch, roundNanos);
+      founded = new NewGroup(self, newSeats, asked, epoch, roundNanos, orders);
     }
   }
 

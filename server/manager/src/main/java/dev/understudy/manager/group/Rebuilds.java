@@ -46,6 +46,9 @@ public final class Rebuilds {
       "nodes refuse these managers, since a rebuild has begun; if no other group is running,"
           + " run `understudy rebuild-managers --yes`";
 
+  private static final String CARRIED_OUT =
+      "the managers are rebuilt. See `understudy status` for partitions that wait";
+
   private final Coordinator self;
   private final Environment env;
   private final Raft raft;
@@ -162,7 +165,15 @@ public final class Rebuilds {
   /** Null if the request has nothing to do with a rebuild. */
   public @Nullable Reply answer(Request request) {
     if (request instanceof RebuildManagers order) {
-      return onOrder(order);
+      Reply reply = onOrder(order);
+      if (own != null && own.isOrdered() && order.confirmed() && order.id() != 0) {
+        own.orders.add(order.id());
+      }
+      return reply instanceof Refused
+              && self.state().get().rebuildOrders().contains(order.id())
+              && isLed()
+          ? Rebuild.done(CARRIED_OUT)
+          : reply;
     } else if (!(request instanceof AskStatus || request instanceof WriteOff)) {
       return null;
     }

@@ -1,6 +1,7 @@
 package dev.understudy.manager.state;
 
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.report.Charter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -87,6 +88,18 @@ public final class Bygones {
     // A loop that its process no longer ran was forgotten without a drain, and may return.
     boolean byOperator = last.draining() && last.life().sameDisk(life);
     return byOperator || last.life().equals(life) || (registered && mayBeEarlier);
+  }
+
+  /** By node, ascending. */
+  List<Charter.Removal> removals() {
+    Map<Integer, Integer> disks = new TreeMap<>();
+    Stream.concat(
+            removed.values().stream().filter(NodeRecord::draining),
+            replacedDisks().stream().filter(KnownDisk::isRemoved).map(KnownDisk::record))
+        .forEach(last -> disks.merge(last.node(), 1, Integer::sum));
+    return disks.entrySet().stream()
+        .map(each -> new Charter.Removal(each.getKey(), each.getValue()))
+        .toList();
   }
 
   public Collection<NodeRecord> removedNodes() {

@@ -41,6 +41,7 @@ public final class ClusterState {
   final Map<Integer, Notes> notes = new TreeMap<>();
 
   private final List<Address> unseatedManagers = new ArrayList<>();
+  private final List<Long> rebuildOrders = new ArrayList<>();
   private final Doubts doubts = new Doubts();
   private final ArrayDeque<Event> history = new ArrayDeque<>();
 
@@ -127,6 +128,7 @@ public final class ClusterState {
     batch.replacedDisks.forEach(bygones::keep);
     unseatedManagers.addAll(batch.unseatedManagers);
     unseatedManagers.removeAll(batch.seatedManagers);
+    rebuildOrders.addAll(batch.rebuildOrders);
     if (batch.savedDoubts != null) {
       doubts.restore(batch.savedDoubts);
     }
@@ -187,6 +189,11 @@ public final class ClusterState {
   /** See {@link Outcomes#unseatedManagers}. */
   public List<Address> unseatedManagers() {
     return List.copyOf(unseatedManagers);
+  }
+
+  /** See {@link Outcomes#rebuildOrders}. */
+  public List<Long> rebuildOrders() {
+    return List.copyOf(rebuildOrders);
   }
 
   public Bygones bygones() {
@@ -470,7 +477,12 @@ public final class ClusterState {
 
   public Charter charter() {
     List<Integer> ids = entries().stream().map(entry -> entry.record().node()).toList();
-    return new Charter(plan().encode(), Charter.runsOf(ids), enabledSchema(), schemaVersion());
+    return new Charter(
+        plan().encode(),
+        Charter.runsOf(ids),
+        enabledSchema(),
+        schemaVersion(),
+        level() < Levels.SECOND ? List.of() : bygones.removals());
   }
 
   public long reconfigurations() {

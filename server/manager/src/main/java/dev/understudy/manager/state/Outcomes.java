@@ -71,6 +71,9 @@ public final class Outcomes {
   /** Those of them that have got a seat since. */
   public final List<Address> seatedManagers = new ArrayList<>();
 
+  /** The ids of the operators' commands that the founding of this group has carried out. */
+  public final List<Long> rebuildOrders = new ArrayList<>();
+
   /** The feature level that is enabled from here on, or 0 if it does not change. */
   public int level;
 
@@ -107,7 +110,8 @@ public final class Outcomes {
       List<Address> seatedManagers,
       List<Integer> zonesOfNodes,
       int level,
-      @Nullable Role role) {
+      @Nullable Role role,
+      List<Long> rebuildOrders) {
     static final Codec<Rest> CODEC = Records.growing(Rest.class);
 
     /** It starts with its length, and the earlier layout with a number of notes, which is less. */
@@ -147,7 +151,8 @@ public final class Outcomes {
           seatedManagers,
           List.of(),
           0,
-          null);
+          null,
+          List.of());
     }
   }
 
@@ -220,7 +225,8 @@ public final class Outcomes {
             seatedManagers,
             nodes.stream().map(node -> node.rack().zone()).toList(),
             level,
-            role),
+            role,
+            rebuildOrders),
         out);
     return out.toBytes();
   }
@@ -242,6 +248,7 @@ public final class Outcomes {
       batch.doubt = rest.doubt();
       batch.level = rest.level();
       batch.role = rest.role();
+      batch.rebuildOrders.addAll(rest.rebuildOrders());
       batch.heard.addAll(rest.heard());
       batch.endedUnheard.addAll(rest.endedUnheard());
       batch.doubtsConfirmed = rest.doubtsConfirmed();

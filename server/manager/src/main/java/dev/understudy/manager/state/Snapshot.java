@@ -29,6 +29,7 @@ public final class Snapshot implements Iterator<byte[]> {
     first.doubtsConfirmed = state.doubts().areConfirmed();
     first.replacedDisks.addAll(state.bygones().replacedDisks());
     first.unseatedManagers.addAll(state.unseatedManagers());
+    first.rebuildOrders.addAll(state.rebuildOrders());
     chunks.add(() -> first);
     addNodes(List.copyOf(state.entries()));
     addConfigs(

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * charter again to each new boot, and an epoch that has been founded is stored with the log.
  */
 final class CharterFile {
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
   private static final Codec<Contents> CODEC = Records.codec(Contents.class);
 
   private final SealedFile file;
@@ -27,7 +27,12 @@ final class CharterFile {
   void read(Runnable then) {
     file.read(
         (in, format) ->
-            contents = format == 1 ? ReleasedFormats.firstCharter(in) : CODEC.decode(in),
+            contents =
+                switch (format) {
+                  case 1 -> ReleasedFormats.firstCharter(in);
+                  case 2 -> ReleasedFormats.secondCharter(in);
+                  default -> CODEC.decode(in);
+                },
         then);
   }
 
@@ -58,6 +63,9 @@ final class CharterFile {
 
   private boolean change(Contents next) {
     contents = next;
-    return file.set(out -> CODEC.encode(next, out));
+    // Removals come only once no node can go back to a release without them.
+    return (next.charter == null || next.charter.removals().isEmpty())
+        ? file.set(2, out -> ReleasedFormats.writeSecondCharter(next, out))
+        : file.set(out -> CODEC.encode(next, out));
   }
 }

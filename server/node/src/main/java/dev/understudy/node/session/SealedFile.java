@@ -69,7 +69,12 @@ final class SealedFile {
 
   /** Sets what the next write stores, and says whether that has changed. */
   boolean set(Consumer<Encoder> writer) {
-    Encoder out = new Encoder(64).putInt(0).putInt(0).putByte(format);
+    return set(format, writer);
+  }
+
+  /** The same in an earlier format, for a record that an earlier release must be able to read. */
+  boolean set(int inFormat, Consumer<Encoder> writer) {
+    Encoder out = new Encoder(64).putInt(0).putInt(0).putByte(inFormat);
     writer.accept(out);
     out.setInt(Integer.BYTES, out.length());
     out.setInt(0, checksum(out.array(), out.length()));

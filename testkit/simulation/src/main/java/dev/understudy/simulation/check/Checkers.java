@@ -374,7 +374,12 @@ public final class Checkers {
 
     @Override
     public void onLogged(int partition, long index, long term) {
-      stock(partition, salvage -> salvage.onLogged(node, new EntryId(term, index)));
+      EntryId end = new EntryId(term, index);
+      stock(
+          partition,
+          hasHadRole
+              ? salvage -> salvage.onLogged(node, end)
+              : salvage -> salvage.onFound(node, end));
       machine.tell(
           partition, () -> copies.of(partition, node).onLogged(index, term, disks.harms(node)));
     }

@@ -24,6 +24,9 @@ final class Salvage {
     EntryId end = EntryId.START;
     boolean hasStateAtBase;
 
+    /** Where the log began before a reset that a crash could still undo, or 0. */
+    long undoneBaseIndex;
+
     Stock(int harms) {
       this.harms = harms;
       baseIndex = harms == 0 ? 0 : Long.MAX_VALUE;
@@ -34,13 +37,26 @@ final class Salvage {
     this.disks = disks;
   }
 
+  /** A starting node has found a log that ends there. */
+  void onFound(int node, EntryId end) {
+    Stock stock = stockOf(node);
+    if (stock.baseIndex < stock.undoneBaseIndex && end.index() > stock.baseIndex) {
+      stock.baseIndex = stock.undoneBaseIndex;
+    }
+    onLogged(node, end);
+  }
+
   void onLogged(int node, EntryId end) {
     stockOf(node).end = end;
+    stockOf(node).undoneBaseIndex = 0;
   }
 
   void onReset(int node, long baseIndex) {
+    Stock before = stockOf(node);
     byNode.remove(node);
     stockOf(node).baseIndex = baseIndex;
+    stockOf(node).undoneBaseIndex =
+        Math.max(before.undoneBaseIndex, before.hasStateAtBase ? 0 : before.baseIndex);
   }
 
   /** A state that was shelved may still finish entries that its log no longer has. */

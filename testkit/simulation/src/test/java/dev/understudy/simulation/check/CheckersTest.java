@@ -362,6 +362,24 @@ class CheckersTest {
     assertTrue(losses.hasLost("1-0"));
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 0", "true, 5"})
+  void aLogWithoutAStateIsOwedOnlyIfItsResetOutlivedTheCrash(boolean outlived, long owed) {
+    checkers.expectRecoveries();
+    configure(1, 0, 1, 2);
+    for (int i = 1; i <= 5; i++) {
+      apply(1, i, i, i);
+    }
+    node(3).onReset(0, 3, 1);
+    node(3).onLogged(0, 4, 1);
+    node(3).onReset(0, 0, 0);
+    Observer rebooted = checkers.observer(3, machine);
+    rebooted.onLogged(0, outlived ? 0 : 4, outlived ? 0 : 1);
+    rebooted.onLogged(0, 5, 1);
+    assertBroken();
+    assertEquals(owed, checkers.salvageable(0, node -> node == 3));
+  }
+
   /** Five writes of term 1, and then a recovery in term 9. */
   private void recoverAfter(long keptIndex) {
     checkers.expectRecoveries();
