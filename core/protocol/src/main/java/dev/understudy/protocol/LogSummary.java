@@ -64,9 +64,11 @@ public record LogSummary(List<Run> runs, long lastIndex) {
 
   /** Whether this log ends in a later term, or later in the same term. */
   public boolean isBetterThan(LogSummary other) {
-    return lastTerm() != other.lastTerm()
-        ? lastTerm() > other.lastTerm()
-        : lastIndex > other.lastIndex;
+    return other.endsBefore(new EntryId(lastTerm(), lastIndex));
+  }
+
+  public boolean endsBefore(EntryId entry) {
+    return lastTerm() != entry.term() ? lastTerm() < entry.term() : lastIndex < entry.index();
   }
 
   /** The highest index at which both logs are known to agree, or -1 if there is none. */

@@ -1,7 +1,9 @@
 package dev.understudy.log;
 
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.wire.Decoder;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What recovery has seen of one partition. The shape says which entries the log should have, and
@@ -16,7 +18,16 @@ final class FoundPartition {
   byte[] note = Partition.NO_NOTE;
 
   /** Whether a batch that changed it was lost, and no whole shape has been seen since. */
-  boolean missedChange;
+  private boolean missedChange;
+
+  /** See {@link PartitionLog#endBeforeDamage}. */
+  @Nullable EntryId endBeforeDamage;
+
+  /** The last entry that was appended after the last missed change. */
+  private @Nullable EntryId appendedSince;
+
+  /** The end of the last section that may only repeat earlier entries. */
+  private long carriedThrough = -1;
 
   /** See {@link PartitionLog#unreadIndex}. */
   long unreadIndex;
@@ -46,6 +57,12 @@ final class FoundPartition {
     missedChange = false;
   }
 
+  void onMissedChange() {
+    missedChange = true;
+
+    appendedSince = null;
+  }
+
   void onCommitted(Decoder in) {
     committedIndex = in.getVar();
     committedTerm = in.getVar();
@@ -61,6 +78,9 @@ final class FoundPartition {
     if (mayExtend && !missedChange && section.firstIndex() == shape.lastIndex() + 1) {
       shape.extend(section.term(), section.count());
     }
+    if (missedChange) {
+      noteAppended(section);
+    }
     if (used == seen.length) {
       seen = Arrays.copyOf(seen, 2 * used);
     }
@@ -69,6 +89,17 @@ final class FoundPartition {
     seen[used++] = address;
     seen[used++] = (long) section.count() << 32 | section.length();
     entriesSeen += section.count();
+  }
+
+  /** Old entries that are carried forward may run on into the middle of a lost batch. */
+  private void noteAppended(Section section) {
+    long last = section.firstIndex() + section.count() - 1;
+    if (section.firstIndex() <= shape.lastIndex() || section.firstIndex() == carriedThrough + 1) {
+      carriedThrough = last;
+      appendedSince = null;
+    } else {
+      appendedSince = new EntryId(section.term(), last);
+    }
   }
 
   /** Lets a log and its shelved one use each other's sections, as either may become the other. */
@@ -121,7 +152,13 @@ final class FoundPartition {
     while (to < places.length && places[to] >= 0) {
       to++;
     }
-    damaged |= missedChange || low + to < shape.lastIndex();
+    if (!damaged && (missedChange || low + to < shape.lastIndex())) {
+      damaged = true;
+      endBeforeDamage =
+          missedChange
+              ? appendedSince
+              : new EntryId(shape.termAt(shape.lastIndex()), shape.lastIndex());
+    }
     shape.truncateAfter(low + to);
     shape.raiseBase(low + from);
     return addSections(new SectionIndex(spares), places, low, from, to);

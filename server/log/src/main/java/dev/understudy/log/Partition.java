@@ -2,6 +2,7 @@ package dev.understudy.log;
 
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.Arrays;
@@ -66,6 +67,8 @@ final class Partition implements PartitionLog {
   boolean commitQueued;
 
   long unreadIndex;
+
+  @Nullable EntryId endBeforeDamage;
   boolean carrying;
   long checkpointCost;
   long checkpointAskedNanos;
@@ -309,7 +312,13 @@ final class Partition implements PartitionLog {
   }
 
   @Override
+  public @Nullable EntryId endBeforeDamage() {
+    return endBeforeDamage;
+  }
+
+  @Override
   public void setDamaged(boolean value) {
+    endBeforeDamage = null;
     if (damaged != value) {
       damaged = value;
       reshape();

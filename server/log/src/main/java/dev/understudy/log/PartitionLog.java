@@ -2,6 +2,7 @@ package dev.understudy.log;
 
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
 import java.util.List;
 import java.util.function.Consumer;
@@ -124,6 +125,9 @@ public interface PartitionLog {
    * flag survives restarts until it is cleared.
    */
   boolean isDamaged();
+
+  /** Where it ended before the damage that this boot found, if what is left shows that. */
+  @Nullable EntryId endBeforeDamage();
 
   /** Sets or clears the flag, durably with the next sync. */
   void setDamaged(boolean damaged);

@@ -132,7 +132,7 @@ final class Recovery {
         scan.sawNewDamage() || (identity == null && files.containsKey(IdentityFile.FILE));
     boolean reachesSeal =
         seal.isReachedBy(manifest == null ? 0 : manifest.self().disk(), scan.position);
-    boolean lostEnd = scan.lastSegment < promised || !reachesSeal || (damaged && scan.badTail);
+    boolean lostEnd = scan.lastSegment < promised || !reachesSeal || (damaged && scan.wholeBadTail);
     boolean lostUnknown = formatted && (scan.lostTrack || lostEnd);
     // A failed read shows nothing about what is stored, so it must not count as a loss.
     IOException sealFailure = seal.unknownFor();

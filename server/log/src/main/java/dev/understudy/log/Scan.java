@@ -57,6 +57,9 @@ final class Scan {
   /** Whether something unreadable follows the last intact batch: a torn write, or damage. */
   boolean badTail;
 
+  /** Whether that tail may have been synced: it is not the start of a write that lacks its end. */
+  boolean wholeBadTail;
+
   /** If there are any, entries may be missing only because they could not be read. */
   final List<SegmentLoad.Unread> failedReads = new ArrayList<>();
 
@@ -65,6 +68,13 @@ final class Scan {
 
   /** Looks up faster than the sorted map. */
   private final Map<Integer, FoundPartition> byNumber = new HashMap<>();
+
+  /** What follows a segment's last intact batch. */
+  enum Tail {
+    NONE,
+    CUT_SHORT,
+    WHOLE
+  }
 
   Scan(long salt) {
     this.salt = salt;
@@ -87,8 +97,8 @@ final class Scan {
     skippedASegment |= salt == 0;
   }
 
-  void onSegmentEnd(
-      Segment segment, long length, boolean endsBadly, SegmentLoad.@Nullable Unread unread) {
+  void onSegmentEnd(Segment segment, long length, Tail tail, SegmentLoad.@Nullable Unread unread) {
+    boolean endsBadly = tail != Tail.NONE;
     // An empty file still takes an address of its own.
     segment.fileBytes = Math.max(1, length);
     if (unread != null) {
@@ -96,10 +106,12 @@ final class Scan {
     }
     if (segment.number == lastSegment) {
       badTail = endsBadly;
+      wholeBadTail = tail == Tail.WHOLE;
       lostTrack |= manifest != null && length < manifest.segmentBytes();
     } else if (salt != 0) {
       // The bad batch may be the first of its segment.
       badTail |= endsBadly;
+      wholeBadTail |= tail == Tail.WHOLE;
     }
   }
 
@@ -134,7 +146,7 @@ final class Scan {
       // Each segment starts with a manifest, which puts the scan on track again.
       if (sameSegment && batch.sequence() == sequence + 2 && !batch.before().everything()) {
         for (int partition : batch.before().partitions()) {
-          partition(partition).missedChange = true;
+          partition(partition).onMissedChange();
         }
       } else {
         lostTrack = true;

@@ -1,6 +1,7 @@
 package dev.understudy.log;
 
 import dev.understudy.env.Environment;
+import java.util.stream.LongStream;
 
 /**
  * Finds the batches of one segment for a {@link Scan}, in memory that does not follow its length.
@@ -8,6 +9,9 @@ import dev.understudy.env.Environment;
 final class SegmentWalk {
   /** A damaged length may claim any size, so a longer batch is checked before it is held whole. */
   private static final int UNCHECKED_BYTES = 32 << 20;
+
+  /** The length that a bad batch states may be what is damaged. */
+  private static final int END_MARK_SLACK_BYTES = 1 << 20;
 
   private final Environment env;
   private final Scan scan;
@@ -112,7 +116,30 @@ final class SegmentWalk {
             ? startsAnEarlierSegment
             : Batch.isEndMark(
                 file.window(), file.offsetOf(tail), limit(), segment.number, scan.salt, tail);
-    scan.onSegmentEnd(segment, file.length(), !isOld && !file.isBlankFrom(tail), file.unread());
+    if (isOld || file.isBlankFrom(tail)) {
+      end(Scan.Tail.NONE);
+    } else if (claimedBytes(tail) > UNCHECKED_BYTES
+        || !Batch.isNearlyAHead(
+            file.window(), file.offsetOf(tail), limit(), segment.number, scan.salt)) {
+      end(Scan.Tail.WHOLE);
+    } else {
+      file.hold(
+          tail,
+          claimedBytes(tail) + END_MARK_SLACK_BYTES,
+          () -> end(hasEndMarkAfter(tail) ? Scan.Tail.WHOLE : Scan.Tail.CUT_SHORT));
+    }
+  }
+
+  private boolean hasEndMarkAfter(long tail) {
+    return LongStream.range(tail, file.end())
+        .anyMatch(
+            at ->
+                Batch.isEndMark(
+                    file.window(), file.offsetOf(at), limit(), segment.number, scan.salt, at));
+  }
+
+  private void end(Scan.Tail tail) {
+    scan.onSegmentEnd(segment, file.length(), tail, file.unread());
     file.close();
     done.run();
   }

@@ -176,9 +176,7 @@ final class Segments {
   void append(Encoder batch, long salt, Completion done) {
     Segment segment = newest();
     int length = batch.length();
-    if (segment.recycled) {
-      Batch.putEndMark(batch, salt, segment.number, segment.usedBytes);
-    }
+    Batch.putEndMark(batch, salt, segment.number, segment.usedBytes);
     DiskFile target = Objects.requireNonNull(file);
     target.writeAndSync(
         segment.usedBytes,

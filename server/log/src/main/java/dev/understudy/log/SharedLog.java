@@ -421,6 +421,7 @@ public final class SharedLog implements NodeLog {
           new Partition(
               this, number, found.shape, sections, damaged, found.committedIndex(), found.note);
       partition.unreadIndex = found.unreadIndex;
+      partition.endBeforeDamage = lostUnknown ? null : found.endBeforeDamage;
       add(partition);
     }
   }

@@ -73,6 +73,29 @@ class RecoveryTest {
   }
 
   @Test
+  void oneWhoseWriteNeverReachedItsEndIsTornWhateverElseIsDamaged() {
+    writeRounds(4);
+    host.append(1, 3);
+    host.sync();
+    host.machine.powerLoss();
+    String name = host.segments().get(host.segments().size() - 1);
+    byte[] bytes = host.drive.read(name);
+    int end = 0;
+    for (Batch batch;
+        (batch = Batch.at(bytes, end, bytes.length, Segment.numberOf(name))) != null; ) {
+      end = batch.end();
+    }
+    Arrays.fill(bytes, end - 20, bytes.length, (byte) 0);
+    host.drive.write(name, bytes);
+    host.damage(2, 2);
+
+    host.open();
+
+    assertFalse(host.log().lostUnknownPartitions());
+    assertTrue(host.log().self().sameDisk(first));
+  }
+
+  @Test
   void noFlippedBitInTheLastBatchLosesASyncedEntry() {
     writeRounds(4);
     host.append(1, 3);

@@ -112,6 +112,7 @@ public sealed interface ReportMessage {
    * @param again whether this boot has been registered before
    * @param provenBoots the boots of which the disk can prove that it holds all that they synced
    * @param behindProof whether the disk lacks something that its proof says it had synced
+   * @param showingTheirEnds the damaged logs that still show where they ended
    */
   record Register(
       long replacedBoot,
@@ -125,7 +126,8 @@ public sealed interface ReportMessage {
       List<Long> provenBoots,
       boolean behindProof,
       List<Integer> held,
-      List<Integer> damaged)
+      List<Integer> damaged,
+      List<Integer> showingTheirEnds)
       implements ReportMessage, FromNode {
     @Override
     public String toString() {

@@ -287,6 +287,18 @@ final class Draft {
     touched = true;
   }
 
+  /** Whether a takeover without a sure member needs that disk's answer, and can get it. */
+  boolean isWitness(Member life) {
+    return Facts.any(members, life::sameDisk)
+        || Facts.any(vouchers(), each -> each.sameDisk(life) && !each.isLost());
+  }
+
+  /** Lets a voucher that has just lost its copy say where its log ended. */
+  void keepVoteOf(Member life) {
+    formers.replaceAll(each -> each.node() == life.node() ? life.asDoubted() : each);
+    filling.add(life.node());
+  }
+
   /** Records terms that the managers may have forgotten, for a restart to waive. */
   void addGap(Config.Gap gap) {
     gaps = gap.after(gaps);

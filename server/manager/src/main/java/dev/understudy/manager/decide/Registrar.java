@@ -287,7 +287,13 @@ final class Registrar {
       String how =
           now.provenBoots().isEmpty() ? " restarted, with no proof of its disk" : " restarted";
       agenda.note(Event.Kind.NODE_RESTARTED, node, view.name() + how);
+      List<Integer> witnessed =
+          form.showingTheirEnds().stream()
+              .filter(each -> state.level() >= Levels.SECOND && state.hasPartition(each))
+              .filter(each -> round.draft(each).isWitness(now.life()))
+              .toList();
       onDamage(view, form.damaged(), round);
+      witnessed.forEach(each -> round.draft(each).keepVoteOf(now.life()));
 
       return;
     }

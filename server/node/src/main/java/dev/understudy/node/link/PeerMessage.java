@@ -3,6 +3,7 @@ package dev.understudy.node.link;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Era;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.NodeAddress;
@@ -15,6 +16,7 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Records;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What nodes say to each other. A primary's messages about a partition belong to an attachment,
@@ -171,6 +173,7 @@ public sealed interface PeerMessage {
    *
    * @param graceNanos for how much longer an earlier primary may hold a lease from the sender
    * @param standing sure only from a member
+   * @param endBeforeDamage from a lost log that can still vouch for where it ended
    */
   record Opened(
       int partition,
@@ -178,7 +181,8 @@ public sealed interface PeerMessage {
       LogSummary log,
       Standing standing,
       long commitIndex,
-      long graceNanos)
+      long graceNanos,
+      @Nullable EntryId endBeforeDamage)
       implements ToPrimary {}
 
   /** The follower has synced the primary's log through an index. */

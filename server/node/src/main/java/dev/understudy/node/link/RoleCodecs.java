@@ -7,6 +7,7 @@ import dev.understudy.node.link.PeerMessage.Lacks;
 import dev.understudy.node.link.PeerMessage.Open;
 import dev.understudy.node.link.PeerMessage.Opened;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Era;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.NodeAddress;
@@ -27,6 +28,9 @@ import java.util.List;
 final class RoleCodecs {
   private static final Alignment[] ALIGNMENTS = Alignment.values();
   private static final Standing[] STANDINGS = Standing.values();
+
+  /** Set beside a standing, from the second feature level. */
+  private static final int END_FOLLOWS = 0x40;
 
   private RoleCodecs() {}
 
@@ -107,19 +111,28 @@ final class RoleCodecs {
   static void encodeOpened(Opened opened, Encoder out) {
     encodeTerms(opened.log(), out);
     out.putVar(opened.partition()).putVar(opened.ticket()).putVar(opened.log().lastIndex());
-    out.putByte(opened.standing().ordinal());
+    EntryId end = opened.endBeforeDamage();
+    out.putByte(opened.standing().ordinal() | (end == null ? 0 : END_FOLLOWS));
     out.putVar(opened.commitIndex()).putVar(opened.graceNanos());
+    if (end != null) {
+      out.putVar(end.term()).putVar(end.index());
+    }
   }
 
   static Opened decodeOpened(Decoder in) {
     List<LogSummary.Run> runs = decodeTerms(in);
+    int partition = in.getVarInt();
+    long ticket = in.getVar();
+    LogSummary log = new LogSummary(runs, in.getVar());
+    int standing = in.getByte();
     return new Opened(
-        in.getVarInt(),
+        partition,
+        ticket,
+        log,
+        Records.choose(STANDINGS, standing & ~END_FOLLOWS),
         in.getVar(),
-        new LogSummary(runs, in.getVar()),
-        Records.choose(STANDINGS, in.getByte()),
         in.getVar(),
-        in.getVar());
+        (standing & END_FOLLOWS) == 0 ? null : new EntryId(in.getVar(), in.getVar()));
   }
 
   static void encodeOpen(Open open, Encoder out) {

@@ -190,7 +190,8 @@ final class Backup implements Role {
               log.summary(),
               replica.standing(),
               replica.keptIndex(),
-              graceNanos));
+              graceNanos,
+              replica.endBeforeDamage()));
       replica.announce(Activity.FOLLOWING);
     }
     if (backfill != null) {

@@ -8,11 +8,13 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Invariant;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Standing;
 import dev.understudy.protocol.StoredConfig;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.Position;
 import java.util.List;
@@ -221,6 +223,16 @@ final class Replica extends Warmable {
     return named == null ? Standing.DOUBTED : Standing.of(named, node.self, node.provenBoots);
   }
 
+  /** Null unless the managers count on this damaged log for no more than where it ended. */
+  @Nullable EntryId endBeforeDamage() {
+    EntryId end = log.endBeforeDamage();
+    return end != null
+            && config.filling().contains(node.self.node())
+            && node.parts.switchboard().level() >= Levels.SECOND
+        ? end
+        : null;
+  }
+
   /** Whether the log and state are whole, as far as this node can tell. */
   boolean isIntact() {
     return !log.isDamaged() && hasState();
@@ -235,7 +247,7 @@ final class Replica extends Warmable {
   private boolean hasLostWhatIsCountedOn() {
     Member former = config.former(node.self.node());
     return log.isDamaged()
-        ? member || (former != null && !former.isLost())
+        ? member || (former != null && !former.isLost() && endBeforeDamage() == null)
         : complete && !hasState();
   }
 

@@ -5,6 +5,7 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Opened;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entry;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Standing;
@@ -112,6 +113,7 @@ final class Takeover {
     int members = replica.isMember() ? 1 : 0;
     int answers = votes ? 1 : 0;
     boolean sure = false;
+    List<EntryId> lostEnds = new ArrayList<>(0);
     boolean missing = (votes && log.isDamaged()) || vouchers.stream().anyMatch(this::isLost);
     for (Follower follower : primary.followers) {
       boolean member = follower.role == Follower.Role.MEMBER;
@@ -124,9 +126,16 @@ final class Takeover {
       Opened answer = follower.opened();
       best = best == null || answer.log().isBetterThan(best) ? answer.log() : best;
       sure |= member && answer.standing() == Standing.SURE;
-      missing |= answer.standing() == Standing.LOST;
+      if (answer.endBeforeDamage() != null) {
+        lostEnds.add(answer.endBeforeDamage());
+      } else {
+        missing |= answer.standing() == Standing.LOST;
+      }
       answers++;
       members += member ? 1 : 0;
+    }
+    for (EntryId end : lostEnds) {
+      missing |= best == null || best.endsBefore(end);
     }
     boolean enough = sure || (!missing && members > 0);
     return enough && best != null

@@ -88,7 +88,10 @@ final class Registration {
             log.provenBoots(),
             !feed.isRegistered() && log.isBehindProof(),
             node.heldPartitions(),
-            node.damagedPartitions()));
+            node.damagedPartitions(),
+            node.damagedPartitions().stream()
+                .filter(each -> log.partition(each).endBeforeDamage() != null)
+                .toList()));
   }
 
   /** A registered node goes on serving, since its own managers may yet return. */

@@ -60,7 +60,13 @@ class RoleCodecsTest {
             new PeerMessage.Align(1, PeerMessage.Alignment.IF_SAME, 2, 3, 4),
             new PeerMessage.Open(news(2, Era.FIRST), 5, false),
             new PeerMessage.Opened(
-                1, 2, new LogSummary(List.of(new LogSummary.Run(3, 4)), 6), Standing.SURE, 5, 7),
+                1,
+                2,
+                new LogSummary(List.of(new LogSummary.Run(3, 4)), 6),
+                Standing.LOST,
+                5,
+                7,
+                new EntryId(4, 9)),
             news(3, new Era(1, 0)));
     Encoder frame = new Encoder(16);
     sent.forEach(message -> PeerMessage.CODEC.encode(message, frame));
