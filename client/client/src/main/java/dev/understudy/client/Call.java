@@ -14,6 +14,7 @@ final class Call {
   Lane lane;
   final byte[] command;
   final Callback callback;
+  private final KeptResults kept;
 
   /** When its caller made it, which may be well before it reached the loop and started. */
   long madeNanos;
@@ -54,12 +55,14 @@ final class Call {
       Lane lane,
       byte[] command,
       Callback callback,
+      KeptResults kept,
       long madeNanos,
       long startedNanos) {
     this.serial = serial;
     this.lane = lane;
     this.command = command;
     this.callback = callback;
+    this.kept = kept;
     this.madeNanos = madeNanos;
     this.startedNanos = startedNanos;
   }
@@ -78,7 +81,7 @@ final class Call {
       return new CallMessage.ReadRequest(tag(), lane.partition, relay, deadline, command);
     }
     // A partition keeps its own floor for each client, so only its own open calls hold that down.
-    long confirmedBelow = explicit ? 0 : lane.oldest().serial;
+    long confirmedBelow = explicit ? 0 : kept.confirmedBelow(lane.partition, lane.oldest().serial);
     Write write = new Write(id.client(), id.sequence(), id.issuedMillis(), confirmedBelow, command);
     return new CallMessage.WriteRequest(
         tag(),
@@ -86,6 +89,13 @@ final class Call {
         relay,
         deadline,
         chained == null ? write : write.at(chained.place(explicit && !callback.namesItsPlace())));
+  }
+
+  /** Must come before the callback, which may send a call that confirms this one. */
+  void keepResultIfWanted(int bytes) {
+    if (id != null && callback.wantsResultKept(bytes)) {
+      callback.onResultKept(id, explicit ? () -> {} : kept.keep(lane.partition, serial));
+    }
   }
 
   /** The outcome if the client stops trying now. */

@@ -12,6 +12,17 @@ public interface Callback {
   /** The same if it ends because the write that it must follow has not run. */
   default void onEarly() {}
 
+  /** Whether it may want to get a result of that size again, by {@link Client#fetchResult}. */
+  default boolean wantsResultKept(int bytes) {
+    return false;
+  }
+
+  /**
+   * Then this comes just before {@link #onDone}. It must run the task once it needs the result no
+   * more.
+   */
+  default void onResultKept(RequestId id, Runnable release) {}
+
   /** Whether its condition says all that it must follow, so that no other expiry makes it late. */
   default boolean namesItsPlace() {
     return false;

@@ -28,6 +28,16 @@ public final class Chain {
     return new Chain(Place.ALONE);
   }
 
+  /**
+   * The same for a call that has run. As if behind an expired one, it cannot run again, and closes
+   * no key.
+   */
+  static Chain ofRepeat() {
+    Chain chain = ofOne();
+    chain.firstExpired = 0;
+    return chain;
+  }
+
   /** Whether a write with a given id that joined it now would be late. */
   public boolean hasExpiredCall() {
     return firstExpired != Long.MAX_VALUE;

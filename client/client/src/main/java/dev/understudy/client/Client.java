@@ -37,6 +37,7 @@ public final class Client {
   private final ClusterClock clock = new ClusterClock();
 
   private final List<Runnable> awaitingSchema = new ArrayList<>();
+  private final KeptResults kept = new KeptResults();
   private final long identity;
 
   /** Ids that are handed out have an identity of their own, which never confirms anything. */
@@ -245,6 +246,16 @@ public final class Client {
         id == null ? nextId(now) : id, id != null, member, key, command, callback, madeNanos, now);
   }
 
+  /** Gets the result of a call again, which is {@linkplain Callback#onResultKept kept}. */
+  public void fetchResult(
+      boolean write, RequestId id, String key, byte[] command, Callback callback) {
+    if (write && level() < Levels.SECOND) {
+      write(id, key, command, callback);
+    } else {
+      startIn(Chain.ofRepeat(), Condition.NONE, write, id, key, command, callback, env.nanos());
+    }
+  }
+
   private RequestId nextId(long now) {
     return new RequestId(identity, nextSerial, clock.millis(now));
   }
@@ -299,7 +310,7 @@ public final class Client {
       return;
     }
     Lane lane = dispatcher.lane(partition);
-    Call call = new Call(serial, lane, command, callback, madeNanos, now);
+    Call call = new Call(serial, lane, command, callback, kept, madeNanos, now);
     call.key = key;
     call.keyHash = keyHash;
     call.id = id;

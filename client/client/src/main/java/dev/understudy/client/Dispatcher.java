@@ -240,6 +240,7 @@ final class Dispatcher implements NodeConnection.Listener {
       links.pace.onAnswered(tookNanos);
       link.outbox.onAnswered(
           tookNanos, shedder.patienceNanos(links.recentNanos), links.recentNanos);
+      call.keepResultIfWanted(response.body().length);
       finish(call, Outcome.OK, response.body());
       if (lane.hasUnsent() && lane.turn == null) {
         advance(lane, env.nanos());

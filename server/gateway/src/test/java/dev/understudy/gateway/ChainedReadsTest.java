@@ -2,7 +2,6 @@ package dev.understudy.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -42,9 +41,6 @@ class ChainedReadsTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a result's size is known only once its read has run",
-      with = "were logged")
   void fewAreLoggedThatGrowLargeInTheMiddleOfAPipeline() throws Exception {
     Set<Object> keysRead = new HashSet<>();
     run(key -> !keysRead.add(key));

@@ -2,7 +2,6 @@ package dev.understudy.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.understudy.marks.ExpectedToFail;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,6 +14,7 @@ import org.junit.jupiter.api.Test;
 class SharedRoomTest extends GatewayFixture {
   SharedRoomTest() throws IOException {
     super(new StubCluster(Docs.class));
+    cluster.remembersResults = true;
   }
 
   /** Teaches the gateway to expect small results, so that it starts many writes at once. */
@@ -98,9 +98,6 @@ class SharedRoomTest extends GatewayFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a result's size is known only once its write has run",
-      with = "expected: <20> but was: <1")
   void writesThatStartTogetherAllKeepTheirUnexpectedlyLargeResults() throws Exception {
     warmUp();
     RespClient client = connect();
@@ -108,6 +105,20 @@ class SharedRoomTest extends GatewayFixture {
     String mebibyte = "r".repeat(1 << 20);
     Collections.reverse(calls);
     calls.forEach(call -> call.returns(mebibyte));
+    assertEquals(20, Collections.frequency(client.read(20), mebibyte));
+  }
+
+  @Test
+  void noOtherWriteConfirmsAResultThatHasYetToBeFetchedAgain() throws Exception {
+    warmUp();
+    RespClient client = connect();
+    List<StubCluster.Call> calls = start(client, "d", 20);
+    String mebibyte = "r".repeat(1 << 20);
+    calls.subList(1, 20).forEach(call -> call.returns(mebibyte));
+    calls.get(0).returns(mebibyte);
+    echo();
+    connect().ask("DOCS.PUT other x");
+
     assertEquals(20, Collections.frequency(client.read(20), mebibyte));
   }
 

@@ -8,6 +8,7 @@ import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Route;
+import dev.understudy.protocol.Write;
 import dev.understudy.protocol.routes.RouteMessage;
 import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.wire.Channel;
@@ -31,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -44,6 +46,7 @@ final class StubCluster implements AutoCloseable {
   volatile Consumer<Call> script = calls::add;
   volatile boolean managerAnswers = true;
   volatile boolean managerHasLeader = true;
+  volatile boolean remembersResults;
   volatile long clockStepMillis;
 
   private final Address address;
@@ -53,6 +56,9 @@ final class StubCluster implements AutoCloseable {
 
   /** By the serial of the one client's calls. */
   private final Map<Long, Long> latestTags = new HashMap<>();
+
+  /** The results of the writes that their client has not confirmed, by client and sequence. */
+  private final Map<Long, TreeMap<Long, byte[]>> results = new HashMap<>();
 
   private volatile Schema schema;
   private volatile Schema nodesSchema;
@@ -66,8 +72,11 @@ final class StubCluster implements AutoCloseable {
 
     private final Channel<CallMessage> channel;
     private final long tag;
+    private final long idSequence;
 
-    private Call(Channel<CallMessage> channel, long tag, byte[] command, long idClient) {
+    private Call(
+        Channel<CallMessage> channel, long tag, byte[] command, long idClient, long idSequence) {
+      this.idSequence = idSequence;
       this.channel = channel;
       this.tag = tag;
       this.idClient = idClient;
@@ -92,6 +101,9 @@ final class StubCluster implements AutoCloseable {
     private void answer(Status status, byte[] body) {
       env.execute(
           () -> {
+            if (remembersResults && idClient != 0 && status == Status.OK) {
+              resultsOf(idClient).put(idSequence, body);
+            }
             long latest = latestTags.getOrDefault(tag >>> Byte.SIZE, tag);
             channel.send(new CallMessage.Response(latest, status, body));
           });
@@ -150,6 +162,10 @@ final class StubCluster implements AutoCloseable {
     return gateways.get(gateways.size() - 1);
   }
 
+  private TreeMap<Long, byte[]> resultsOf(long client) {
+    return results.computeIfAbsent(client, absent -> new TreeMap<>());
+  }
+
   private boolean listen() {
     Switchboard switchboard = new Switchboard(env, 7, new Member(0, 1, 1));
     switchboard.accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, Manager::new);
@@ -186,13 +202,23 @@ final class StubCluster implements AutoCloseable {
       } else if (message instanceof CallMessage.AskEarlierTime) {
         channel.send(new CallMessage.EarlierTime(env.wallMillis() + clockStepMillis));
       } else if (message instanceof CallMessage.WriteRequest write && isNew(write)) {
-        script.accept(
-            new Call(channel, write.tag(), write.write().command(), write.write().client()));
+        onWrite(channel, write.tag(), write.write());
       } else if (message instanceof CallMessage.ReadRequest read
           && Schema.isQuestion(read.command())) {
         channel.send(new CallMessage.Response(read.tag(), Status.OK, nodesSchema.encode()));
       } else if (message instanceof CallMessage.ReadRequest read && isNew(read)) {
-        script.accept(new Call(channel, read.tag(), read.command(), 0));
+        script.accept(new Call(channel, read.tag(), read.command(), 0, 0));
+      }
+    }
+
+    private void onWrite(Channel<CallMessage> channel, long tag, Write write) {
+      TreeMap<Long, byte[]> known = resultsOf(write.client());
+      known.headMap(write.confirmedBelow()).clear();
+      byte[] first = known.get(write.sequence());
+      if (first == null) {
+        script.accept(new Call(channel, tag, write.command(), write.client(), write.sequence()));
+      } else {
+        channel.send(new CallMessage.Response(tag, Status.OK, first));
       }
     }
 

@@ -47,6 +47,22 @@ class XreadTest {
     assertTrue(events.contains("after") && !events.contains("before"), events);
   }
 
+  @Test
+  void soItIsThoughTheGatewayWasPaused() {
+    story.client.append("before");
+    story.run(Duration.ofMillis(20));
+    the.machine.pause();
+    reader.send("XREAD BLOCK 0 STREAMS alice $");
+    story.run(Duration.ofMillis(250));
+    story.client.append("after");
+    story.run(Duration.ofMillis(250));
+    the.machine.resume();
+    story.run(Duration.ofSeconds(10));
+
+    String events = reader.read().toString();
+    assertTrue(events.contains("after") && !events.contains("before"), events);
+  }
+
   private Runnable cutOffGatewayAndPrimary() {
     List<Machine> apart =
         List.of(

@@ -26,6 +26,9 @@ final class ConnectionCalls {
   /** A chain logs a read's result, so one that is likely to be larger waits for its turn. */
   private static final int CHAINED_RESULT_BYTES = 64 << 10;
 
+  /** The size of their results is only a guess until they have come. */
+  private static final int MOST_CHAINED_READS = 128;
+
   private static final Reply.Failure BEHIND_FAILURE =
       Reply.Failure.refused("an earlier command has failed, and this connection is closing");
 
@@ -59,8 +62,10 @@ final class ConnectionCalls {
   /** The keys whose next command waits until the client has read some results. */
   private final Set<String> heldBack = new LinkedHashSet<>();
 
-  /** The open reads in chains whose key has not shown how much they return, on all keys. */
-  private int untriedReads;
+  /** The open reads in chains, on all keys, and those that have logged much since none was open. */
+  private int chainedReads;
+
+  private int openChainedReads;
 
   /** What the open writes bring, if each returns as much as the latest on its key did. */
   private long comingResultBytes;
@@ -176,7 +181,7 @@ final class ConnectionCalls {
     private final boolean overtaken;
     private long likelyResultBytes;
     private boolean sharesChain;
-    private boolean untried;
+    private boolean isChainedRead;
     private boolean repeatable;
     private boolean expired;
     private boolean early;
@@ -208,13 +213,22 @@ final class ConnectionCalls {
         return comingResultBytes <= exchanges.fewResultBytes();
       }
       return budget.expectedResultBytes(method) <= CHAINED_RESULT_BYTES
-          && Objects.requireNonNullElse(
-              queue.hasReturnedLittle(method.id()), untriedReads < KeyQueue.MOST_OPEN_READS);
+          && Objects.requireNonNullElse(queue.hasReturnedLittle(method.id()), true)
+          && chainedReads < MOST_CHAINED_READS;
     }
 
     @Override
     public boolean mayStart() {
-      return exchanges.holdsFewResults() || exchanges.isFirst(exchange);
+      return (exchanges.holdsFewResults() && !awaitsAPlaceInAChain())
+          || exchanges.isFirst(exchange);
+    }
+
+    /** Going alone would make each of its key's writes wait for a sync of its own. */
+    private boolean awaitsAPlaceInAChain() {
+      return chainedReads >= MOST_CHAINED_READS
+          && !writes()
+          && queue.hasWaitingWrite()
+          && Objects.requireNonNullElse(queue.hasReturnedLittle(method.id()), false);
     }
 
     void start(@Nullable Chain shared) {
@@ -223,8 +237,9 @@ final class ConnectionCalls {
       Chain chain = needsOne ? Chain.ofOne() : shared;
       queue.startedAtLevel = backend.client.level();
       sharesChain = shared != null;
-      untried = chain != null && !writes() && queue.hasReturnedLittle(method.id()) == null;
-      untriedReads += untried ? 1 : 0;
+      isChainedRead = chain != null && !writes();
+      chainedReads += isChainedRead ? 1 : 0;
+      openChainedReads += isChainedRead ? 1 : 0;
       likelyResultBytes = writes() ? queue.latestWriteResultBytes() : 0;
       comingResultBytes += likelyResultBytes;
       // Commands behind a chained read may have run by the time that it could run again.
@@ -279,13 +294,64 @@ final class ConnectionCalls {
     }
 
     @Override
+    public boolean wantsResultKept(int bytes) {
+      // A fetch needs the command, which must not take more room than it frees.
+      return bytes > Math.max(Exchanges.SMALL_RESULT_BYTES, invocation.command().length)
+          && budget.results.free() - bytes < budget.results.limit() / 2
+          && !canGoStraightOut();
+    }
+
+    private boolean canGoStraightOut() {
+      return exchanges.isFirst(exchange) && pipeline.takesReplies();
+    }
+
+    @Override
+    public void onResultKept(RequestId id, Runnable release) {
+      exchange.kept = new Exchange.Kept(() -> fetchResult(id), release);
+    }
+
+    private void fetchResult(RequestId id) {
+      exchange.postponed = null;
+      if (exchange.position > lastToStart) {
+        onFetched(Outcome.REFUSED, new byte[0]);
+      } else {
+        backend.client.fetchResult(
+            writes(), id, invocation.key(), invocation.command(), this::onFetched);
+      }
+    }
+
+    private void onFetched(Outcome outcome, byte[] body) {
+      if (outcome == Outcome.OK && !LateWrite.isIn(body)) {
+        try {
+          give(body);
+          pipeline.sendReplies();
+        } catch (RuntimeException bug) {
+          pipeline.fail(bug);
+        }
+      } else {
+        exchange.reply = Exchanges.RESULT_DROPPED;
+      }
+      pipeline.proceedSoon();
+    }
+
+    private void give(byte[] result) {
+      exchange.reply = new Reply.Result(method, result);
+      if (!method.knowsAllOf(result)) {
+        readAfterNews(result);
+      }
+    }
+
+    @Override
     public void onEarly() {
       early = true;
     }
 
     @Override
     public void onDone(Outcome outcome, byte[] body) {
-      untriedReads -= untried ? 1 : 0;
+      if (isChainedRead) {
+        int left = chainedReads - (body.length <= CHAINED_RESULT_BYTES ? 1 : 0);
+        chainedReads = --openChainedReads == 0 ? 0 : left;
+      }
       comingResultBytes -= likelyResultBytes;
       try {
         if (outcome == Outcome.OK && LateWrite.isIn(body)) {
@@ -342,9 +408,8 @@ final class ConnectionCalls {
       } else {
         queue.onRead(method.id(), result.length <= CHAINED_RESULT_BYTES);
       }
-      boolean known = method.knowsAllOf(result);
       boolean large = result.length > Exchanges.SMALL_RESULT_BYTES;
-      boolean goesStraightOut = large && exchanges.isFirst(exchange) && pipeline.takesReplies();
+      boolean goesStraightOut = large && canGoStraightOut();
       boolean hasRoom =
           !large || goesStraightOut || exchanges.hold(exchange, repeatable, result.length);
       if (!hasRoom && repeatable) {
@@ -352,13 +417,16 @@ final class ConnectionCalls {
         pipeline.proceedSoon();
         return;
       }
-      exchanges.onRan(exchange);
-      exchange.reply = hasRoom ? new Reply.Result(method, result) : Exchanges.RESULT_DROPPED;
-      if (hasRoom && !known) {
-        readAfterNews(result);
+      if (exchange.kept == null) {
+        exchanges.onRan(exchange);
+      }
+      if (hasRoom) {
+        give(result);
+      } else {
+        exchange.dropResult();
       }
       end();
-      if (goesStraightOut && known) {
+      if (goesStraightOut) {
         pipeline.sendReplies();
       }
     }

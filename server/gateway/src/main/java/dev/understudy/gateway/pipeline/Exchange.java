@@ -25,8 +25,13 @@ final class Exchange {
 
   boolean awaitsNews;
 
-  /** For a read whose result found no room: runs it again, once its reply can go straight out. */
+  /** For a result that found no room: gets it again, once its reply can go straight out. */
   @Nullable Runnable postponed;
+
+  /** Null unless its partition keeps its result. */
+  @Nullable Kept kept;
+
+  record Kept(Runnable fetch, Runnable release) {}
 
   /** Runs when its reply is sent. */
   @Nullable Runnable whenTold;
@@ -40,6 +45,11 @@ final class Exchange {
     this.position = position;
     this.bytes = bytes;
     roomBytes = bytes;
+  }
+
+  void dropResult() {
+    reply = kept == null ? Exchanges.RESULT_DROPPED : null;
+    postponed = kept == null ? null : kept.fetch;
   }
 
   void leaveUnsettled(Reply.Failure failure) {

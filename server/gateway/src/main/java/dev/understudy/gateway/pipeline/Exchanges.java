@@ -71,6 +71,9 @@ final class Exchanges implements Budget.ResultHolder {
     pipelinedBytes -= done.bytes + done.expectedResultBytes;
     budget.commands.giveBack(done.roomBytes);
     release(done);
+    if (done.kept != null) {
+      done.kept.release().run();
+    }
   }
 
   boolean hasUnrepeatable() {
@@ -122,7 +125,7 @@ final class Exchanges implements Budget.ResultHolder {
       Exchange exchange = latestFirst.next();
       if (exchange.resultBytes > 0) {
         release(exchange);
-        exchange.reply = RESULT_DROPPED;
+        exchange.dropResult();
       }
     }
   }

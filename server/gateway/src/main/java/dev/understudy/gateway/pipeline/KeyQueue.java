@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  * Waiting holds up all the connection's replies, so once that has happened, every write begins one.
  */
 final class KeyQueue<T extends KeyQueue.Member> {
-  /** A chain logs their results, whose size is only a guess until the first ones have come. */
-  static final int MOST_OPEN_READS = 128;
-
   /** Until a write has shown how large its key's results are, which must all be held. */
   private static final int MOST_UNTRIED_WRITES = 8;
 
@@ -80,9 +77,11 @@ final class KeyQueue<T extends KeyQueue.Member> {
   }
 
   private boolean hasRoomFor(T next) {
-    return next.writes()
-        ? !untried || open - openReads < MOST_UNTRIED_WRITES
-        : openReads < MOST_OPEN_READS;
+    return !next.writes() || !untried || open - openReads < MOST_UNTRIED_WRITES;
+  }
+
+  boolean hasWaitingWrite() {
+    return waitingWrites > 0;
   }
 
   void onDone(T command) {

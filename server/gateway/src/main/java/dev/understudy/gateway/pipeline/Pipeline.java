@@ -27,6 +27,9 @@ public final class Pipeline {
   /** See {@link #onInputEnded}. */
   private static final long GIVEN_UP_NANOS = 500_000_000L;
 
+  /** The age of the input is known to within this. */
+  private static final long KERNEL_TICK_NANOS = 10_000_000;
+
   private final Environment env;
   private final Wire wire;
   private final ServiceCommands catalog;
@@ -359,13 +362,21 @@ public final class Pipeline {
       return;
     }
     try {
-      streams.start(command, this::onStreamReply);
+      streams.start(command, this::waitedNanos, this::onStreamReply);
       if (stage != Stage.OPEN) {
         streams.stopBlocking();
       }
     } catch (IllegalArgumentException bad) {
       onStreamReply(Reply.Failure.usage(bad.getMessage()));
     }
+  }
+
+  /** For how long the first command has surely had its turn, as while this process was paused. */
+  private long waitedNanos() {
+    long ageNanos = Math.max(0, wire.inputAgeNanos() - KERNEL_TICK_NANOS);
+    return lastReplyNanos == openedNanos
+        ? ageNanos
+        : Math.min(ageNanos, env.nanos() - lastReplyNanos);
   }
 
   private void onStreamReply(Object reply) {

@@ -1,6 +1,7 @@
 package dev.understudy.gateway.pipeline;
 
 import dev.understudy.api.Cursor;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,6 +57,11 @@ record StreamQuery(long count, long blockMillis, Command command, int keys) {
   @Nullable Cursor cursor(int stream) {
     String text = command.text(command.size() - keys + stream);
     return text.equals("$") ? null : Cursor.parse(text);
+  }
+
+  boolean hasNow() {
+    return IntStream.range(0, keys)
+        .anyMatch(stream -> command.isKeyword(command.size() - keys + stream, "$"));
   }
 
   private static long number(String text) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,6 +48,7 @@ final class Xreads {
   private @Nullable Consumer<Object> then;
 
   private @Nullable EventType knownType;
+  private long cameNanos;
   private long count;
   private boolean blocks;
   private boolean hasJustFound;
@@ -63,10 +65,12 @@ final class Xreads {
   /**
    * Throws {@link IllegalArgumentException} if the command is not valid.
    *
+   * @param waitedNanos how long ago the command came
    * @param whenDone takes the reply, later
    */
-  void start(Command command, Consumer<Object> whenDone) {
+  void start(Command command, LongSupplier waitedNanos, Consumer<Object> whenDone) {
     StreamQuery query = StreamQuery.parse(command);
+    cameNanos = backend.env.nanos() - (query.hasNow() ? waitedNanos.getAsLong() : 0);
     knownType = backend.catalog.eventType();
     blocks = query.blockMillis() != StreamQuery.NO_BLOCK;
     if (!blocks || query.count() != count) {
@@ -223,8 +227,9 @@ final class Xreads {
       waits = blocks;
       setKnown(false);
       if (wait != null) {
-        long askedNanos = backend.env.nanos();
-        long guessedMillis = backend.client.clusterMillis();
+        long askedNanos = cameNanos;
+        long guessedMillis =
+            backend.client.clusterMillis() - (backend.env.nanos() - askedNanos) / 1_000_000;
         wait.onceLooked(
             after == null ? () -> onEndFound(askedNanos, guessedMillis) : this::onCaughtUp);
       }

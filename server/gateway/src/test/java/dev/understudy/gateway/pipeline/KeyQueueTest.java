@@ -1,7 +1,6 @@
 package dev.understudy.gateway.pipeline;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.client.Chain;
 import java.util.ArrayList;
@@ -35,26 +34,5 @@ class KeyQueueTest {
     queue.onDone(started.get(0));
     queue.start(true, Chain::ofOne, (command, chain) -> started.add(command));
     assertEquals(100, started.size());
-  }
-
-  /** Their results are logged, and may be far larger than their method's last ones. */
-  @Test
-  void onlySoManyReadsAreOpenInAChain() {
-    KeyQueue<Queued> queue = new KeyQueue<>();
-    for (int i = 0; i < 6000; i++) {
-      queue.add(new Queued(i % 2 == 0));
-    }
-    List<Queued> started = new ArrayList<>();
-
-    queue.start(false, Chain::ofOne, (command, chain) -> started.add(command));
-
-    int atOnce = started.size();
-    assertTrue(atOnce > 100 && atOnce < 300, atOnce + " started");
-    for (int done = 0; done < started.size(); done++) {
-      queue.onDone(started.get(done));
-      queue.start(false, Chain::ofOne, (command, chain) -> started.add(command));
-      assertTrue(started.size() - done - 1 <= atOnce);
-    }
-    assertEquals(6000, started.size());
   }
 }
