@@ -8,8 +8,8 @@
 
 **The checkers** had judged timers and expiry only by the cluster's own stamps. `TrueTime` now judges them by the world's clock, to the millisecond, unless the clocks of several servers have jumped. It allows for drift, and for the steps under a second that the cluster follows. Exploration also draws one wrong clock that lasts through a restart.
 
-**Cost.** A field in two of the leader's messages. With one replica, a manager's wrong clock makes timers late. A slow lone node still dates writes by its own clock until it has given up on its peers.
+**Cost.** A field in two of the leader's messages. With one replica, a manager's wrong clock makes timers late.
 
 **Test.** `OneTimeTest.theLastNodeDoesNotTrustTheClockThatItRestartsWith`.
 
-**Still open.** In `flows/fast-manager-sets-a-lone-nodes-time`, a fast manager makes a lone node's timers late, and they stay late. The node cannot tell that from being slow itself. Ignoring a manager that is ahead was tried: the test above then fired a timer a day early. Early timers delete data, so the rule stays. A mend would have to date such timers again when the dispute ends.
+**Later.** This let [a fast manager set a lone node's time](fast-manager-sets-a-lone-nodes-time.md).

@@ -65,7 +65,14 @@ final class ArchiveWriter {
   }
 
   void onCaughtUp(int partition, PollTime time) {
-    throughMillis[partition] = Math.max(throughMillis[partition], time.earlierMillis());
+    // After the clocks were put back, writes are yet to come from before the time that it had
+    // reached.
+    long reachedMillis =
+        throughMillis[partition]
+                > Math.max(clock.getAsLong(), time.clusterMillis()) + ArchiveCut.SKEW_MILLIS
+            ? 0
+            : throughMillis[partition];
+    throughMillis[partition] = Math.max(reachedMillis, time.earlierMillis());
     ownThroughMillis[partition] = time.ownMillis();
   }
 

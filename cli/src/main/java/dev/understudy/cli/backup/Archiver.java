@@ -12,9 +12,11 @@ import dev.understudy.runtime.DurableFiles;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.archive.PollTime;
+import dev.understudy.state.archive.ReaderClock;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.reach.Whereabouts;
 import java.io.IOException;
@@ -136,12 +138,15 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     env =
         RealEnvironment.start(
             RuntimeOptions.client("archiver", partitions.security, Halt::process));
+    ReaderClock clock = new ReaderClock.OfMachine(env);
     writer =
         new ArchiveWriter(
-            file, partitions.count, new GapTimes(earlier), env::wallMillis, () -> synced);
+            file, partitions.count, new GapTimes(earlier), clock::millis, () -> synced);
     Switchboard switchboard = new Switchboard(env, partitions.cluster, Member.NOBODY);
     whereabouts = env.call(() -> new Whereabouts(env, switchboard, partitions.managers)).join();
-    tail = env.call(() -> LogTail.start(env, switchboard, List.of(), this)).join();
+    tail =
+        env.call(() -> LogTail.start(env, new LogLinks(env, switchboard, clock), List.of(), this))
+            .join();
     for (int at = 0; at < partitions.count; at++) {
       int partition = at;
       if (unsaved.contains(partition)) {

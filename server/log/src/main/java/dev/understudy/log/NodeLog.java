@@ -72,6 +72,15 @@ public interface NodeLog {
    */
   List<Long> provenBoots();
 
+  /**
+   * Leaves the next process, if the machine does not reboot, how the time stands to its monotonic
+   * clock.
+   */
+  void keepTimeOffset(long micros);
+
+  /** What an earlier process has left that way, or 0. */
+  long earlierTimeOffset();
+
   /** Whether a proof shows that this disk once held more than it does now. */
   boolean isBehindProof();
 

@@ -19,10 +19,14 @@ final class Proofs {
 
   final List<Long> provenBoots;
   final boolean behind;
+  final long earlierTimeOffset;
 
   private final BootMemory memory;
   private final Member self;
   private final Encoder out = new Encoder(BootMemory.MAX_BYTES);
+
+  private @Nullable Proof stored;
+  private long timeOffset;
 
   /** The position for which the memory needs no further store. */
   private long coveredPosition = -1;
@@ -37,6 +41,7 @@ final class Proofs {
     this.self = self;
     memory = env.bootMemory();
     Proof remembered = decode(memory.atStart());
+    earlierTimeOffset = timeOffset;
     Proof stopped = ofThisDisk(cleanStop);
     behind = remembered != null && !remembered.isReachedBy(boots);
     if (behind) {
@@ -71,16 +76,28 @@ final class Proofs {
     return new Proof(new Mark(self, position), provenBoots);
   }
 
+  void keepTimeOffset(long offset) {
+    timeOffset = offset;
+    if (stored != null) {
+      store(stored);
+    }
+  }
+
   private void store(Proof proof) {
+    stored = proof;
     out.clear();
     Proof.CODEC.encode(proof, out.putByte(FORMAT));
+    out.putLong(timeOffset);
     memory.store(out.array(), out.length());
   }
 
   private @Nullable Proof decode(byte[] bytes) {
     try {
       Decoder in = new Decoder(bytes);
-      return in.getByte() == FORMAT ? ofThisDisk(Proof.CODEC.decode(in)) : null;
+      Proof proof = in.getByte() == FORMAT ? ofThisDisk(Proof.CODEC.decode(in)) : null;
+      // The memory of an earlier release ends here.
+      timeOffset = proof != null && in.remaining() > 0 ? in.getLong() : 0;
+      return proof;
     } catch (MalformedException noProof) {
       return null;
     }

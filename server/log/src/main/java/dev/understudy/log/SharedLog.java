@@ -248,6 +248,16 @@ public final class SharedLog implements NodeLog {
   }
 
   @Override
+  public void keepTimeOffset(long micros) {
+    proofs.keepTimeOffset(micros);
+  }
+
+  @Override
+  public long earlierTimeOffset() {
+    return proofs.earlierTimeOffset;
+  }
+
+  @Override
   public boolean isBehindProof() {
     return proofs.behind;
   }

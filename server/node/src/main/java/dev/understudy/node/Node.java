@@ -245,7 +245,7 @@ public final class Node {
           new NodeParts(
               env,
               options.timing(),
-              new NodeClock(env),
+              new NodeClock(env, log.earlierTimeOffset()),
               switchboard,
               log,
               state,
@@ -367,6 +367,11 @@ public final class Node {
     @Override
     public void onManagerClock(long wallMillis) {
       parts.clock().onManagerClock(wallMillis);
+    }
+
+    @Override
+    public void onFollowingManagerClock(int manager, long wallMillis) {
+      parts.clock().onFollowingManagerClock(manager, wallMillis);
     }
 
     @Override

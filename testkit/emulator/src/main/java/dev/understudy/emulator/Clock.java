@@ -12,6 +12,7 @@ public final class Clock {
   private long wallOffset = EPOCH_MILLIS * 1_000_000;
   private long driftSince;
   private double drift;
+  private boolean runsOn;
 
   Clock(Shard shard) {
     this.shard = shard;
@@ -42,9 +43,14 @@ public final class Clock {
     return Math.floorDiv(shard.now + wallOffset + drifted(), 1_000_000);
   }
 
+  /** Lets the monotonic clock run on through restarts, as that of Linux does within a boot. */
+  public void runOn() {
+    runsOn = true;
+  }
+
   /** Readings of one life of a process say nothing about those of the next. */
   void restartAt(long nanos) {
-    monotonicOffset += nanos - nanos();
+    monotonicOffset += runsOn ? 0 : nanos - nanos();
   }
 
   /** The true time in which this clock advances by that much. */

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.emulator.Clock.EPOCH_MILLIS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,18 +9,31 @@ import dev.understudy.api.Events;
 import dev.understudy.api.KeepFor;
 import dev.understudy.api.Store;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Address;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import dev.understudy.service.events.EventPage;
+import dev.understudy.state.archive.LogLinks;
+import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.archive.PollTime;
+import dev.understudy.state.archive.ReaderClock;
+import dev.understudy.state.machine.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cluster's time moves only on evidence. */
@@ -149,6 +163,102 @@ class OneTimeTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, -2", "true, 2", "false, -2", "false, 2"})
+  void aLoneNodeSidesWithTheClockThatShowsTheTimeWhichItLastAgreedOn(boolean isManagers, int days) {
+    try (HeapRig rig = new HeapRig(BELL, BELL)) {
+      rig.call("set", "ann", "before", DAY_MILLIS);
+      rig.run(1);
+      rig.nodes.get(0).clock().runOn();
+      rig.nodes.forEach(Machine::kill);
+      (isManagers ? rig.manager : rig.nodes.get(0)).clock().jump(Duration.ofDays(days));
+      rig.start(0, BELL);
+      rig.call("set", "ann", "meanwhile", DAY_MILLIS);
+      rig.call("set", "ann", "soon", 1000L);
+      rig.run(2);
+
+      assertEquals(0, errorMillis(rig), 100);
+      assertEquals(1, rings(rig));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeThatStartsDatesNoWriteBeforeItHasHeardItsPeers(boolean isSlow) {
+    try (HeapRig rig = new HeapRig(BELL, BELL, 6, 3)) {
+      IntStream.range(0, 30).forEach(key -> rig.call("cancel", "user" + key, "none"));
+      rig.run(5);
+      long before = trueMillis(rig);
+      rig.nodes.forEach(Machine::kill);
+      rig.nodes.get(0).clock().jump(Duration.ofDays(isSlow ? -2 : 2));
+      Runnable mend = rig.world.cut(rig.nodes.subList(0, 1), rig.nodes.subList(1, 3));
+      IntStream.range(0, 3).forEach(node -> rig.start(node, BELL));
+      rig.await(() -> rig.isRegistered(0));
+      rig.world.after(Duration.ofMillis(200), mend);
+      var times =
+          IntStream.range(0, 30).mapToObj(key -> rig.send("cancel", "user" + key, "none")).toList();
+
+      times.forEach(time -> assertEquals(0, (double) ((Long) rig.await(time) - before), 15_000));
+    }
+  }
+
+  @Test
+  void twoManagersOutvoteAFastLeaderForANodeThatRebootsAlone() {
+    for (int fast = 0; fast < 3; fast++) {
+      try (Story story = new Story(1, "fleet.managers", 3)) {
+        story.nodes().forEach(Machine::kill);
+        story.jumpClocks(List.of(story.managers().get(fast)), Duration.ofDays(1));
+        story.start(0);
+        story.run(Duration.ofSeconds(5));
+        var env = story.world.add("reader").start();
+        var links = new LogLinks(env, new Switchboard(env, 0, Member.NOBODY));
+        CompletableFuture<LogMessage> told = new CompletableFuture<>();
+        links.ask(
+            story.node(0).address(), LogMessage.Poll::new, LogLinks.PATIENCE_NANOS, told::complete);
+        story.await(told::isDone);
+
+        assertTrue(((LogMessage.Polled) told.join()).wallMillis() < EPOCH_MILLIS + DAY_MILLIS);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  void anArchivesMachineYieldsToTheAgreedTime(int days) {
+    try (HeapRig rig = new HeapRig(BELL, BELL)) {
+      Machine archive = rig.world.add("archive");
+      archive.clock().jump(Duration.ofDays(days));
+      var env = archive.start();
+      ReaderClock clock = new ReaderClock.OfMachine(env);
+      List<PollTime> times = new ArrayList<>();
+      Address primary = rig.nodes.get(rig.primary()).address();
+      LogTail.start(
+          env,
+          new LogLinks(env, new Switchboard(env, 0, Member.NOBODY), clock),
+          List.of(Position.EMPTY),
+          new LogTail.Listener() {
+            @Override
+            public void locate(int partition, Consumer<List<Address>> then) {
+              then.accept(List.of(primary));
+            }
+
+            @Override
+            public void onEntries(int partition, Entries run, byte[] schema) {}
+
+            @Override
+            public void onBroken(int partition, LogTail.Break cause) {}
+
+            @Override
+            public void onCaughtUp(int partition, PollTime time) {
+              times.add(time);
+            }
+          });
+      rig.await(() -> !times.isEmpty());
+
+      assertEquals(0, (double) (times.get(0).ownMillis() - trueMillis(rig)), 1000);
+    }
+  }
+
   @Test
   void aHeartbeatJustAfterAJumpDoesNotVouchForIt() {
     try (HeapRig rig = new HeapRig(BELL, BELL, 6, 3)) {
@@ -270,6 +380,6 @@ class OneTimeTest {
   }
 
   private static long trueMillis(HeapRig rig) {
-    return dev.understudy.emulator.Clock.EPOCH_MILLIS + rig.world.nanos() / 1_000_000;
+    return EPOCH_MILLIS + rig.world.nanos() / 1_000_000;
   }
 }

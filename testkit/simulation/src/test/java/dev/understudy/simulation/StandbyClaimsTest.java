@@ -13,8 +13,10 @@ import dev.understudy.client.Client;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.ClusterAddress;
+import dev.understudy.manager.Operator;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
@@ -29,6 +31,7 @@ import dev.understudy.state.machine.Visit;
 import dev.understudy.state.reach.Primaries;
 import dev.understudy.state.standby.Stakes;
 import dev.understudy.workload.scenario.Scenario;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -288,6 +291,44 @@ class StandbyClaimsTest {
       assertEquals(1, regions.count("a standby takes a full copy"));
       assertTrue(regions.stakes().throughMillis() <= cutMillis);
       assertTrue(Math.abs(regions.standby.status().standby().lagMillis() - 10_000) < 3000);
+    }
+  }
+
+  private static void setClocks(TwoRegions regions, TwoRegions.Region region, Duration by) {
+    region.machines.forEach(machine -> machine.clock().jump(by));
+    regions.run(ofSeconds(2));
+    new Operator(
+            region.add("setter" + regions.world.nanos()).start(), region.cluster.managerAddresses)
+        .ask(new OperatorMessage.AcceptClocks(), ofSeconds(5).toNanos(), reply -> {});
+    regions.run(ofSeconds(8));
+  }
+
+  @Test
+  void aSwitchToAnotherTimeIsRefusedUntilTheClocksAreMended() {
+    for (int days : List.of(-2, 2)) {
+      try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+        setClocks(regions, regions.standby, Duration.ofDays(days));
+        regions.finish(regions.enlist(false));
+        String outcome = regions.attempt(regions.switchOver());
+        assertTrue(outcome.contains("accept-clocks"), outcome);
+        assertEquals(0, regions.count("a partition is sealed"));
+
+        setClocks(regions, regions.standby, Duration.ofDays(-days));
+        regions.finish(regions.switchOver());
+      }
+    }
+  }
+
+  @Test
+  void aClockThatWasMendedHidesNoLag() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      setClocks(regions, regions.standby, Duration.ofHours(1));
+      regions.finish(regions.enlist(false));
+      setClocks(regions, regions.standby, Duration.ofHours(-1));
+      regions.cutRegions();
+      regions.run(ofSeconds(10));
+
+      assertEquals(10_000, (double) regions.standby.status().standby().lagMillis(), 3000);
     }
   }
 

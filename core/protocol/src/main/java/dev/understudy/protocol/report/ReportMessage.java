@@ -98,8 +98,11 @@ public sealed interface ReportMessage {
   /** The managers of that era have registered a later life of that node. */
   record Replaced(Member life, Era era) implements ForPeer {}
 
-  /** A follower's answer to a {@link Ping} or {@link Report}, with the managers that it knows. */
-  record NotLeader(List<NodeAddress> managers) implements ReportMessage {}
+  /**
+   * A follower's answer to a {@link Ping} or {@link Report}, with the managers that it knows, and
+   * its time or 0.
+   */
+  record NotLeader(List<NodeAddress> managers, long wallMillis) implements ReportMessage {}
 
   /** Asks a life that is not the registered one to register. */
   record Invite(long raftTerm, long cluster, long registeredBoot) implements FromLeader {}

@@ -141,7 +141,7 @@ public final class NodeLinks {
       if (leader != null) {
         leader.onMessage(from, message);
       } else if (message instanceof ReportMessage.Ping || message instanceof ReportMessage.Report) {
-        from.send(new ReportMessage.NotLeader(managers.get()));
+        from.send(new ReportMessage.NotLeader(managers.get(), env.wallMillis()));
       }
     }
 

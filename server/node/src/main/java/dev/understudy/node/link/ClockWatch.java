@@ -29,6 +29,7 @@ public final class ClockWatch {
   void onTick() {
     compare();
     ClusterTime time = links.clock.cluster;
+    time.agreedOffsetMicros().ifPresent(links.log::keepTimeOffset);
     if (links.clock.awakeNanos() < quietUntilNanos) {
       return;
     }

@@ -2,6 +2,9 @@ package dev.understudy.node.link;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * The cluster's one time, as an offset from the monotonic clock. Timers and expiry delete data by
@@ -39,11 +42,18 @@ public final class ClusterTime {
   /** The leading manager's clock, while it contradicts this one and no peer has been heard. */
   private List<ClockReading> dissent = List.of();
 
+  /** Those following managers whose clocks show what this one does. */
+  private final Set<Integer> assentingFollowers = new TreeSet<>();
+
+  /** The offset that was agreed before this process started, or 0. */
+  private final long recalledMicros;
+
   private boolean areMostCorrected;
   private boolean isAlone = true;
   private volatile long undisputedMicros;
 
-  ClusterTime(ClockReading wall, long nowNanos) {
+  ClusterTime(ClockReading wall, long nowNanos, long recalledMicros) {
+    this.recalledMicros = recalledMicros;
     this.wall = wall;
     wallMicros = wall.leastMicros();
     readNanos = nowNanos;
@@ -97,10 +107,38 @@ public final class ClusterTime {
     }
   }
 
+  /** Two of them outvote their leader. One may share this machine's clock. */
+  void onFollowingManager(int manager, ClockReading clock) {
+    if (!hasHeardAPeer && !hasManagersAssent && errorMillis == 0 && isNearWallClock(clock)) {
+      assentingFollowers.add(manager);
+      if (assentingFollowers.size() > 1) {
+        onManager(clock);
+      }
+    }
+  }
+
+  /** Empty while it rests on one clock, or is in dispute. */
+  public OptionalLong agreedOffsetMicros() {
+    return isAgreed || (hasManagersAssent && !hasHeardAPeer)
+        ? OptionalLong.of(offsetMicros)
+        : OptionalLong.empty();
+  }
+
+  /** The recalled time only breaks a tie, since the machine may have been suspended meanwhile. */
+  private Middle middleAtStart(List<ClockReading> clocks) {
+    Middle middle = Middle.of(clocks);
+    if (middle.later.leastMicros() - middle.earlier.mostMicros() > STEP_MICROS) {
+      boolean isEarlier = isNear(middle.earlier, recalledMicros);
+      if (recalledMicros != 0 && isEarlier != isNear(middle.later, recalledMicros)) {
+        ClockReading side = isEarlier ? middle.earlier : middle.later;
+        return new Middle(side, side);
+      }
+    }
+    return middle;
+  }
+
   private void startAlone() {
-    // A fast manager must not date the writes of every node that is about to hear its peers.
-    boolean isAhead = dissent.stream().anyMatch(clock -> clock.leastMicros() > wallMicros);
-    startFrom(withOwn(isAhead && awaitsAPeer ? List.of() : dissent), false);
+    startFrom(withOwn(dissent), false);
   }
 
   private void keepUpWith(List<ClockReading> peers) {
@@ -130,7 +168,7 @@ public final class ClusterTime {
 
   /** Where clocks are split, a timer is set by the later half and fires by the earlier. */
   private void startFrom(List<ClockReading> clocks, boolean mayAgree) {
-    Middle middle = Middle.of(clocks);
+    Middle middle = middleAtStart(clocks);
     long ownMicros = wallMicros - 1000 * errorMillis;
     // A clock that is far ahead would push the time to a reading's edge at every restart.
     boolean isFarAhead = ownMicros > middle.later.mostMicros() + STEP_MICROS;
@@ -161,8 +199,12 @@ public final class ClusterTime {
   }
 
   private boolean isNearWallClock(ClockReading clock) {
-    return clock.leastMicros() >= wallMicros - STEP_MICROS
-        && clock.mostMicros() <= wallMicros + STEP_MICROS;
+    return isNear(clock, wallMicros);
+  }
+
+  private static boolean isNear(ClockReading clock, long micros) {
+    return clock.leastMicros() >= micros - STEP_MICROS
+        && clock.mostMicros() <= micros + STEP_MICROS;
   }
 
   private void setError(long micros) {
@@ -199,6 +241,14 @@ public final class ClusterTime {
   /** Whether it rests on more than this node's own clock. */
   public boolean hasHeardAPeer() {
     return hasHeardAPeer;
+  }
+
+  /**
+   * Whether it is about to hear its first peer, or one that ends a dispute, so that a write had
+   * better wait for its date.
+   */
+  public boolean isTentative(boolean needsPeers) {
+    return awaitsAPeer && !isAgreed && (lateMicros > STEP_MICROS || (needsPeers && !hasHeardAPeer));
   }
 
   /** By how much this node's wall clock is ahead of it, if most wall clocks have left it. */

@@ -17,12 +17,15 @@ public final class NodeClock {
   private long laggingNanos;
   private long wakefulUntilNanos = Long.MAX_VALUE;
 
-  public NodeClock(Environment env) {
+  /** Takes the offset of the time that an earlier process agreed on, or 0. */
+  public NodeClock(Environment env, long recalledMicros) {
     this.env = env;
     lastTickNanos = env.nanos();
     cluster =
         new ClusterTime(
-            ClockReading.between(env.wallMillis(), lastTickNanos, env.nanos()), lastTickNanos);
+            ClockReading.between(env.wallMillis(), lastTickNanos, env.nanos()),
+            lastTickNanos,
+            recalledMicros);
   }
 
   /** A reading shared by this turn's writes. It is too stale to check a lease against. */
@@ -71,6 +74,12 @@ public final class NodeClock {
       long now = env.nanos();
       cluster.onManager(ClockReading.between(wallMillis, now, now));
     }
+  }
+
+  /** The same for another manager. */
+  public void onFollowingManagerClock(int manager, long wallMillis) {
+    long now = env.nanos();
+    cluster.onFollowingManager(manager, ClockReading.between(wallMillis, now, now));
   }
 
   /** Notes a tick that was due after that interval. */

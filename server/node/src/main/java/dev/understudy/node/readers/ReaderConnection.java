@@ -1,5 +1,6 @@
 package dev.understudy.node.readers;
 
+import dev.understudy.node.link.NodeClock;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.wire.Channel;
@@ -132,7 +133,10 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
       }
       due.add(question.tag());
     }
-    send(new LogMessage.Polled(tag, due, calls.parts.clock().wallMillis()));
+    NodeClock clock = calls.parts.clock();
+    send(
+        new LogMessage.Polled(
+            tag, due, clock.wallMillis(), clock.cluster.agreedOffsetMicros().isPresent()));
     gatherMore();
     lookings.forEach(Runnable::run);
   }

@@ -41,7 +41,8 @@ public final class Lead {
         && primary.canTakeWrites()
         && replica.state.exists()
         && !replica.state.isBusy()
-        && primary.writes.canRun();
+        && primary.writes.canRun()
+        && !replica.node.parts.clock().cluster.isTentative(false);
   }
 
   /** Those of the partition's members. */

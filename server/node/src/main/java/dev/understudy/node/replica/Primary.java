@@ -454,6 +454,7 @@ final class Primary implements Role {
     }
     advance();
     if (isLeading()) {
+      writes.runWaiting();
       proposer.considerDrops();
       strandedCalls.onTick(nowNanos);
       if (copyWait.isNearlyOver()) {
@@ -474,6 +475,7 @@ final class Primary implements Role {
         || replica.config().successor() != NodeIds.NONE
         || !isSettled()
         || !reads.isEmpty()
+        || writes.awaitsTheTime()
         || replica.commitIndex() < replica.log.lastIndex();
   }
 

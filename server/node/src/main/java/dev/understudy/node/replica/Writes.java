@@ -152,7 +152,7 @@ final class Writes {
       takenWhileSlow.put(id, taken);
     }
     open.add(taken);
-    if (unnumbered.isEmpty() && canRun()) {
+    if (unnumbered.isEmpty() && canRun() && canDate()) {
       upgrade();
       number(taken);
     } else {
@@ -180,14 +180,25 @@ final class Writes {
   }
 
   /** Runs the writes that came while the term was starting, once earlier terms' are applied. */
-  private void runWaiting() {
+  void runWaiting() {
     if (unnumbered.isEmpty() || !canRun()) {
+      return;
+    } else if (!canDate()) {
+      replica.node.watch(primary);
       return;
     }
     upgrade();
     while (!unnumbered.isEmpty()) {
       number(unnumbered.remove());
     }
+  }
+
+  private boolean canDate() {
+    return !replica.node.parts.clock().cluster.isTentative(replica.config().members().size() > 1);
+  }
+
+  boolean awaitsTheTime() {
+    return !unnumbered.isEmpty() && !canDate();
   }
 
   private void number(Taken taken) {

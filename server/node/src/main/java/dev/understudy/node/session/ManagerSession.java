@@ -398,6 +398,7 @@ public final class ManagerSession implements Managers {
       } else if (message instanceof ReportMessage.Invite invite) {
         registration.onInvite(link, invite);
       } else if (message instanceof ReportMessage.NotLeader follower) {
+        node.onFollowingManagerClock(link.manager(), follower.wallMillis());
         group.learn(follower.managers());
         if (group.onNotLeader(link)) {
           reporter.reportWithin(0);

@@ -154,6 +154,8 @@ public interface Managers {
     /** What the leader's clock showed a moment ago, or 0 if it does not say. */
     default void onManagerClock(long wallMillis) {}
 
+    default void onFollowingManagerClock(int manager, long wallMillis) {}
+
     /** The feature level that the managers have enabled. */
     default void onLevel(int enabled) {}
 

@@ -43,6 +43,7 @@ public final class Mirrors {
     Mirror mirror;
     @Nullable Trouble trouble;
     long reachedMillis;
+    long enlistedMillis;
     String rival = "";
 
     Led(Mirror mirror) {
@@ -135,10 +136,9 @@ public final class Mirrors {
       return new Standby(
           0, 0, 0, 0, mode == Mode.SEALED ? 1 : 0, mode == Mode.SUCCEEDING ? 1 : 0, "");
     }
-    long lagMillis =
-        one == null || one.reachedMillis == 0
-            ? 0
-            : Math.max(0, parts.clock().wallMillis() - one.reachedMillis);
+    long sinceMillis =
+        one == null ? 0 : one.reachedMillis == 0 ? one.enlistedMillis : one.reachedMillis;
+    long lagMillis = sinceMillis == 0 ? 0 : Math.max(0, parts.clock().wallMillis() - sinceMillis);
     Trouble trouble = one == null ? null : one.trouble;
     return new Standby(
         1,
@@ -161,7 +161,12 @@ public final class Mirrors {
 
   void onReached(int partition, long millis) {
     Led each = Objects.requireNonNull(led.get(partition));
-    each.reachedMillis = Math.max(each.reachedMillis, millis);
+    boolean wasTimePutBack = millis != 0 && each.reachedMillis > parts.clock().wallMillis();
+    each.reachedMillis = wasTimePutBack ? millis : Math.max(each.reachedMillis, millis);
+  }
+
+  void onEnlistedAt(int partition, long millis) {
+    Objects.requireNonNull(led.get(partition)).enlistedMillis = millis;
   }
 
   void onHandedTo(int partition, String rival) {

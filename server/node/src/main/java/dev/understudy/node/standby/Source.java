@@ -46,22 +46,7 @@ final class Source {
 
   /** One attempt, whose answer is NotNow if there was none. */
   void askPrimary(int partition, LongFunction<LogMessage> question, Consumer<LogMessage> then) {
-    Consumer<LogMessage> answered =
-        answer -> {
-          if (answer instanceof LogMessage.NotNow) {
-            whereabouts.doubt(partition);
-          }
-          then.accept(answer);
-        };
-    whereabouts.whenLoaded(
-        () -> {
-          List<Address> members = whereabouts.known(partition);
-          if (members.isEmpty()) {
-            answered.accept(new LogMessage.NotNow(0));
-          } else {
-            links.ask(members.get(0), question, LogLinks.PATIENCE_NANOS, answered);
-          }
-        });
+    links.askPrimary(whereabouts, partition, question, then);
   }
 
   void close() {

@@ -61,7 +61,7 @@ class CallsTest {
         new NodeParts(
             env,
             Timing.DEFAULTS,
-            new NodeClock(env),
+            new NodeClock(env, 0),
             new Switchboard(env, 0, Member.NOBODY),
             replacing(NodeLog.class, emptyLog, "self", none -> Member.NOBODY),
             replacing(NodeState.class, null, "partitions", none -> List.of()),

@@ -216,7 +216,7 @@ class ReplicaTest {
         new NodeParts(
             env,
             Timing.DEFAULTS,
-            new NodeClock(env),
+            new NodeClock(env, 0),
             switchboard,
             log,
             proxy(

@@ -6,6 +6,7 @@ import dev.understudy.env.Timer;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.reach.Whereabouts;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.LongSupplier;
 
 /** Puts questions to nodes, a few at a time to each, so that their answers cannot pile up. */
 public final class LogLinks {
@@ -24,7 +24,7 @@ public final class LogLinks {
 
   private final Environment env;
   private final Switchboard switchboard;
-  private final LongSupplier clock;
+  private final ReaderClock clock;
   private final Map<Address, Link> links = new LinkedHashMap<>();
   private long lastTag;
 
@@ -37,7 +37,7 @@ public final class LogLinks {
   }
 
   /** The clock gives each {@link PollTime#ownMillis}. */
-  public LogLinks(Environment env, Switchboard switchboard, LongSupplier clock) {
+  public LogLinks(Environment env, Switchboard switchboard, ReaderClock clock) {
     this.clock = clock;
     this.env = env;
     this.switchboard = switchboard;
@@ -55,6 +55,30 @@ public final class LogLinks {
     Link link = links.computeIfAbsent(node, Link::new);
     link.waiting.add(new Question(question.apply(++lastTag), patienceNanos, then));
     link.sendMore();
+  }
+
+  /** One attempt, whose answer is NotNow if there was none. */
+  public void askPrimary(
+      Whereabouts whereabouts,
+      int partition,
+      LongFunction<LogMessage> question,
+      Consumer<LogMessage> then) {
+    Consumer<LogMessage> answered =
+        answer -> {
+          if (answer instanceof LogMessage.NotNow) {
+            whereabouts.doubt(partition);
+          }
+          then.accept(answer);
+        };
+    whereabouts.whenLoaded(
+        () -> {
+          List<Address> members = whereabouts.known(partition);
+          if (members.isEmpty()) {
+            answered.accept(new LogMessage.NotNow(0));
+          } else {
+            ask(members.get(0), question, PATIENCE_NANOS, answered);
+          }
+        });
   }
 
   /** The question is a {@link LogMessage.Follow}. */

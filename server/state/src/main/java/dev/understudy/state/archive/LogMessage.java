@@ -41,8 +41,10 @@ public sealed interface LogMessage {
    *
    * @param due the tags of those that will be answered
    * @param wallMillis the time that the node would have logged then. Earlier releases give 0.
+   * @param isAgreed whether that time rests on more than one clock
    */
-  record Polled(long tag, List<Long> due, long wallMillis) implements LogMessage {}
+  record Polled(long tag, List<Long> due, long wallMillis, boolean isAgreed)
+      implements LogMessage {}
 
   /**
    * The next entries, which need not reach the commit point.

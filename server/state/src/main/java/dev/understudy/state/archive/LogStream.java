@@ -5,7 +5,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 
 /** The partitions that a reader follows at one node. One poll asks after all of them. */
 final class LogStream {
@@ -13,7 +12,7 @@ final class LogStream {
   private static final long PAUSE_NANOS_PER_PARTITION = 25_000;
 
   private final Environment env;
-  private final LongSupplier clock;
+  private final ReaderClock clock;
   private final Consumer<Consumer<LogMessage>> poller;
   private final Map<Long, Held> held = new LinkedHashMap<>();
   private boolean isPolling;
@@ -44,7 +43,7 @@ final class LogStream {
   }
 
   /** The poller sends a poll, and gives its answer. */
-  LogStream(Environment env, LongSupplier clock, Consumer<Consumer<LogMessage>> poller) {
+  LogStream(Environment env, ReaderClock clock, Consumer<Consumer<LogMessage>> poller) {
     this.env = env;
     this.clock = clock;
     this.poller = poller;
@@ -52,7 +51,7 @@ final class LogStream {
 
   /** The question with that tag has just been sent. */
   void add(long tag, Follower follower, long pauseNanos) {
-    held.put(tag, new Held(tag, follower, new PollTime(clock.getAsLong(), lastClusterMillis)));
+    held.put(tag, new Held(tag, follower, new PollTime(clock.millis(), lastClusterMillis)));
     if (!isPolling) {
       isPolling = true;
       env.atEndOfTurn(() -> poll(pauseNanos));
@@ -62,11 +61,14 @@ final class LogStream {
   private void poll(long pauseNanos) {
     isPolling = !held.isEmpty();
     if (isPolling) {
-      long askedMillis = clock.getAsLong();
+      long askedMillis = clock.millis();
+      long askedNanos = env.nanos();
       poller.accept(
           answer -> {
             if (answer instanceof LogMessage.Polled polled) {
-              onPolled(polled, new PollTime(askedMillis, polled.wallMillis()));
+              long movedMillis =
+                  polled.isAgreed() ? clock.onAgreedTime(polled.wallMillis(), askedNanos) : 0;
+              onPolled(polled, new PollTime(askedMillis + movedMillis, polled.wallMillis()));
             }
             env.schedule(
                 Math.max(pauseNanos, PAUSE_NANOS_PER_PARTITION * held.size()),

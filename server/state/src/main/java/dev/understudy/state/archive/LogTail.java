@@ -78,7 +78,12 @@ public final class LogTail {
    */
   public static ObjIntConsumer<Position> start(
       Environment env, Switchboard switchboard, List<Position> starts, Listener listener) {
-    LogTail tail = new LogTail(env, new LogLinks(env, switchboard), PAUSE_NANOS);
+    return start(env, new LogLinks(env, switchboard), starts, listener);
+  }
+
+  public static ObjIntConsumer<Position> start(
+      Environment env, LogLinks links, List<Position> starts, Listener listener) {
+    LogTail tail = new LogTail(env, links, PAUSE_NANOS);
     long reader = env.wallMillis();
     ObjIntConsumer<Position> follow =
         (after, partition) -> tail.follow(partition, after, reader, listener);

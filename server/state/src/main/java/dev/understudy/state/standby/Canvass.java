@@ -11,6 +11,9 @@ import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.Glance;
+import dev.understudy.state.archive.LogLinks;
+import dev.understudy.state.archive.LogMessage;
+import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
@@ -32,10 +35,13 @@ public final class Canvass {
   private static final long PAUSE_NANOS = 20_000_000;
   private static final long PAUSE_NANOS_PER_PARTITION = 100_000;
 
+  private static final int TIME_ATTEMPTS = 30;
+
   public final int partitions;
   final long cluster;
   final Environment env;
   private final Primaries primaries;
+  private final LogLinks logs;
   private final Managers managers;
 
   /** Asks the cluster's leading manager, and always calls back. */
@@ -54,6 +60,7 @@ public final class Canvass {
     this.env = env;
     this.partitions = partitions;
     Switchboard switchboard = new Switchboard(env, cluster, Member.NOBODY);
+    logs = new LogLinks(env, switchboard);
     primaries = new Primaries(env, switchboard, Address.parseAll(address), patience);
   }
 
@@ -121,6 +128,33 @@ public final class Canvass {
 
   public void askRole(Consumer<Role> then, Consumer<String> failed) {
     changeRole(new RoleChange(RoleChange.Kind.NONE), then, failed);
+  }
+
+  /** By how much a cluster's time is ahead of this process's monotonic clock. */
+  record TimeOffset(long leastMillis, long mostMillis) {}
+
+  void askTime(Consumer<TimeOffset> then, Consumer<String> failed) {
+    askTime(0, then, failed);
+  }
+
+  private void askTime(int failures, Consumer<TimeOffset> then, Consumer<String> failed) {
+    long askedMillis = env.nanos() / 1_000_000;
+    logs.askPrimary(
+        primaries.whereabouts,
+        0,
+        tag -> new LogMessage.Trace(tag, 0, Position.EMPTY),
+        answer -> {
+          if (answer instanceof LogMessage.Traced told) {
+            then.accept(
+                new TimeOffset(
+                    told.wallMillis() - env.nanos() / 1_000_000, told.wallMillis() - askedMillis));
+          } else if (failures < TIME_ATTEMPTS) {
+            env.schedule(Primaries.pauseNanos(failures), () -> askTime(failures + 1, then, failed));
+          } else {
+            failed.accept(
+                "partition 0 does not tell the time. See `status`, and run the command again.");
+          }
+        });
   }
 
   /** Fails unless the service can load every partition's state. That needs the second level. */

@@ -34,6 +34,9 @@ public final class Switchover {
   /** The source is closed only once the standby has caught up in less than this. */
   private static final long CLOSE_BEHIND_NANOS = 3_000_000_000L;
 
+  /** A cluster follows a step of its own clocks of so much. */
+  private static final long MOST_SKEW_MILLIS = 1000;
+
   private static final String TAKEN = "the source has handed over to another standby";
   private static final String REOPENED =
       "another command has opened a part of the source again. Run this one again.";
@@ -48,6 +51,12 @@ public final class Switchover {
   private final Set<byte[]> inherited = new TreeSet<>(Arrays::compare);
   private Role roleOfSource = Role.UNKNOWN;
   private boolean hasTriedLoading;
+
+  /**
+   * The standby opens this much later, so that it dates no event before a time that the source has
+   * told.
+   */
+  private long sourceLeadMillis;
 
   /** The successor is the standby's address, with its id. */
   public Switchover(
@@ -207,7 +216,8 @@ public final class Switchover {
               () -> {
                 if (!hasTriedLoading
                     && found.stream().noneMatch(each -> each.mode() == Mode.SEALED)) {
-                  tryLoading(deadlineNanos - env.nanos());
+                  long leftNanos = deadlineNanos - env.nanos();
+                  compareTimes(() -> tryLoading(leftNanos));
                 } else if (env.nanos() - askedNanos < CLOSE_BEHIND_NANOS) {
                   close(found);
                 } else {
@@ -219,6 +229,31 @@ public final class Switchover {
               deadlineNanos,
               "of the standby have not caught up");
         },
+        this::onSourceFailed);
+  }
+
+  private void compareTimes(Runnable then) {
+    source.askTime(
+        old ->
+            standby.askTime(
+                own -> {
+                  long behindMillis = old.leastMillis() - own.mostMillis();
+                  long skewMillis = Math.max(behindMillis, own.leastMillis() - old.mostMillis());
+                  sourceLeadMillis = Math.max(0, behindMillis);
+                  if (skewMillis <= MOST_SKEW_MILLIS) {
+                    then.run();
+                  } else {
+                    failed.accept(
+                        "the standby's time is %d ms %s the source's, so %s. Set the wrong clocks right, and run `accept-clocks` there."
+                            .formatted(
+                                skewMillis,
+                                behindMillis > 0 ? "behind" : "ahead of",
+                                behindMillis > 0
+                                    ? "readers would skip events"
+                                    : "timers would fire early"));
+                  }
+                },
+                failed),
         this::onSourceFailed);
   }
 
@@ -341,7 +376,7 @@ public final class Switchover {
         after -> {
           if (after.stream().map(Station::successor).allMatch(this::isOurs)
               && attemptsIn(after).equals(attemptsIn(closed))) {
-            open();
+            env.schedule(1_000_000 * sourceLeadMillis, this::open);
           } else {
             failed.accept(REOPENED);
           }
