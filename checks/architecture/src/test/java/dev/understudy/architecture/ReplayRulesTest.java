@@ -25,6 +25,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplayRulesTest {
   private static final String CONTEXT_LOADER = "dev.understudy.service.ContextLoader";
 
+  /** They look into a service's own objects, which may be of any type. */
+  private static final String PROBES =
+      "dev\\.understudy\\.(service\\.Times|state\\.saved\\.(Spare|Parts))";
+
+  /** None of these reads a clock, shows a table's order or waits for a thread. */
+  private static final String ALLOWED_TO_PROBES =
+      "java\\.util\\.(Date\\.(<init>\\(long|getTime\\()|IdentityHashMap\\.(<init>|get|put)\\().*";
+
   private static final String FORBIDDEN_TYPES =
       String.join(
           "|",
@@ -59,6 +67,8 @@ class ReplayRulesTest {
               .doNotHaveFullyQualifiedName("dev.understudy.workload.load.Coroutine")
               .and()
               .doNotHaveFullyQualifiedName(CONTEXT_LOADER)
+              .and()
+              .haveNameNotMatching(PROBES)
               .should()
               .dependOnClassesThat(nameMatching(FORBIDDEN_TYPES).as("reach the real world")),
           noClasses()
@@ -73,6 +83,17 @@ class ReplayRulesTest {
                               && !access
                                   .getName()
                                   .matches("currentThread|[gs]etContextClassLoader")))
+              .allowEmptyShould(true),
+          noClasses()
+              .that()
+              .haveNameMatching(PROBES)
+              .should()
+              .accessTargetWhere(
+                  describe(
+                      "the target is more of the real world than a look into an object needs",
+                      access ->
+                          access.getTargetOwner().getName().matches(FORBIDDEN_TYPES)
+                              && !access.getTarget().getFullName().matches(ALLOWED_TO_PROBES)))
               .allowEmptyShould(true),
           noClasses()
               .should()
@@ -94,7 +115,7 @@ class ReplayRulesTest {
                   "dev.understudy.state.calls",
                   "dev.understudy.state.work")
               .and()
-              .haveNameNotMatching("dev\\.understudy\\.state\\.NodeStates.*")
+              .haveNameNotMatching("dev\\.understudy\\.state\\.NodeStates.*|" + PROBES)
               .should()
               .dependOnClassesThat(nameMatching("java\\.util\\.concurrent\\.atomic.*"))
               .because(
