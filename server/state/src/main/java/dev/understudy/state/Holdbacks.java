@@ -1,17 +1,26 @@
 package dev.understudy.state;
 
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
 import dev.understudy.protocol.Holdback;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** The partitions that the enabled version has failed to load in this boot. It is for the loop. */
 public final class Holdbacks {
+  private static final long FIRST_REST_NANOS = 30_000_000_000L;
+  private static final long LONGEST_REST_NANOS = 16 * FIRST_REST_NANOS;
+
   private final Map<Integer, Holdback> byPartition = new TreeMap<>();
   private final Set<Integer> overLimits = new HashSet<>(0);
+  private final Set<Integer> postponed = new HashSet<>(0);
   private Runnable onNews = () -> {};
+  private @Nullable Timer rest;
+  private long restNanos = FIRST_REST_NANOS;
 
   public void listen(Runnable listener) {
     onNews = listener;
@@ -31,7 +40,32 @@ public final class Holdbacks {
     return overLimits.contains(partition);
   }
 
+  /**
+   * A try has filled the heap, which pauses the node. One try after another would leave the old
+   * version no time to serve, so the next one waits.
+   */
+  public void rest(Environment env) {
+    if (rest == null) {
+      rest = env.schedule(restNanos, () -> rest = null);
+      restNanos = Math.min(2 * restNanos, LONGEST_REST_NANOS);
+    }
+  }
+
+  public boolean isResting() {
+    return rest != null;
+  }
+
+  public void postpone(int partition) {
+    postponed.add(partition);
+  }
+
+  /** True once for a partition whose try was postponed, when the rest is over. */
+  public boolean takeIfDue(int partition) {
+    return rest == null && !postponed.isEmpty() && postponed.remove(partition);
+  }
+
   public void remove(int partition) {
+    postponed.remove(partition);
     byPartition.remove(partition);
     overLimits.remove(partition);
   }
@@ -39,6 +73,12 @@ public final class Holdbacks {
   void onNewVersion() {
     byPartition.clear();
     overLimits.clear();
+    postponed.clear();
+    restNanos = FIRST_REST_NANOS;
+    if (rest != null) {
+      rest.cancel();
+      rest = null;
+    }
   }
 
   public List<Holdback> all() {

@@ -1,6 +1,7 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Codec;
@@ -554,6 +555,23 @@ class StateGuardsTest {
 
       long tries = rig.alarms.stream().filter(alarm -> alarm.contains("stays on")).count();
       assertTrue(tries >= 1 && tries <= 3, tries + " tries");
+    }
+  }
+
+  @Test
+  void aNodeWhoseHeapWasFilledServesBeforeItTriesAnotherPartition() {
+    Service first = lastOf(KeepingHeap.class);
+    try (HeapRig rig = new HeapRig(Services.bind(KeepingHeap.class), first, 24, 3)) {
+      List<String> keys = LongStream.range(0, 100).mapToObj(each -> "k" + each).toList();
+      keys.forEach(key -> rig.call("add", key, "abc"));
+      rig.restartAll(lastOf(KeepingHeap.class, GreedyHeap.class));
+      keys.forEach(key -> assertNull(rig.call("add", key, "d")));
+      int tries = rig.alarms.size();
+      assertTrue(tries <= 6, tries + " tries, though each node runs two at a time");
+
+      rig.run(30);
+      keys.forEach(key -> assertNull(rig.call("add", key, "e")));
+      assertTrue(rig.alarms.size() > tries);
     }
   }
 

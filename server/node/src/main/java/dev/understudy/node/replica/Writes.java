@@ -219,6 +219,10 @@ final class Writes {
   }
 
   private void upgrade() {
+    if (askedVersion != Versions.UNNAMED
+        && replica.node.parts.state().holdbacks().takeIfDue(replica.partition)) {
+      askedVersion = Versions.UNNAMED;
+    }
     if (askedVersion != replica.node.enabledVersion && canRun()) {
       askedVersion = replica.node.enabledVersion;
       runSystem(new Upgrade().encode());

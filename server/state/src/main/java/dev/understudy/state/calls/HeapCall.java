@@ -6,6 +6,7 @@ import dev.understudy.state.rows.Changes;
 import dev.understudy.state.saved.HeapMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +42,9 @@ final class HeapCall extends RowCall {
 
   /** Says of a later request's position whether the run is to end before it. */
   IntPredicate endsBefore = position -> false;
+
+  /** Whether it is to end as if its term had. It is asked on the loop. */
+  BooleanSupplier givesWay = () -> false;
 
   /** With no requests, it passes the state to the enabled version. */
   HeapCall(Runner runner, Instance instance, List<Request> requests, long enabledVersion) {
@@ -108,6 +112,11 @@ final class HeapCall extends RowCall {
   @Nullable Request request() {
     int running = part;
     return running < 0 ? null : requests.get(running);
+  }
+
+  @Override
+  protected boolean isAbandoned() {
+    return super.isAbandoned() || givesWay.getAsBoolean();
   }
 
   @Override

@@ -31,6 +31,11 @@ abstract class HeapJob extends StoreJob {
     return false;
   }
 
+  /** See {@link HeapCall#givesWay}. */
+  boolean givesWay() {
+    return false;
+  }
+
   abstract void onReturned(HeapCall ended);
 
   abstract void onFailed(HeapCall ended, Throwable failure);
@@ -41,6 +46,7 @@ abstract class HeapJob extends StoreJob {
     if (requests != null) {
       call = by.seat(new HeapCall(by, by.instance(machine), requests, enabledVersion));
       call.endsBefore = this::endsBefore;
+      call.givesWay = this::givesWay;
     }
     return call;
   }

@@ -24,12 +24,18 @@ final class UpgradeJob extends HeapJob {
   /** For so long calls wait on a node that can run none, while the managers find another. */
   private static final long HANDOVER_NANOS = 5_000_000_000L;
 
+  /** A try that loses its term with the heap so full has probably caused that, by its pauses. */
+  private static final double SUSPECT_HEAP_SHARE = 0.5;
+
   private final Entry draft;
   private final SharedSaves saves;
   private final boolean hasTurn;
   private final Holdbacks holdbacks;
   private boolean brokeALimit;
-  private boolean canRun;
+  private volatile boolean canRun;
+  private volatile boolean isPostponed;
+  private boolean isUnfinished;
+  private boolean ranOutOfHeap;
   private boolean isHeldBack;
   private boolean needsTurn;
   private Entry entry;
@@ -43,6 +49,7 @@ final class UpgradeJob extends HeapJob {
     this.hasTurn = hasTurn;
     holdbacks = by.shared.host.events().holdbacks();
     brokeALimit = holdbacks.hasBrokenALimit(by.partition);
+    isPostponed = holdbacks.isResting();
   }
 
   @Override
@@ -60,17 +67,29 @@ final class UpgradeJob extends HeapJob {
       return null;
     }
     canRun = saved.isEmpty() || versions.code(saved.getAsLong()) != null;
-    if (brokeALimit && saved.isPresent()) {
+    isPostponed = isPostponed && canRun && !brokeALimit;
+    if ((brokeALimit || isPostponed) && saved.isPresent()) {
       isHeldBack = true;
       return null;
     }
     by.forgetInstance();
     needsTurn = saved.isPresent() && !hasTurn;
-    return saved.isPresent() && hasTurn ? List.of() : null;
+    isUnfinished = saved.isPresent() && hasTurn;
+    return isUnfinished ? List.of() : null;
+  }
+
+  /** Beside one that has filled the heap, it would only go on to fill it again. */
+  @Override
+  boolean givesWay() {
+    if (holdbacks.isResting() && canRun) {
+      isPostponed = true;
+    }
+    return isPostponed;
   }
 
   @Override
   void onReturned(HeapCall ended) {
+    isUnfinished = false;
     Effect changes = ended.changes().toEffect(new byte[0]);
     entry = draft.withEffect(changes);
     by.keepChanges(entry, changes);
@@ -79,7 +98,12 @@ final class UpgradeJob extends HeapJob {
   @Override
   void onFailed(HeapCall ended, Throwable failure) {
     isHeldBack = true;
+    if (isPostponed) {
+      return;
+    }
     brokeALimit = !(failure instanceof UnreadableState);
+    isUnfinished = brokeALimit;
+    ranOutOfHeap = failure instanceof OutOfMemoryError;
     alarm =
         "partition %d stays on its version of the service, since version %s %s"
             .formatted(by.partition, Versions.name(enabledVersion), Invocation.describe(failure));
@@ -91,12 +115,19 @@ final class UpgradeJob extends HeapJob {
       saves.onTurnNeeded();
       return;
     }
+    Environment env = by.shared.host.env();
     if (alarm != null) {
-
-      by.shared.host.env().log(Environment.Level.ALARM, alarm);
+      env.log(Environment.Level.ALARM, alarm);
     }
-    if (isHeldBack && enabledVersion == by.shared.host.enabledVersion()) {
+    boolean isCurrent = enabledVersion == by.shared.host.enabledVersion();
+    if (isCurrent && isUnfinished && (ranOutOfHeap || env.heapShare() > SUSPECT_HEAP_SHARE)) {
+      holdbacks.rest(env);
+    }
+    if (isHeldBack && isCurrent) {
       holdbacks.add(new Holdback(by.partition, canRun), brokeALimit);
+      if (isPostponed) {
+        holdbacks.postpone(by.partition);
+      }
     } else if (!by.isAbandoned()) {
       holdbacks.remove(by.partition);
     }
