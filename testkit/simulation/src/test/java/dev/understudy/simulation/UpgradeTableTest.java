@@ -1,37 +1,33 @@
 package dev.understudy.simulation;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static org.junit.jupiter.api.Named.named;
 
 import dev.understudy.api.Cursor;
-import dev.understudy.service.Admissions;
+import dev.understudy.protocol.operations.OperatorMessage.CheckService;
+import dev.understudy.protocol.operations.OperatorMessage.ServiceChecked;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.NamedService;
+import dev.understudy.service.Service;
 import dev.understudy.service.Services;
+import java.io.IOException;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import javax.tools.ToolProvider;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Named;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Each change that docs/upgrades.md lists, made while timers, messages and events are in flight.
+ * The changes that the manual calls safe or refused, with timers, messages and events in flight.
+ * Each is a list of replacements in the source.
  */
 class UpgradeTableTest {
   private static final String SOURCE =
@@ -39,178 +35,135 @@ class UpgradeTableTest {
       import dev.understudy.api.*;
       import java.time.Clock;
       import java.util.*;
-      enum Tone { SOFT, LOUD }
-      record Note(String text, String by, Tone tone) {}
-      interface Board {
-        @Write void post(@Key String key, String text);
-        @Write void ring(@Key String key, Note note);
-        @Write void take(@Key String key, Note note, String from, String via);
-        @Read List<String> all(@Key String key);
-        @Read int count(@Key String key, String word);
+      interface Post {
+        @Write void plan(@Key String key, String text);
+        @Write void note(@Key String key, String by, String text, Slip slip);
+        @Read List<String> notes(@Key String key);
+        @Read default int spare(@Key String unused, int number) { return 0; }
       }
-      record Pins(Store store, Codec<Note> notes, Timers<Board> timers, Outbox<Board> outbox,
-          Events<Note> events, Clock clock) implements Board {
-        public void post(String key, String text) {
-          Note note = new Note(text, "ann", Tone.LOUD);
-          events.emit(note);
-          timers.set(text, clock.instant().plusSeconds(6), board -> board.ring(key, note));
+      enum Way { TIMER, MESSAGE }
+      enum Tag { RED, BLUE }
+      record Slip(Way way, String to) {}
+      record Row(String author, String words, Way how) {}
+      public record Office(Store store, Codec<Row> rows, Codec<Set<Tag>> tags, Timers<Post> timers,
+          Outbox<Post> outbox, Events<Row> events, @Setting(name = "wait", orElse = "6") int seconds,
+          Clock clock) implements Post {
+        public void plan(String key, String text) {
+          timers.set(text, clock.instant().plusSeconds(seconds), it -> it.note(key, key, text, new Slip(Way.TIMER, key)));
+          outbox.send(it -> it.note("bob", key, text, new Slip(Way.MESSAGE, key)));
         }
-        public void ring(String key, Note note) {
-          outbox.send(board -> board.take("wall", note, key, "timer"));
+        public void note(String key, String by, String text, Slip slip) {
+          Row row = new Row(by, text, slip.way());
+          store.own("notes").put(Rows.key(notes(key).size()), rows.encode(row));
+          events.emit(row);
         }
-        public void take(String key, Note note, String from, String via) {
-          Note taken = new Note(note.text(), note.by() + " " + from + " " + via, note.tone());
-          store.own("notes").put(Rows.key(all(key).size()), notes.encode(taken));
+        public List<String> notes(String key) {
+          List<Row> all = new ArrayList<>();
+          store.own("notes").ascend(Rows.key(0), Rows.key(99), (at, row) -> all.add(rows.decode(row)));
+          return all.stream().map(row -> row.author() + " " + row.words() + " " + row.how()).toList();
         }
-        public List<String> all(String key) {
-          List<String> all = new ArrayList<>();
-          store.own("notes").ascend(Rows.key(0), Rows.key(9999), (name, row) -> {
-            Note note = notes.decode(row);
-            return all.add(note.text() + " " + note.by() + " " + note.tone());
-          });
-          return all;
-        }
-        public int count(String key, String word) { return 1; }
       }
       """;
 
-  private static final String COUNT = "@Read int count(@Key String key, String word);";
+  @TempDir private static Path scratch;
+  private static BoundService first;
 
-  @TempDir private Path classes;
-  private final List<CompletableFuture<Object>> posts = new ArrayList<>();
-  private HeapRig rig;
-  private NamedService first;
-  private NamedService next;
-  private boolean isPosting = true;
-
-  /** Each text is followed by what takes its place. */
-  private static Named<List<String>> change(String name, String... edits) {
-    return named(name, List.of(edits));
+  @BeforeAll
+  static void compileTheFirst() throws IOException, ClassNotFoundException {
+    first = compiled(SOURCE);
   }
 
-  static Stream<Named<List<String>>> safeChanges() {
-    return Stream.of(
-        change("another body", "return 1", "return 2"),
-        change("a new method", COUNT, COUNT + "@Write default void add(@Key String key) {}"),
-        change("reordered methods", COUNT, "", "interface Board {", "interface Board {" + COUNT),
-        change(
-            "an optional field",
-            "Tone tone)",
-            "Tone tone, Optional<String> tag)",
-            "Tone.LOUD)",
-            "Tone.LOUD, Optional.empty())",
-            "via, note.tone())",
-            "via, note.tone(), Optional.empty())"),
-        change(
-            "an optional parameter",
-            "String via)",
-            "String via, Optional<String> tag)",
-            "\"timer\")",
-            "\"timer\", Optional.of(\"new\"))"),
-        change("new and reordered constants", "SOFT, LOUD", "LOUD, SHRILL, SOFT"),
-        change("a renamed parameter", "via", "through"),
-        change(
-            "a renamed method", "@Write void take", "@Write(\"take\") void take", "take(", "pin("),
-        change(
-            "a setting",
-            "Clock clock)",
-            "Clock clock, @Setting(name = \"keep\", orElse = \"9\") int keep)"),
-        change("a codec", "Clock clock)", "Clock clock, Codec<Long> longs)"));
-  }
-
-  static Stream<Named<List<String>>> refusedChanges() {
-    return Stream.of(
-        change("a removed method", COUNT, ""),
-        change("another type", "int count", "long count"),
-        change("another key", "@Key String key, String word", "String key, @Key String word"),
-        change("a renamed field", "String by", "String author", "by()", "author()"),
-        change("reordered fields", "String text, String by", "String by, String text"),
-        change("a moved parameter", "String from, String via", "String via, String from"),
-        change("a renamed interface", "Board", "Wall"),
-        change("no events", "Events<Note> events,", "", "events.emit(note);", ""),
-        change("no timers", "Timers<Board> timers,", "", "timers.set", "//"),
-        change("no outbox", "Outbox<Board> outbox,", "", "outbox.send", "//"));
-  }
-
-  private BoundService compile(String name, List<String> edits) throws Exception {
-    String source = SOURCE;
-    for (int i = 0; i < edits.size(); i += 2) {
-      assertTrue(source.contains(edits.get(i)), edits.get(i));
-      source = source.replace(edits.get(i), edits.get(i + 1));
-    }
-    Path folder = Files.createDirectory(classes.resolve(name));
-    String file = Files.writeString(folder.resolve("Pins.java"), source).toString();
+  private static BoundService compiled(String source) throws IOException, ClassNotFoundException {
+    Path classes = Files.createTempDirectory(scratch, "version");
+    String file = Files.writeString(classes.resolve("Office.java"), source).toString();
     assertEquals(
         0,
         ToolProvider.getSystemJavaCompiler()
-            .run(null, null, null, "-parameters", "-proc:none", file));
-    return Services.bind(new URLClassLoader(new URL[] {folder.toUri().toURL()}).loadClass("Pins"));
+            .run(null, null, null, "-proc:none", "-parameters", file));
+    URL[] entries = {classes.toUri().toURL()};
+    return Services.bind(new URLClassLoader(entries).loadClass("Office"));
   }
 
-  private void begin(List<String> edits) throws Exception {
-    BoundService code = compile("first", List.of());
-    first = new NamedService(code, 1);
-    next = new NamedService(compile("next", edits), 2);
-    rig = new HeapRig(code, first, 6, 3);
-    post();
-    rig.run(4);
+  private static Service changed(String replacements) throws IOException, ClassNotFoundException {
+    String source = SOURCE;
+    for (String each : replacements.split(" & ", -1)) {
+      String[] sides = each.split(" => ", -1);
+      assertTrue(source.contains(sides[0]), sides[0]);
+      source = source.replace(sides[0], sides[1]);
+    }
+    return new NamedService(compiled(source), 2);
   }
 
-  private void post() {
-    if (isPosting) {
-      posts.add(rig.send("post", "hall", String.valueOf(1000 + posts.size())));
-      rig.world.after(Duration.ofMillis(200), this::post);
+  private static @Nullable String objection(HeapRig rig, Service next) {
+    return rig.ask(new CheckService(next.schema()), ServiceChecked.class).objection();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "return 0 => return 1",
+        "interface Post { => interface Post { @Write default void add(@Key String key) {}",
+        "String to) {} => String to, Optional<String> more) { Slip(Way way, String to) { this(way, to, Optional.empty()); } }",
+        "Slip slip) => Slip slip, Optional<String> more) & , key))); => , key), Optional.empty()));",
+        "Way how) => Way how, Optional<String> more) & slip.way()) => slip.way(), Optional.empty())",
+        "TIMER, MESSAGE => MESSAGE, HAND, TIMER",
+        "String by, => String who, & Row(by, => Row(who,",
+        "@Write void note( => @Write(\"note\") void jot( & void note( => void jot( & it.note( => it.jot(",
+        "Clock clock) => Clock clock, @Setting(name = \"more\", orElse = \"1\") int more)",
+        "Clock clock) => Clock clock, Codec<Slip> slips)"
+      })
+  void aSafeChangeLosesNothingThatIsInFlight(String change) throws Exception {
+    Service next = changed(change);
+    try (HeapRig rig = new HeapRig(first, new NamedService(first, 1), 3, 3)) {
+      assertNull(objection(rig, next));
+      rig.call("plan", "ann", "before");
+      rig.restart(0, next);
+      rig.call("plan", "ann", "during");
+      rig.restartAll(next);
+      rig.call("plan", "ann", "after");
+      rig.run(8);
+
+      assertNoted(rig, "ann", "TIMER");
+      assertNoted(rig, "bob", "MESSAGE");
+      assertEquals(List.of(), rig.alarms);
     }
   }
 
-  private void assertEachPostArrivesOnce() {
-    isPosting = false;
-    posts.forEach(answer -> assertNull(rig.await(answer)));
-    Follower reader =
-        new Follower(rig.connect(rig.world.add("reader").start()), "hall", Cursor.OLDEST);
-    rig.run(15);
-
-    List<String> texts =
-        IntStream.range(1000, 1000 + posts.size()).mapToObj(String::valueOf).toList();
+  private static void assertNoted(HeapRig rig, String key, String way) {
+    List<String> all = List.of("ann before " + way, "ann during " + way, "ann after " + way);
+    assertEquals(all, rig.call("notes", key));
+    Follower reader = new Follower(rig.connect(rig.world.add(key).start()), key, Cursor.OLDEST);
+    rig.run(1);
     assertEquals(
-        texts.stream().map(text -> text + " ann hall timer LOUD").toList(),
-        rig.call("all", "wall"));
-    assertEquals(
-        texts.stream().map(text -> List.of(text, "ann", "LOUD")).toList(),
+        all,
         reader.values.stream()
-            .map(event -> Stream.of("text", "by", "tone").map(((Map<?, ?>) event)::get).toList())
+            .map(event -> (Map<?, ?>) event)
+            .map(row -> row.get("author") + " " + row.get("words") + " " + row.get("how"))
             .toList());
   }
 
-  @AfterEach
-  void close() {
-    rig.close();
-  }
-
   @ParameterizedTest
-  @MethodSource("safeChanges")
-  void aSafeChangeRollsThrough(List<String> edits) throws Exception {
-    begin(edits);
-    assertNull(Admissions.objectionToUpgrade(next.schema(), first.schema()));
+  @ValueSource(
+      strings = {
+        "@Read default int spare( => // ",
+        "int number => long number",
+        "@Key String unused, int => String unused, @Key int",
+        "orElse = \"6\" => orElse = \"7\"",
+        "Way way, String to => Way way, String target",
+        "String author, String words => String words, String author",
+        "String by, String text => String text, String by",
+        "RED, BLUE => BLUE, RED",
+        "Post => Mail",
+        "Codec<Set<Tag>> tags, => ",
+        "Timers<Post> timers, =>  & timers.set => //",
+        "Outbox<Post> outbox, =>  & outbox.send => //",
+        "Events<Row> events, =>  & events.emit => //"
+      })
+  void anyOtherIsRefusedBeforeANodeStops(String change) throws Exception {
+    try (HeapRig rig = new HeapRig(first, new NamedService(first, 1))) {
+      rig.call("plan", "ann", "before");
 
-    IntStream.range(0, 3).forEach(node -> rig.restart(node, next));
-
-    assertTrue(IntStream.range(0, 3).allMatch(rig::isRegistered));
-    assertEachPostArrivesOnce();
-  }
-
-  @ParameterizedTest
-  @MethodSource("refusedChanges")
-  void anyOtherIsRefusedAndChangesNothing(List<String> edits) throws Exception {
-    begin(edits);
-    assertNotNull(Admissions.objectionToUpgrade(next.schema(), first.schema()));
-
-    rig.nodes.get(0).kill();
-    rig.start(0, next);
-    rig.run(4);
-
-    assertFalse(rig.isRegistered(0));
-    rig.restart(0, first);
-    assertEachPostArrivesOnce();
+      assertTrue(String.valueOf(objection(rig, changed(change))).startsWith("the cluster "));
+    }
   }
 }
