@@ -14,7 +14,7 @@ The role closes a partition at once, on the worker. `RoleDuties` then logs the m
 
 An operator's command may make any change. A node may report three things: that a partition has handed over, unless the cluster never had a standby; that an old cluster has stopped; and, while the managers have no role at all, what its partitions are. The last is how upgraded clusters learn theirs.
 
-A list of admitted standbys was dropped before it was written. Every node would know the list, so it would keep out no more than one flag does.
+The role lists the admitted standbys. That keeps out no node that lies, but one flag for all [let a dismissed standby back in](bugs/dismissed-standby-takes-over-later.md).
 
 One partition's final seal now stops all of its cluster. So a forced switch that leaves partitions closed stops their parents too. Those can still be copied.
 

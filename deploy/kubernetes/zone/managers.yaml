@@ -31,7 +31,8 @@ spec:
             - manager
             - --id=$(ID)
             - --zone=$(ZONE)
-            - --host=$(POD).servers
+            # A standby dials this name, also from another namespace.
+            - --host=$(POD).servers.$(NAMESPACE).svc
             - --bind=$(POD_IP)
             - --port=7400
             - --http-port=7480
@@ -47,6 +48,7 @@ spec:
             - { name: ID, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
             - { name: ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['zone']" } } }
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
+            - { name: NAMESPACE, valueFrom: { fieldRef: { fieldPath: metadata.namespace } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           startupProbe:
             httpGet: { path: /health, port: 7480, scheme: HTTPS }

@@ -98,6 +98,12 @@ final class StandbyCommands {
             "Instead, with the source as --cluster: let it serve again after an interrupted promotion.")
     private boolean giveUp;
 
+    @Option(
+        names = "--without-tried-versions",
+        description =
+            "Go ahead even if a version that only some nodes ran may have left rows that this one cannot read.")
+    private boolean withoutTriedVersions;
+
     @Option(names = "--json", description = "Print the outcome as JSON.")
     private boolean json;
 
@@ -127,6 +133,9 @@ final class StandbyCommands {
           System.out.println(
               json ? Json.line(Map.of("done", true)) : "No partition is stopped for a standby.");
           return 0;
+        }
+        if (withoutTriedVersions) {
+          regions.doWithoutTriedVersions();
         }
         return promote(regions, regions.stakes(), cluster.schema.hasOutbox());
       }

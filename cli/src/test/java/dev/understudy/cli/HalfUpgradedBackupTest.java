@@ -26,6 +26,40 @@ class HalfUpgradedBackupTest {
   @TempDir private Path scratch;
 
   @Test
+  void anOperatorCanDoWithoutThemInARestoreAndASwitch() throws Exception {
+    Path first = Run.compile(scratch, SERVICE.replace("CONSTANTS", "FREE"));
+    Path second = Run.compile(scratch, SERVICE.replace("CONSTANTS", "FREE, GOLD"));
+    Path backup = scratch.resolve("backup");
+    OneNode source = new OneNode(scratch, "source", 2);
+    OneNode standby = new OneNode(scratch, "standby");
+    OneNode restored = new OneNode(scratch, "restored");
+    try {
+      source.up("--service=Impl", "--classpath", first);
+      standby.up("--service=Impl", "--classpath", first);
+      standby.run("standby", "--of", source.address()).exits(0);
+      source.up("--service=Impl", "--classpath", second);
+      Run.start(scratch, "cluster", "restart", "--dir", source.directory, "node:0").exits(0);
+      source.run("call", "choose", OneNode.keyIn(0)).exits(0);
+      source.run("call", "choose", OneNode.keyIn(1)).exits(0);
+      source.run("backup", "--to", backup).exits(0);
+      standby.run("standby", "--of", source.address()).exits(0);
+      source.down();
+
+      standby.run("promote", "--force", "--yes").refuses(2, "--without-tried-versions");
+      standby.run("promote", "--force", "--yes", "--without-tried-versions").exits(0);
+      restored.up("--service=Impl", "--classpath", first);
+      restored.run("restore", "--from", backup, "--without-tried-versions").exits(0);
+
+      assertEquals(2, standby.run("export").exits(0).lines().count());
+      assertEquals(2, restored.run("export").exits(0).lines().count());
+    } finally {
+      source.down();
+      standby.down();
+      restored.down();
+    }
+  }
+
+  @Test
   void itIsNotRestoredOntoAVersionThatCannotReadThem() throws Exception {
     Path first = Run.compile(scratch, SERVICE.replace("CONSTANTS", "FREE"));
     Path second = Run.compile(scratch, SERVICE.replace("CONSTANTS", "FREE, GOLD"));

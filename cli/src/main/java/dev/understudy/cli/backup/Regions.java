@@ -8,7 +8,6 @@ import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.RoleChange;
 import dev.understudy.protocol.operations.OperatorMessage;
-import dev.understudy.service.Admissions;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Position;
@@ -32,10 +31,16 @@ public final class Regions {
 
   private final Partitions cluster;
   private final Canvass canvass;
+  private ServiceFit fit;
 
   public Regions(Partitions cluster) {
     this.cluster = cluster;
     canvass = canvassOf(cluster.address, cluster.count);
+    fit = new ServiceFit(cluster.schema, true);
+  }
+
+  public void doWithoutTriedVersions() {
+    fit = new ServiceFit(cluster.schema, false);
   }
 
   private Canvass canvassOf(String address, int partitions) {
@@ -63,7 +68,7 @@ public final class Regions {
       throw new IllegalArgumentException("a cluster cannot follow itself");
     }
     boolean isWhole = new Portion(cluster.schema, source.count, cluster.count, 0).isWhole();
-    requireService(source.schema.encode());
+    require(new ServiceFit(cluster.schema, false), source.schema.encode());
     Canvass ofSource = canvassOf(source.address, source.count);
     List<Station> found =
         cluster.await(
@@ -117,8 +122,8 @@ public final class Regions {
     }
   }
 
-  private void requireService(byte[] needed) {
-    String objection = Admissions.objectionToRestore(cluster.schema.encode(), needed);
+  private static void require(ServiceFit service, byte[] needed) {
+    String objection = service.objectionTo(needed);
     if (objection != null) {
       throw new IllegalArgumentException(
           "this cluster's nodes could not have joined the source: " + objection);
@@ -132,7 +137,7 @@ public final class Regions {
             cluster.await(
                 (then, failed) -> canvass.once(unused -> new AskStation(true), then, failed)),
             cluster.await(canvass::askRole));
-    stakes.schemas().forEach(this::requireService);
+    stakes.schemas().forEach(each -> require(fit, each));
     return stakes;
   }
 
@@ -141,7 +146,7 @@ public final class Regions {
     cluster.await(
         (then, failed) ->
             new Switchover(
-                    cluster.env, source, canvass, cluster.address, () -> then.accept(true), failed)
+                    cluster.env, source, canvass, fit::objectionTo, () -> then.accept(true), failed)
                 .start(cluster.patience));
   }
 

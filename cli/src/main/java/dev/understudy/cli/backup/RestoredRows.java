@@ -6,6 +6,7 @@ import dev.understudy.service.Setbacks;
 import dev.understudy.state.archive.ChangedRows;
 import dev.understudy.state.archive.Sequel;
 import dev.understudy.state.machine.PartitionMachine;
+import dev.understudy.state.mail.Marks;
 import dev.understudy.state.owners.Division;
 import dev.understudy.state.owners.Owners;
 import dev.understudy.state.owners.Portion;
@@ -109,7 +110,14 @@ final class RestoredRows {
   /** Gives the rows of one of the cluster's partitions, and returns its request ids. */
   byte[] read(int partition, List<ArchiveCut> cuts, Sequel.RowTaker taker) throws IOException {
     Portion portion = portionOf(partition);
-    Division division = new Division(portion, taker);
+    Division division =
+        new Division(
+            portion,
+            (group, key, value) -> {
+              if (!Marks.meansNothingOnceRestored(group, value)) {
+                taker.accept(group, key, value);
+              }
+            });
     long roomBytes = Math.min(MOST_ROOM_BYTES, Runtime.getRuntime().maxMemory() / 4 / atOnce);
     byte[] ids =
         source.readThrough(
@@ -132,20 +140,13 @@ final class RestoredRows {
   }
 
   private void requireService(byte[] savedSchema) {
-    String objection = Admissions.objectionToRestore(schema.encode(), savedSchema);
+    String objection = new ServiceFit(schema, needsTriedVersions).objectionTo(savedSchema);
     if (objection == null) {
       objection = Admissions.doubtOfSavedCalls(schema.encode(), savedSchema);
     }
     if (objection != null) {
       throw new IllegalArgumentException(
           "this cluster's nodes could not have joined the one that was saved: " + objection);
-    }
-    String lack = Admissions.lackOfTriedVersion(schema.encode(), savedSchema);
-    if (lack != null && needsTriedVersions) {
-      throw new IllegalArgumentException(
-          ("this cluster's nodes could not have joined the one that was saved, had it finished an upgrade: some of its nodes may have stored %s."
-                  + " Start this cluster with that version, or add --without-tried-versions.")
-              .formatted(lack));
     }
   }
 }

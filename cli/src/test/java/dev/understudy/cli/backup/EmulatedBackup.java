@@ -1,6 +1,7 @@
 package dev.understudy.cli.backup;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
@@ -15,11 +16,13 @@ import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.archive.PollTime;
+import dev.understudy.state.archive.Sequel;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.CopySettings;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.mail.Marks;
 import dev.understudy.state.reach.Whereabouts;
 import dev.understudy.state.snapshot.Frames;
 import java.io.ByteArrayOutputStream;
@@ -244,6 +247,16 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
         .write(directory.finished());
   }
 
+  /** A cluster of e2c9c0e7 refuses marks of any format but the first. */
+  private static Sequel.RowTaker forAnyRelease(Sequel.RowTaker taker) {
+    return (group, key, value) -> {
+      if (Marks.isGroup(group)) {
+        assertEquals(1, value[0], "the format of a restored mark");
+      }
+      taker.accept(group, key, value);
+    };
+  }
+
   /** The steps that a restore sends to each partition, and the time that it names. */
   public record Restore(List<List<RestoreStep>> steps, long throughMillis) {
     /** Throws {@link IllegalArgumentException} if it is refused. */
@@ -257,7 +270,7 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
         for (int partition = 0; partition < partitions; partition++) {
           List<RestoreStep> own = new ArrayList<>(List.of(RestoreStep.bare(id, 0, false)));
           Steps steps = new Steps(id, (step, bytes) -> own.add(step));
-          long last = steps.end(rows.read(partition, cuts, steps));
+          long last = steps.end(rows.read(partition, cuts, forAnyRelease(steps)));
           own.add(RestoreStep.bare(id, last, true));
           all.add(own);
         }

@@ -3,6 +3,7 @@ package dev.understudy.protocol;
 import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +12,8 @@ import org.jspecify.annotations.Nullable;
  * emptied.
  *
  * @param version orders a cluster's roles. It is 0 until its managers have recorded one.
- * @param isGuarded whether it is known to have no standby, so that no node may stop it
+ * @param standbys the ids of the clusters that may follow it and stop it. It is null if an earlier
+ *     release may have enlisted some.
  * @param source the cluster that it follows, until all of it has been opened
  * @param inherited those that the source had yet to stop when it was enlisted
  * @param ownAddress where earlier clusters are to send callers, once it has been promoted
@@ -20,14 +22,14 @@ import org.jspecify.annotations.Nullable;
  */
 public record Role(
     long version,
-    boolean isGuarded,
+    @Nullable List<Long> standbys,
     @Nullable Elder source,
     List<Elder> inherited,
     String ownAddress,
     List<Elder> unstopped,
     String successor) {
-  public static final Role UNKNOWN = new Role(0, false, null, List.of(), "", List.of(), "");
-  public static final Role NEW = new Role(1, true, null, List.of(), "", List.of(), "");
+  public static final Role UNKNOWN = new Role(0, null, null, List.of(), "", List.of(), "");
+  public static final Role NEW = new Role(1, List.of(), null, List.of(), "", List.of(), "");
 
   /**
    * A cluster that had the keys earlier.
@@ -58,6 +60,15 @@ public record Role(
 
   public boolean isKnown() {
     return version != 0;
+  }
+
+  /** Whether it is known to have no standby, so that no node may stop it. */
+  public boolean isGuarded() {
+    return !mayHaveStandby(any -> true);
+  }
+
+  public boolean mayHaveStandby(LongPredicate hasId) {
+    return standbys == null || standbys.stream().anyMatch(hasId::test);
   }
 
   /** Where the cluster with that address was last known to be. */

@@ -14,7 +14,7 @@ public record RoleChange(Kind kind, String address, List<Role.Elder> elders) {
   /** It is sent by position. */
   public enum Kind {
     NONE,
-    /** It gets a standby, which may stop it. */
+    /** It gets a standby at that address, which may stop it. */
     ADMIT,
     /** It becomes a standby of the first elder, which has yet to stop the others. */
     FOLLOW,
@@ -45,7 +45,8 @@ public record RoleChange(Kind kind, String address, List<Role.Elder> elders) {
   public boolean isWellFormed() {
     try {
       elders.forEach(each -> ClusterAddress.idIn(each.address()));
-      if (kind == Kind.FORCE
+      if (kind == Kind.ADMIT
+          || kind == Kind.FORCE
           || kind == Kind.SUCCEED
           || kind == Kind.HAND_OVER
           || kind == Kind.SOURCE_MOVED) {
@@ -76,7 +77,7 @@ public record RoleChange(Kind kind, String address, List<Role.Elder> elders) {
     boolean opens = kind == Kind.SUCCEED || kind == Kind.OPEN;
     return new Role(
         version,
-        kind == Kind.GUARD || (before.isGuarded() && kind != Kind.ADMIT),
+        standbysAfter(before.standbys()),
         sourceAfter(before),
         follows
             ? elders.subList(1, elders.size())
@@ -84,6 +85,15 @@ public record RoleChange(Kind kind, String address, List<Role.Elder> elders) {
         kind == Kind.FORCE || kind == Kind.SUCCEED ? address : before.ownAddress(),
         unstoppedAfter(before),
         kind == Kind.HAND_OVER && before.successor().isEmpty() ? address : before.successor());
+  }
+
+  private @Nullable List<Long> standbysAfter(@Nullable List<Long> before) {
+    if (kind == Kind.ADMIT && before != null) {
+      return Stream.concat(before.stream(), Stream.of(ClusterAddress.idIn(address)))
+          .distinct()
+          .toList();
+    }
+    return kind == Kind.GUARD ? List.of() : before;
   }
 
   private Role.@Nullable Elder sourceAfter(Role before) {

@@ -97,23 +97,6 @@ public final class Schemas {
     return null;
   }
 
-  /**
-   * What is needed to read all that a node writes. That takes its own codecs, though they may not
-   * be enabled yet.
-   */
-  public static byte[] writtenBy(byte[] nodeSchema, byte[] enabledSchema) {
-    if (enabledSchema.length == 0) {
-      return enabledSchema;
-    }
-    Schema on = Schema.decode(enabledSchema);
-    List<StoredType> own = Schema.decode(nodeSchema).codecs();
-    return !on.usesStore() || own == null
-        ? enabledSchema
-        : new Schema(on.name(), on.methods(), on.state(), on.settings(), on.versions(), own)
-            .withLineage(on.lineage())
-            .encode();
-  }
-
   private static Stream<Shape> shapesFor(StoredType codec, Schema own, Schema other) {
     return codec.candidates(codecsOf(own), codecsOf(other)).stream().map(StoredType::shape);
   }

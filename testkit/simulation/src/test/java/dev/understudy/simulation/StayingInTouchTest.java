@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever reads a cluster's logs stays in touch with it, or says that it has not. */
 class StayingInTouchTest {
@@ -157,12 +159,36 @@ class StayingInTouchTest {
   }
 
   @Test
-  void aDismissedStandbyNeitherFollowsNorStopsItsSource() {
+  void aNewStandbyDoesNotLetADismissedOneStopTheSource() {
     try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
       regions.finish(regions.enlist(false));
       regions.source.ask(
           new OperatorMessage.ChangeRole(new RoleChange(RoleChange.Kind.GUARD)),
           OperatorMessage.RoleChanged.class);
+      regions.run(ofSeconds(1));
+      regions.finish(regions.force());
+      TwoRegions.Region next = regions.addRegion(1);
+      regions.finish(TwoRegions.enlist(next, regions.source, false));
+      regions.run(ofSeconds(10));
+      assertEquals("", regions.stations(regions.source).get(0).successor());
+
+      regions.finish(TwoRegions.force(next));
+      regions.run(ofSeconds(10));
+      assertEquals(next.address, regions.stations(regions.source).get(0).successor());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDismissedStandbyNeitherFollowsNorStopsItsSource(boolean getsAnother) {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      regions.finish(regions.enlist(false));
+      regions.source.ask(
+          new OperatorMessage.ChangeRole(new RoleChange(RoleChange.Kind.GUARD)),
+          OperatorMessage.RoleChanged.class);
+      if (getsAnother) {
+        regions.finish(TwoRegions.enlist(regions.addRegion(1), regions.source, false));
+      }
       regions.run(ofSeconds(20));
       assertTrue(regions.standby.status().standby().lagMillis() > 15_000);
       regions.finish(regions.force());

@@ -293,7 +293,7 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
   static Command switchOver(Region from, Region to) {
     return (env, done, failed) ->
-        new Switchover(env, from.canvass(env), to.canvass(env), to.address, done, failed)
+        new Switchover(env, from.canvass(env), to.canvass(env), schema -> null, done, failed)
             .start(PATIENCE);
   }
 

@@ -10,6 +10,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.Admissions;
 import dev.understudy.service.Schemas;
 import dev.understudy.service.Service;
 import dev.understudy.state.archive.LogMessage;
@@ -109,14 +110,15 @@ public final class LogCalls {
   }
 
   void yieldTo(LogMessage.Succeeded news, Consumer<LogMessage> then) {
-    if (parts.state().role().isGuarded()) {
-      then.accept(new LogMessage.NotNow(news.tag()));
-      return;
-    }
     Transition evict;
     try {
       evict = new Transition.Seal(Transition.Seal.Kind.EVICT, 0, news.successor());
     } catch (MalformedException noAddress) {
+      then.accept(new LogMessage.NotNow(news.tag()));
+      return;
+    }
+    long sender = ClusterAddress.idIn(news.successor());
+    if (!parts.state().role().mayHaveStandby(id -> id == sender || news.heirs().contains(id))) {
       then.accept(new LogMessage.NotNow(news.tag()));
       return;
     }
@@ -196,7 +198,7 @@ public final class LogCalls {
     byte[] enabled = enabledSchema.get();
     if (!Arrays.equals(enabled, comparedSchema)) {
       comparedSchema = enabled;
-      writtenSchema = Schemas.writtenBy(ownSchema, enabled);
+      writtenSchema = Admissions.noting(enabled, List.of(ownSchema));
       isAllEnabled = Schemas.objection(enabled, ownSchema) == null;
     }
     return writtenSchema;

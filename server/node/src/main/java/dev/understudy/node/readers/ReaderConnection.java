@@ -34,6 +34,7 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
   private byte[] sentSchema = {};
   private int buildLevel;
   private boolean isStandby;
+  private @Nullable Long lastReader;
   private int gathering;
   private boolean isStarting;
 
@@ -65,7 +66,10 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
   @Override
   public void onMessage(Channel<LogMessage> from, LogMessage message) {
     calls.olderReaders.onHeard(buildLevel);
-    if (isStandby && calls.parts.state().role().isGuarded()) {
+    if (message instanceof LogMessage.Follow follow) {
+      lastReader = follow.reader();
+    }
+    if (isStandby && !calls.parts.state().role().mayHaveStandby(this::mayComeFrom)) {
       // It could not stop this cluster, so it must not seem ready to take over.
       send(new LogMessage.NotNow(message.tag()));
     } else if (message instanceof LogMessage.Follow follow) {
@@ -92,6 +96,11 @@ final class ReaderConnection implements Channel.Handler<LogMessage> {
           ASKED_BYTES,
           this::send);
     }
+  }
+
+  /** A standby's reader is its cluster's id plus its partition. */
+  private boolean mayComeFrom(long cluster) {
+    return lastReader == null || Long.compareUnsigned(lastReader - cluster, Integer.MAX_VALUE) <= 0;
   }
 
   private void onFollow(LogMessage.Follow follow) {

@@ -49,8 +49,8 @@ public sealed interface LogMessage {
   /**
    * The next entries, which need not reach the commit point.
    *
-   * @param schema the enabled one with the answering node's codecs, which covers them. On the wire
-   *     it is empty if it is that of the last answer.
+   * @param schema the enabled one with the answering node's code in its lineage, which covers them.
+   *     On the wire it is empty if it is that of the last answer.
    * @param coveredTerm the schema also covers all that will ever be logged through this term
    * @param successor for a {@link Follow}, the cluster that has taken over for good, or empty.
    *     Earlier releases name none.

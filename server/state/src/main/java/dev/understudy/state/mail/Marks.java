@@ -119,8 +119,14 @@ public final class Marks {
     if (!isGroup(group)) {
       return value;
     }
-    boolean areEnds = value.length > 0 && value[0] == TermEnds.FORMAT;
-    return areEnds ? TermEnds.UNKNOWN.encode() : encode(decode(value).restored());
+    return meansNothingOnceRestored(group, value)
+        ? TermEnds.UNKNOWN.encode()
+        : encode(decode(value).restored());
+  }
+
+  /** A restore leaves such a row out, since a cluster below level 2 would refuse it. */
+  public static boolean meansNothingOnceRestored(byte[] group, byte[] value) {
+    return isGroup(group) && value.length > 0 && value[0] == TermEnds.FORMAT;
   }
 
   private static byte[] encode(Stamp mark) {

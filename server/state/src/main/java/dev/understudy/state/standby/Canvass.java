@@ -38,6 +38,7 @@ public final class Canvass {
   private static final int TIME_ATTEMPTS = 30;
 
   public final int partitions;
+  final String address;
   final long cluster;
   final Environment env;
   private final Primaries primaries;
@@ -56,6 +57,7 @@ public final class Canvass {
   public Canvass(
       Environment env, String address, int partitions, Duration patience, Managers managers) {
     this.managers = managers;
+    this.address = address;
     cluster = ClusterAddress.idIn(address);
     this.env = env;
     this.partitions = partitions;

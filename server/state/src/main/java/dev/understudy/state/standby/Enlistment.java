@@ -57,7 +57,7 @@ public final class Enlistment {
 
   private void tellManagers() {
     source.changeRole(
-        new RoleChange(RoleChange.Kind.ADMIT),
+        new RoleChange(RoleChange.Kind.ADMIT, standby.address, List.of()),
         ofSource -> {
           List<Role.Elder> elders = new ArrayList<>(source.dutiesIn(ofSource));
           elders.add(0, new Role.Elder(enlist.source(), enlist.sourcePartitions()));

@@ -19,8 +19,10 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A planned promotion. No partition of the standby opens before every one of the source has closed
@@ -46,6 +48,7 @@ public final class Switchover {
   private final Canvass source;
   private final Canvass standby;
   private final String successor;
+  private final Function<byte[], @Nullable String> objection;
   private final Runnable done;
   private final Consumer<String> failed;
   private final Set<byte[]> inherited = new TreeSet<>(Arrays::compare);
@@ -58,18 +61,19 @@ public final class Switchover {
    */
   private long sourceLeadMillis;
 
-  /** The successor is the standby's address, with its id. */
+  /** The objection tells why the standby cannot read rows of a schema, or gives null. */
   public Switchover(
       Environment env,
       Canvass source,
       Canvass standby,
-      String successor,
+      Function<byte[], @Nullable String> objection,
       Runnable done,
       Consumer<String> failed) {
     this.env = env;
     this.source = source;
     this.standby = standby;
-    this.successor = successor;
+    successor = standby.address;
+    this.objection = objection;
     this.done = done;
     this.failed = failed;
   }
@@ -327,11 +331,15 @@ public final class Switchover {
   private void inheritAll(List<Station> found, Runnable then, Consumer<String> otherwise) {
     for (Station each : found) {
       if (each.schema().length > 0 && inherited.add(each.schema())) {
-        standby.inherit(
-            each.schema(),
-            () -> inheritAll(found, then, otherwise),
+        Consumer<String> refused =
             reason ->
-                otherwise.accept("the standby has not taken on the source's service: " + reason));
+                otherwise.accept("the standby has not taken on the source's service: " + reason);
+        String unfit = objection.apply(each.schema());
+        if (unfit == null) {
+          standby.inherit(each.schema(), () -> inheritAll(found, then, otherwise), refused);
+        } else {
+          refused.accept(unfit);
+        }
         return;
       }
     }
