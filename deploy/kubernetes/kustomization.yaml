@@ -8,5 +8,4 @@ configMapGenerator:
     # A new name would restart every zone at once.
     options: { disableNameSuffixHash: true }
     literals:
-      # These names hold the namespace.
-      - MANAGERS=manager-a-0.servers.understudy.svc:7400,manager-b-1.servers.understudy.svc:7400,manager-c-2.servers.understudy.svc:7400
+      - MANAGERS=manager-a-0.servers:7400,manager-b-1.servers:7400,manager-c-2.servers:7400

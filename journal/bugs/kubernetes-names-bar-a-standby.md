@@ -2,8 +2,10 @@
 
 **Found by** a tester, with hosts files in place of Kubernetes' DNS. `standby --of` made no progress.
 
-**Cause.** Managers announced `POD.servers`, which in another namespace means that namespace's own. An earlier fix had given only the nodes their full names.
+**Cause.** Managers announce `POD.servers`, which in another namespace means that namespace's own. The command put those names in the place of the full ones that it was given.
 
-**Fix.** The managers and `MANAGERS` have them too.
+**Fix.** It keeps both. The cluster's id tells which of them are right.
 
-**Test.** `commands/kubernetes-names-bar-a-standby`, which reads the shipped files. They were not run on Kubernetes itself.
+**What failed.** Full names in the manifests. Managers of an existing cluster stop when their names change, so applying those files would have ended all three.
+
+**Test.** `commands/kubernetes-names-bar-a-standby`, which reads the shipped files. There is no JUnit test, and Kubernetes itself was not run.

@@ -31,8 +31,7 @@ spec:
             - manager
             - --id=$(ID)
             - --zone=$(ZONE)
-            # A standby dials this name, also from another namespace.
-            - --host=$(POD).servers.$(NAMESPACE).svc
+            - --host=$(POD).servers
             - --bind=$(POD_IP)
             - --port=7400
             - --http-port=7480
@@ -48,7 +47,6 @@ spec:
             - { name: ID, valueFrom: { fieldRef: { fieldPath: "metadata.labels['apps.kubernetes.io/pod-index']" } } }
             - { name: ZONE, valueFrom: { fieldRef: { fieldPath: "metadata.labels['zone']" } } }
             - { name: POD, valueFrom: { fieldRef: { fieldPath: metadata.name } } }
-            - { name: NAMESPACE, valueFrom: { fieldRef: { fieldPath: metadata.namespace } } }
             - { name: POD_IP, valueFrom: { fieldRef: { fieldPath: status.podIP } } }
           startupProbe:
             httpGet: { path: /health, port: 7480, scheme: HTTPS }

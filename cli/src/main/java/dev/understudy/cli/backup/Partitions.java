@@ -5,6 +5,7 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Rights;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Member;
@@ -84,7 +85,11 @@ public final class Partitions implements AutoCloseable {
       throw new Failure("the cluster has no partitions yet: " + Operations.summary(status));
     }
     cluster = status.cluster();
-    address = Operations.addressOf(status);
+    // The managers' own names may resolve only where they run, unlike those that have just worked.
+    address =
+        ClusterAddress.including(
+            new ClusterAddress(cluster, managers).toString(),
+            Address.parseAll(Operations.addressOf(status)));
     count = status.partitions();
     nodes = status.nodes();
     replicas = status.replicas();
