@@ -47,11 +47,15 @@ public final class ArchiveCheck {
     /** Writes that it lacked at a time which it claimed. Only a recovery can excuse that. */
     final Set<EntryId> passedOver = new LinkedHashSet<>();
 
+    /** The entries that follow a copy, and not the entry that was archived before them. */
+    final Set<EntryId> afterCopies = new HashSet<>();
+
     final List<SavedState> backups = new ArrayList<>();
     long lastIndex;
     long throughNanos;
 
     boolean isBroken;
+    boolean endsInACopy;
   }
 
   public ArchiveCheck(int count, Checkers checkers, Verdicts verdicts) {
@@ -84,12 +88,17 @@ public final class ArchiveCheck {
           "entry %d was archived after entry %d".formatted(run.firstIndex(), followed.lastIndex));
     }
     LogMessage.entriesOf(run).forEach(entry -> followed.archived.put(entry.index(), entry));
+    if (followed.endsInACopy) {
+      followed.afterCopies.add(idOf(LogMessage.entriesOf(run).get(0)));
+    }
+    followed.endsInACopy = false;
     followed.lastIndex = run.lastIndex();
   }
 
   /** The archive goes on from a copy at that index. */
   public void onGap(int partition, long index) {
     partitions.get(partition).lastIndex = index;
+    partitions.get(partition).endsInACopy = true;
   }
 
   public void onCaughtUp(int partition, long nanos) {
