@@ -192,6 +192,12 @@ final class BackupCommands {
             "Restore even if a version that only some nodes ran may have left rows that this one cannot read.")
     private boolean withoutTriedVersions;
 
+    @Option(
+        names = "--same-codecs",
+        description =
+            "The service's codecs are those that made this backup of 6434e623, which names none.")
+    private boolean sameCodecs;
+
     @Option(names = "--json", description = "Print the outcome as JSON.")
     private boolean json;
 
@@ -224,6 +230,9 @@ final class BackupCommands {
         Restorer restorer = new Restorer(partitions, source, time, forgetsIds, atOnce(16));
         if (withoutTriedVersions) {
           restorer.doWithoutTriedVersions();
+        }
+        if (sameCodecs) {
+          restorer.trustCodecs();
         }
         Restorer.Report restored = restorer.restore();
         if (time != null && Instant.parse(restored.through()).plusSeconds(1).isBefore(time)) {

@@ -2,6 +2,7 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.service.Admissions;
 import dev.understudy.service.Schema;
+import dev.understudy.service.Schemas;
 import dev.understudy.service.Setbacks;
 import dev.understudy.state.archive.ChangedRows;
 import dev.understudy.state.archive.Sequel;
@@ -28,6 +29,7 @@ final class RestoredRows {
   private final @Nullable Instant time;
   private final int atOnce;
   private boolean needsTriedVersions = true;
+  private boolean trustsCodecs;
 
   /** Without a time, it is all that is archived. So many partitions are read at once. */
   RestoredRows(
@@ -46,6 +48,10 @@ final class RestoredRows {
 
   void doWithoutTriedVersions() {
     needsTriedVersions = false;
+  }
+
+  void trustCodecs() {
+    trustsCodecs = true;
   }
 
   /** Refuses what the manifest alone shows not to fit. */
@@ -147,6 +153,13 @@ final class RestoredRows {
     if (objection != null) {
       throw new IllegalArgumentException(
           "this cluster's nodes could not have joined the one that was saved: " + objection);
+    }
+    String doubt =
+        trustsCodecs || savedSchema.length == 0
+            ? null
+            : Schemas.doubtOfCodecs(schema, Schema.decode(savedSchema));
+    if (doubt != null) {
+      throw new IllegalArgumentException(doubt + ". If it is the same, add --same-codecs.");
     }
   }
 }

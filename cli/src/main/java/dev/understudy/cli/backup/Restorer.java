@@ -57,6 +57,11 @@ public final class Restorer {
     rows.doWithoutTriedVersions();
   }
 
+  /** An operator says that the codecs are those of a backup which does not record them. */
+  public void trustCodecs() {
+    rows.trustCodecs();
+  }
+
   public Report restore() {
     return restore(check());
   }

@@ -22,6 +22,7 @@ import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
+import dev.understudy.service.Admissions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,7 +77,9 @@ public final class Operations implements AutoCloseable {
 
   /** Fails, with the reason, if the managers would refuse a node that hosts this service. */
   public void requireAdmissible(ServiceOptions service) throws IOException {
-    String objection = ask(new CheckService(service.schema()), ServiceChecked.class).objection();
+    // Only the node knows its logged_by, and while that matters no node is running.
+    byte[] schema = Admissions.vouchedFor(service.schema());
+    String objection = ask(new CheckService(schema), ServiceChecked.class).objection();
     if (objection != null) {
       throw new Failure("the cluster would refuse a node with this service: " + objection);
     }

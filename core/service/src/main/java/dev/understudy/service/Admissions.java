@@ -52,6 +52,17 @@ public final class Admissions {
             .encode();
   }
 
+  /**
+   * The schema of a node whose operator says that its code has written the data of an early
+   * release. It brings the lineage which that release did not keep.
+   */
+  public static byte[] vouchedFor(byte[] nodeSchema) {
+    Schema node = Schema.decode(nodeSchema);
+    return Schemas.codecsOf(node).stream().anyMatch(StoredType::isCodec)
+        ? node.withLineage(Lineage.of(node)).encode()
+        : nodeSchema;
+  }
+
   /** Like {@link #objection}, for code that is known to be new. */
   public static @Nullable String objectionToUpgrade(byte[] nextSchema, byte[] runningSchema) {
     String objection = objection(nextSchema, runningSchema);

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param codecs what the service's codecs store, or null if an earlier release made the schema.
  *     They are encoded among the versions, in whole longs, so that its clients pass over them.
  * @param statesSameOrder whether the interface is marked {@code SameParameterOrder}
- * @param lineage empty, except in an enabled schema
+ * @param lineage empty, except in an enabled schema and in {@link Admissions#vouchedFor}
  * @param groupsAreKeys whether the class is marked {@code GroupsAreKeys}
  */
 public record Schema(

@@ -26,6 +26,35 @@ public final class Schemas {
 
   /** What a node lacks of all that is enabled, or null if nothing. An empty one enables nothing. */
   public static @Nullable String objection(byte[] nodeSchema, byte[] enabledSchema) {
+    String lack = lack(nodeSchema, enabledSchema);
+    if (lack != null || enabledSchema.length == 0) {
+      return lack;
+    }
+    Schema node = Schema.decode(nodeSchema);
+    String doubt = doubtOfCodecs(node, Schema.decode(enabledSchema));
+    return doubt == null || !node.lineage().equals(Lineage.NONE)
+        ? null
+        : "%s. If it is the same, start the node with --set logged_by=%s. Otherwise start it with the jars that the cluster had."
+            .formatted(doubt, Versions.name(node.version()));
+  }
+
+  /** Why some code may misread what was stored before any release recorded codecs, or null. */
+  public static @Nullable String doubtOfCodecs(Schema code, Schema stored) {
+    boolean isKnown =
+        stored.codecs() != null
+            || (stored.usesStore()
+                ? !stored.lineage().codecs().isEmpty()
+                : stored.version() == Versions.UNNAMED
+                    || stored.version() == code.version()
+                    || stored.lineage().versions().contains(code.version()));
+    List<StoredType> own = codecsOf(code).stream().filter(StoredType::isCodec).toList();
+    return isKnown || own.isEmpty()
+        ? null
+        : "the data is of a release that recorded no codecs, so the service may have stored something else than "
+            + own;
+  }
+
+  private static @Nullable String lack(byte[] nodeSchema, byte[] enabledSchema) {
     try {
       Schema node = Schema.decode(nodeSchema);
       return enabledSchema.length == 0 ? null : objection(node, Schema.decode(enabledSchema));
@@ -38,7 +67,7 @@ public final class Schemas {
    * The same for data that was saved under a schema. It needs no particular version of the code.
    */
   public static @Nullable String objectionToData(byte[] nodeSchema, byte[] savedSchema) {
-    return objection(
+    return lack(
         nodeSchema,
         savedSchema.length == 0
             ? savedSchema

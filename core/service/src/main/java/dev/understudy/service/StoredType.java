@@ -27,6 +27,11 @@ public record StoredType(String name, Shape shape) {
     return name.equals(EVENTS);
   }
 
+  /** Whether it stands for a {@code Codec}, and for none of the framework's own rows. */
+  boolean isCodec() {
+    return !name.startsWith("(");
+  }
+
   boolean isKeyState() {
     return name.equals(KEY_STATE);
   }

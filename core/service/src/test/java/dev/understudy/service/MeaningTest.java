@@ -11,7 +11,6 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
-import dev.understudy.marks.ExpectedToFail;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -105,12 +104,19 @@ class MeaningTest {
   }
 
   @Test
-  @ExpectedToFail(value = "nothing says what the old rows hold", with = "^null ==>")
   void aChangedCodecIsNoticedInTheDataOfAReleaseThatRecordedNone() {
     Schema old = Schema.decode(schemaOf(WithRow.class));
     byte[] recorded = new Schema(old.name(), old.methods(), old.state(), old.settings()).encode();
 
     assertRefused("Swapped", WithSwapped.class, recorded);
+    assertRefused("logged_by", WithRow.class, recorded);
+    assertNull(Schemas.objection(schemaOf(Bare.class), recorded));
+
+    byte[] vouched = Admissions.vouchedFor(schemaOf(WithRow.class));
+    assertNull(Admissions.objection(vouched, recorded));
+    byte[] noted = Admissions.noting(recorded, List.of(recorded, vouched));
+    assertNull(Admissions.objection(schemaOf(WithRow.class), noted));
+    assertNotNull(Admissions.objection(schemaOf(WithSwapped.class), noted));
   }
 
   @Test
@@ -283,7 +289,7 @@ class MeaningTest {
             .withVersions(List.of(5L))
             .encode();
 
-    assertNull(Schemas.objection(schemaOf(WithRow.class), released));
+    assertNull(Schemas.objection(Admissions.vouchedFor(schemaOf(WithRow.class)), released));
     byte[] enabled = Schemas.toEnable(List.of(schemaOf(WithRow.class)), released);
     assertEquals(List.of(5L), Schema.decode(enabled).versions());
     assertRefused("Codec", WithSwapped.class, enabled);

@@ -37,6 +37,7 @@ import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.Admissions;
 import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
@@ -235,7 +236,9 @@ public final class Node {
               switchboard,
               log,
               state,
-              service.schema(),
+              options.state().wasLoggedBy(Schema.decode(schema).version())
+                  ? Admissions.vouchedFor(schema)
+                  : schema,
               options.loops(),
               options.rack(),
               options.address(),

@@ -117,7 +117,7 @@ public final class NodeStates implements NodeState {
     this.log = log;
     usesStore = service.usesStore();
     ownVersion = NamedService.versionOf(service);
-    mayRunLoggedCalls = Versions.name(ownVersion).equals(settings.loggedBy());
+    mayRunLoggedCalls = settings.wasLoggedBy(ownVersion);
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
     Host host = new Host(env, service, settings, observer, new EngineEvents());

@@ -91,6 +91,10 @@ public record StateSettings(
         ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, limits, loggedBy);
   }
 
+  public boolean wasLoggedBy(long version) {
+    return Versions.name(version).equals(loggedBy);
+  }
+
   public StateSettings withLoggedBy(String version) {
     return new StateSettings(
         ballastBytes, idWindowMillis, idBytes, writeBackBytes, cacheBytes, copy, calls, version);

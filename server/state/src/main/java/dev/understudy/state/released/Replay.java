@@ -73,7 +73,7 @@ final class Replay {
   }
 
   private boolean isNamed(long version) {
-    return Versions.name(version).equals(settings.loggedBy());
+    return settings.wasLoggedBy(version);
   }
 
   void apply(Entry entry) {
