@@ -3,7 +3,6 @@ package dev.understudy.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.marks.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -146,9 +145,6 @@ class MessagesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No history holds the deliveries",
-      with = "(?m)^undecided: this answer may depend on a message")
   void aRightOneIsCalledRight() throws Exception {
     check(
             """
@@ -157,6 +153,20 @@ class MessagesTest {
             {'client':0,'id':'c','op':'coins','key':'2','args':[],'start_ns':5,'end_ns':6,'outcome':'ok','result':'1'}
             """)
         .exits(0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7, 8, 1", "3, 4, 2"})
+  void noMessageComesBeforeItIsSentOrTwice(int sentFrom, int sentUntil, int coins)
+      throws Exception {
+    check(
+            """
+            {'client':0,'id':'a','op':'stop','key':'2','args':[],'start_ns':1,'end_ns':2,'outcome':'ok','result':null}
+            {'client':0,'id':'b','op':'order','key':'1','args':[2],'start_ns':%d,'end_ns':%d,'outcome':'ok','result':null}
+            {'client':0,'id':'c','op':'coins','key':'2','args':[],'start_ns':5,'end_ns':6,'outcome':'ok','result':'%d'}
+            """
+                .formatted(sentFrom, sentUntil, coins))
+        .exits(1);
   }
 
   private Run check(String history) throws IOException {

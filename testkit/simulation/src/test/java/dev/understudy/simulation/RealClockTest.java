@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Setting;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Clock;
 import java.time.Instant;
@@ -139,9 +138,6 @@ public class RealClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The JDK cannot be loaded again",
-      with = "<undecided_keys> but was: <history>")
   void soAreThoseOfAClockInTheJdk() {
     assertUndecided(run("jdk"));
   }
@@ -152,13 +148,15 @@ public class RealClockTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "All runs and nodes share the field",
-      with = "^expected: .*P2 not linearizable")
   void aServiceWithStateInAStaticFieldReplays() {
     assertEquals(
         run(CountsInAStaticField.class, Map.of()).report().violations(),
         run(CountsInAStaticField.class, Map.of()).report().violations());
+  }
+
+  @Test
+  void andItsKeysAreUndecided() {
+    assertUndecided(run(CountsInAStaticField.class, Map.of()));
   }
 
   @Test

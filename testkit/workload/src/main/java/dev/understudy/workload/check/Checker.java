@@ -139,7 +139,32 @@ public final class Checker {
             .flatMap(List::stream)
             .sorted(Comparator.comparingLong(Checker::time))
             .toList();
-    return new Verdict(history.size(), findings);
+    List<Finding> certain = findings.stream().filter(Finding::certain).toList();
+    boolean isDecided =
+        certain.size() == findings.size() || isExplainedByDeliveries(history, preparation);
+    return new Verdict(history.size(), isDecided ? certain : findings);
+  }
+
+  private boolean isExplainedByDeliveries(
+      History history, BiFunction<List<Request>, List<Finding>, List<Request>> preparation) {
+    if (reruns.isComplete()
+        || !reruns.versions().get(0).description().hasOutbox()
+        || history.size() > Deliveries.MOST_CALLS
+        || !(judge instanceof ModelJudge model)) {
+      return false;
+    }
+    Map<String, List<Request>> byKey = new TreeMap<>();
+    history
+        .shards()
+        .forEach(
+            shard ->
+                history.forEachKey(
+                    shard,
+                    (key, requests) ->
+                        byKey.put(
+                            key, List.copyOf(preparation.apply(requests, new ArrayList<>())))));
+    return byKey.keySet().stream().allMatch(key -> reruns.logOf(key) == null)
+        && new Deliveries(model, byKey).explainAll();
   }
 
   private List<Request> withSystemCalls(String key, List<Request> requests) {

@@ -3,14 +3,20 @@ package dev.understudy.workload.check;
 import dev.understudy.api.ServiceException;
 import dev.understudy.client.Outcome;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.Glance;
 import dev.understudy.service.Signature;
 import dev.understudy.workload.clock.ShiftedCopy;
+import dev.understudy.workload.clock.ShiftedTime;
 import dev.understudy.workload.history.Request;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -23,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 final class ModelJudge implements Judge {
   private static final long SPARE_WORK = 1_000_000;
 
+  /** Most searches with guessed deliveries fail, until the guesses are right. */
+  private static final long SPARE_WORK_ON_A_GUESS = 5_000;
+
   /** A coin that the service tosses may fall the same way twice. */
   private static final int REPEATS = 16;
 
@@ -33,8 +42,16 @@ final class ModelJudge implements Judge {
   private final List<BoundService> versions;
   private final BoundService service;
 
+  /** The steps of an order, from the last to the first. */
+  private record Trail(Step step, List<Deliveries.Sent> sent, @Nullable Trail before) {}
+
+  /** Only a delivery that the history lacks has a sender. */
   private record Step(
-      Request request, Signature method, byte[] command, Reruns.@Nullable Inputs inputs) {
+      Request request,
+      Signature method,
+      byte[] command,
+      Reruns.@Nullable Inputs inputs,
+      @Nullable String sender) {
     boolean explains(byte @Nullable [] result) {
       return KeyModel.isAnswer(request, method, result);
     }
@@ -75,7 +92,8 @@ final class ModelJudge implements Judge {
                     request,
                     method,
                     command(method, request),
-                    method.write() ? reruns.inputsOf(request) : null));
+                    method.write() ? reruns.inputsOf(request) : null,
+                    null));
       }
     }
     return new Trial(requests.get(0).key(), answered, unanswered);
@@ -100,14 +118,7 @@ final class ModelJudge implements Judge {
   public @Nullable Finding judge(List<Request> requests) {
     Trial trial = trialOf(requests);
     List<Step> answered = trial.answered;
-    Timeline timeline =
-        new Timeline(
-            answered.stream().mapToLong(step -> step.request.startNanos()).toArray(),
-            answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
-
-    Run empty = new Run(trial, new Placed(timeline), new ModelStore(trial.key));
-    empty.settle(empty.open(0), 0);
-    OrderSearch<Run> search = new OrderSearch<>(empty, SPARE_WORK + 100L * requests.size());
+    OrderSearch<Run> search = searchOf(trial, SPARE_WORK + 100L * requests.size());
     Finding finding =
         Finding.of(search.run(), () -> answered.get(search.furthest().placed.mostUrgent()).request);
     if (finding != null && service.description().hasOutbox() && !reruns.isComplete()) {
@@ -119,11 +130,59 @@ final class ModelJudge implements Judge {
     return explained(finding, trial);
   }
 
+  private OrderSearch<Run> searchOf(Trial trial, long spareWork) {
+    Timeline timeline =
+        new Timeline(
+            trial.answered.stream().mapToLong(step -> step.request.startNanos()).toArray(),
+            trial.answered.stream().mapToLong(step -> step.request.endNanos()).toArray());
+    Run empty = new Run(trial, new Placed(timeline), new ModelStore(trial.key));
+    empty.settle(empty.open(0), 0);
+    return new OrderSearch<>(empty, spareWork);
+  }
+
+  /** Orders a key's requests and those messages, each of which takes at most so long. */
+  Deliveries.Order orderOf(
+      String key, List<Request> requests, List<Deliveries.Message> inbox, long lagNanos) {
+    Trial trial =
+        requests.isEmpty() ? new Trial(key, new ArrayList<>(), List.of()) : trialOf(requests);
+    inbox.forEach(message -> trial.answered.add(deliveryOf(message, key, lagNanos)));
+    trial.answered.sort(Comparator.comparingLong(step -> step.request.startNanos()));
+    OrderSearch<Run> search = searchOf(trial, SPARE_WORK_ON_A_GUESS + 100L * trial.answered.size());
+    boolean fits = search.run() == OrderSearch.Verdict.ORDERED;
+    ArrayDeque<Deliveries.Call> calls = new ArrayDeque<>();
+    for (Trail each = search.furthest().withTheRest(); each != null; each = each.before) {
+      Step step = each.step;
+      calls.addFirst(
+          new Deliveries.Call(step.request, step.sender, ByteBuffer.wrap(step.command), each.sent));
+    }
+    return new Deliveries.Order(List.copyOf(calls), fits);
+  }
+
+  private Step deliveryOf(Deliveries.Message message, String key, long lagNanos) {
+    byte[] command = new byte[message.command().remaining()];
+    message.command().get(0, command);
+    Signature method = service.description().methodOf(command);
+    long endNanos = message.endNanos() + lagNanos;
+    Request request =
+        new Request(
+            0,
+            "",
+            method.name(),
+            key,
+            List.of(),
+            message.startNanos(),
+            endNanos,
+            Outcome.OK,
+            null,
+            null);
+    return new Step(request, method, command, null, message.from());
+  }
+
   private @Nullable Finding explained(@Nullable Finding finding, Trial trial) {
     if (finding != null && finding.certain() && varies(trial)) {
       return undecided(
           finding,
-          "the system's time or the service's own randomness, since the same calls come out differently when they run again. Take the given Clock or RandomGenerator, or return false from isOwnModel()");
+          "the system's time or the service's own randomness, or on a static field, since the same calls come out differently when they run again. Take the given Clock or RandomGenerator, or return false from isOwnModel()");
     }
     return finding == null || !finding.certain()
         ? finding
@@ -145,19 +204,19 @@ final class ModelJudge implements Judge {
     BoundService shifted;
     try {
       shifted = ShiftedCopy.of(service);
-    } catch (LinkageError ofNativeCode) {
-      return false;
-    }
-    if (shifted.equals(service)) {
+    } catch (LinkageError | IllegalArgumentException boundToItsLoader) {
       return false;
     }
     List<Step> steps =
         Stream.concat(trial.answered.stream(), trial.unanswered.stream())
             .sorted(Comparator.comparingLong(step -> step.request.startNanos()))
             .toList();
-    long first = digestOfRun(service, trial.key, steps);
-    return IntStream.range(0, REPEATS)
-        .anyMatch(any -> digestOfRun(shifted, trial.key, steps) != first);
+    long first = digestOfRun(shifted, trial.key, steps);
+    boolean differs =
+        (ShiftedCopy.mayDifferFrom(service) && digestOfRun(service, trial.key, steps) != first)
+            || IntStream.range(0, REPEATS)
+                .anyMatch(any -> digestOfRun(shifted, trial.key, steps) != first);
+    return ShiftedTime.takeUnshiftedRead() || differs;
   }
 
   private long digestOfRun(BoundService code, String key, List<Step> steps) {
@@ -204,6 +263,8 @@ final class ModelJudge implements Judge {
     /** The version that ran the last write. */
     private int version;
 
+    private @Nullable Trail trail;
+
     Run(Trial trial, Placed placed, ModelStore store) {
       super(placed);
       this.trial = trial;
@@ -220,8 +281,10 @@ final class ModelJudge implements Judge {
     @Override
     List<Option<Run>> options() {
       List<Option<Run>> options = new ArrayList<>();
+      Set<String> senders = new HashSet<>(0);
       for (int i = placed.next(0, deadline()); i >= 0; i = placed.next(i + 1, deadline())) {
-        if (answered.get(i).method.write()) {
+        String sender = answered.get(i).sender;
+        if (answered.get(i).method.write() && (sender == null || senders.add(sender))) {
           options.add(option(answered.get(i), i));
         }
       }
@@ -256,14 +319,16 @@ final class ModelJudge implements Judge {
       ModelInstance machine = run.open(inputs.version());
       byte[] result = machine.write(write.command, inputs);
       boolean known = write.request.answered();
-      if (result == null || (known && !write.explains(result))) {
+      if (result == null || (known && write.sender == null && !write.explains(result))) {
         return null;
       }
-      boolean wasUndone = reruns.wasUndone(write.request);
+      boolean wasUndone =
+          write.sender != null ? Glance.thrownIn(result) != null : reruns.wasUndone(write.request);
       if (wasUndone) {
         run = new Run(trial, run.placed, store.copy());
         run.heap = heap;
       }
+      run.trail = new Trail(write, run.store.takeSent(), trail);
       run.guessed.or(guessed);
       if (known) {
         run.placed.add(number);
@@ -274,6 +339,20 @@ final class ModelJudge implements Judge {
       run.haste = haste + (known ? (double) write.request.endNanos() - deadline() : 1e10);
       run.settle(wasUndone ? run.open(inputs.version()) : machine, inputs.version());
       return run;
+    }
+
+    /** Its trail, and then the writes that have no place, whatever they return. */
+    private @Nullable Trail withTheRest() {
+      ModelInstance machine = open(version);
+      Trail all = trail;
+      for (int i = placed.next(0, Timeline.OPEN); i >= 0; i = placed.next(i + 1, Timeline.OPEN)) {
+        Step step = answered.get(i);
+        if (step.method.write() && step.request.error() == null) {
+          machine.write(step.command, GUESSED_INPUTS);
+          all = new Trail(step, store.takeSent(), all);
+        }
+      }
+      return all;
     }
 
     private ModelInstance open(int wanted) {
@@ -302,6 +381,7 @@ final class ModelJudge implements Judge {
             && store.holdsAtSomeTime(
                 () -> timesOf(step.request), () -> step.explains(machine.read(step.command)))) {
           placed.add(i);
+          trail = new Trail(step, List.of(), trail);
         }
       }
     }

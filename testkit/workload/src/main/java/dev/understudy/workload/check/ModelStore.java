@@ -5,9 +5,12 @@ import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Names;
 import dev.understudy.service.RowLimits;
 import dev.understudy.service.events.EventWriter;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class ModelStore implements KeyedStore {
   private final TreeMap<byte[], TreeMap<byte[], byte[]>> groups = new TreeMap<>(Arrays::compare);
   private final String owner;
+  private final List<Deliveries.Sent> sent = new ArrayList<>(0);
   private long hash;
   private long readMillis;
   private boolean wasAskedTheTime;
@@ -84,7 +88,14 @@ final class ModelStore implements KeyedStore {
 
   @Override
   public void send(byte[] to, byte[] call) {
-    // A delivery enters the history of the key that gets it.
+    sent.add(new Deliveries.Sent(new String(to, StandardCharsets.UTF_8), ByteBuffer.wrap(call)));
+  }
+
+  /** What has been sent since this was last asked. */
+  List<Deliveries.Sent> takeSent() {
+    List<Deliveries.Sent> taken = List.copyOf(sent);
+    sent.clear();
+    return taken;
   }
 
   @Override

@@ -199,6 +199,8 @@ final class ClockCalls extends ClassVisitor {
           super.visitInsn(Opcodes.DUP);
           callShifted("shift", "(" + CALENDAR + ")" + CALENDAR);
           super.visitInsn(Opcodes.POP);
+        } else if (JdkClocks.isReadBy(owner, name, descriptor)) {
+          callShifted("onUnshiftedRead", "()V");
         }
       }
     }

@@ -11,16 +11,11 @@ import org.objectweb.asm.ClassWriter;
  * by a number that it has drawn once, would otherwise do the same on all its replicas.
  */
 public final class ShiftedCopy extends ClassLoader {
-  private static final ClassValue<Class<?>> COPIES =
+  private static final ClassValue<Homes> HOMES =
       new ClassValue<>() {
         @Override
-        protected Class<?> computeValue(Class<?> original) {
-          ShiftedCopy loader = new ShiftedCopy(original);
-          try {
-            return loader.homes.mayVary() ? loader.loadClass(original.getName()) : original;
-          } catch (ClassNotFoundException impossible) {
-            throw new IllegalStateException(impossible);
-          }
+        protected Homes computeValue(Class<?> original) {
+          return new Homes(original);
         }
       };
 
@@ -28,14 +23,24 @@ public final class ShiftedCopy extends ClassLoader {
 
   private ShiftedCopy(Class<?> original) {
     super(original.getClassLoader());
-    homes = new Homes(original);
+    homes = HOMES.get(original);
   }
 
-  /** The service itself, unless its code can read the real clock or has randomness of its own. */
+  /** Whether its code can read the real clock, or has randomness of its own. */
+  public static boolean mayDifferFrom(BoundService service) {
+    return HOMES.get(service.implementation()).mayVary();
+  }
+
+  /** A new copy, whose static fields no call has changed. */
   public static BoundService of(BoundService service) {
     Class<?> original = service.implementation();
-    Class<?> copy = COPIES.get(original);
-    return copy == original ? service : Services.bind(copy, service.description().settingValues());
+    try {
+      return Services.bind(
+          new ShiftedCopy(original).loadClass(original.getName()),
+          service.description().settingValues());
+    } catch (ClassNotFoundException impossible) {
+      throw new IllegalStateException(impossible);
+    }
   }
 
   @Override

@@ -12,7 +12,22 @@ public final class ShiftedTime {
   /** It changes every field of a date, from the year and the weekday to the second. */
   private static final Duration SHIFT = Duration.parse("P400DT13H31M31S");
 
+  private static final ThreadLocal<Boolean> HAS_READ_UNSHIFTED =
+      ThreadLocal.withInitial(() -> false);
+
   private ShiftedTime() {}
+
+  /** Follows a call in which the JDK, which cannot be loaded again, has read the true time. */
+  public static void onUnshiftedRead() {
+    HAS_READ_UNSHIFTED.set(true);
+  }
+
+  /** Whether that has happened on this thread since it last asked. */
+  public static boolean takeUnshiftedRead() {
+    boolean hasRead = HAS_READ_UNSHIFTED.get();
+    HAS_READ_UNSHIFTED.remove();
+    return hasRead;
+  }
 
   public static long currentTimeMillis() {
     return System.currentTimeMillis() + SHIFT.toMillis();
