@@ -17,3 +17,5 @@
 **Not covered.** Other loops of the JDK, such as `Pattern.split`, and the part of a parallel stream that runs on other threads. A node whose heap they fill still leaves and names the call.
 
 **Tests.** `LeashedLoaderTest.aDroppedCallEndsInAStreamOrASplitThatRunsNoneOfItsCode`. `aDroppedCallEndsInAnyLoopOfTheJdk` is expected to fail.
+
+Other loops have since [got their checks](jdk-loop-ends-nodes.md).

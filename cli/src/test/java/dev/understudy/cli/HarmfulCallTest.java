@@ -2,7 +2,6 @@ package dev.understudy.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.understudy.marks.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,6 +43,9 @@ class HarmfulCallTest {
               @Override public String getMessage() { throw new IllegalStateException(); }
             };
             case "hoard" -> { for (int i = 0; i < 300; i++) KEPT.add(new byte[100_000]); }
+            case "split" -> { return java.util.regex.Pattern.compile(",").split("a,".repeat(20_000_000)).length; }
+            case "tokens" -> { return java.util.Collections.list(new java.util.StringTokenizer("a ".repeat(20_000_000))).size(); }
+            case "copies" -> { return java.util.Collections.nCopies(1 << 30, 1).stream().map(String::valueOf).filter(java.util.Objects::nonNull).toList().size(); }
             default -> {}
           }
           return 1;
@@ -95,13 +97,18 @@ class HarmfulCallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing frees a static field",
-      with = "OutOfMemoryError|was filling the heap")
   void aCacheInAStaticFieldDoesNotFillTheHeap() throws Exception {
     for (int megabytes = 0; megabytes < 600; megabytes += 30) {
       act("hoard").exits(0);
     }
+  }
+
+  @Test
+  void callsThatFillTheHeapWithinTheJdkFailAlone() throws Exception {
+    for (String how : new String[] {"split", "tokens", "copies"}) {
+      act(how).refuses(1, "CallDropped");
+    }
+    assertEquals("1", act("nothing").exits(0));
   }
 
   @Test

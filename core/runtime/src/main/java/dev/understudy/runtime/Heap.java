@@ -7,7 +7,7 @@ import java.lang.management.MemoryType;
 import java.util.List;
 
 /** Tells how full the heap is, and who fills it. */
-final class Heap {
+public final class Heap {
   /** Pools of young objects fill up all the time, which is why they support no threshold. */
   private static final List<MemoryPoolMXBean> LONG_LIVED =
       ManagementFactory.getMemoryPoolMXBeans().stream()
@@ -23,7 +23,7 @@ final class Heap {
         .getThreadAllocatedBytes(thread.getId());
   }
 
-  static double longLivedShare() {
+  public static double longLivedShare() {
     long used = 0;
     for (MemoryPoolMXBean pool : LONG_LIVED) {
       used += pool.getUsage().getUsed();

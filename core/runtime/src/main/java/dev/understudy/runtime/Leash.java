@@ -13,7 +13,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
-import java.util.regex.Pattern;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -24,8 +23,11 @@ import org.jspecify.annotations.Nullable;
 public final class Leash extends Thread implements LeftThread {
   private static final long LARGEST_ARRAY_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
-  /** The parts of a shorter one cannot fill the heap. */
-  private static final int LONG_TEXT_CHARS = 1 << 16;
+  /** A look at the stack takes as long as hundreds of additions to a list. */
+  private static final int ITEMS_PER_LOOK = 1024;
+
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   private static final int NODE_BYTES = 24;
   private static final Class<?> COPIES = Collections.nCopies(0, "").getClass();
@@ -44,6 +46,9 @@ public final class Leash extends Thread implements LeftThread {
   /** How many static initialisers it is in. Only this thread changes it. */
   private int initialisers;
 
+  /** What it has put in the JDK's collections since it was pulled, or last looked at its stack. */
+  private int items;
+
   /** Unwinds the work. A service that catches it meets it again at its next check. */
   private static final class Pulled extends Error {
     private static final long serialVersionUID = 1;
@@ -59,9 +64,49 @@ public final class Leash extends Thread implements LeftThread {
   }
 
   public static void check() {
-    if (currentThread() instanceof Leash leash && leash.pulled && leash.initialisers == 0) {
+    check(currentThread());
+  }
+
+  private static void check(Thread caller) {
+    if (caller instanceof Leash leash && leash.pulled && leash.initialisers == 0) {
       throw new Pulled();
     }
+  }
+
+  /**
+   * The same where one of the JDK's collections takes an item, which any code may have asked of it.
+   */
+  public static void checkInJdk() {
+    if (currentThread() instanceof Leash leash && leash.pulled && ++leash.items == ITEMS_PER_LOOK) {
+      try {
+        if (STACK.walk(Leash::isCalledByTheService)) {
+          check();
+        }
+      } finally {
+        // Not before, since the look uses collections too.
+        leash.items = 0;
+      }
+    }
+  }
+
+  /** The framework's own code must go on, and so must the loading or linking of a class. */
+  private static boolean isCalledByTheService(Stream<StackWalker.StackFrame> frames) {
+    return frames
+        .skip(1)
+        .filter(
+            frame ->
+                !isOfJdk(frame.getDeclaringClass())
+                    || frame.getMethodName().equals("<clinit>")
+                    || frame.getClassName().startsWith("java.lang.invoke.")
+                    || ClassLoader.class.isAssignableFrom(frame.getDeclaringClass()))
+        .findFirst()
+        .map(StackWalker.StackFrame::getDeclaringClass)
+        .filter(type -> !isOfJdk(type) && type.getClassLoader() != Leash.class.getClassLoader())
+        .isPresent();
+  }
+
+  private static boolean isOfJdk(Class<?> type) {
+    return type.getModule().isNamed();
   }
 
   /**
@@ -154,55 +199,26 @@ public final class Leash extends Thread implements LeftThread {
         && (method.getName().equals("exit") || method.getName().equals("halt"));
   }
 
-  /**
-   * Comes before {@link String#split}, whose parts can take 25 times the room of the text, and
-   * tries a long split in a way that can be ended. Returns the limit.
-   */
-  public static int checkSplit(int limit, @Nullable String text, @Nullable String regex) {
-    if (text != null && regex != null && text.length() >= LONG_TEXT_CHARS) {
-      var unused = Pattern.compile(regex).split(new CheckedText(text), limit);
-    }
-    return limit;
-  }
-
-  private record CheckedText(String text) implements CharSequence {
-    @Override
-    public int length() {
-      return text.length();
-    }
-
-    @Override
-    public char charAt(int index) {
-      return text.charAt(index);
-    }
-
-    @Override
-    public CharSequence subSequence(int start, int end) {
-      check();
-      return text.substring(start, end);
-    }
-
-    @Override
-    public String toString() {
-      return text;
-    }
-  }
-
-  // These take a stream that the JDK makes from nothing, and may fill the heap with.
+  // These take a stream that the JDK makes from nothing, and may fill the heap with. A parallel
+  // one runs on other threads too.
   public static <T> Stream<T> checked(Stream<T> source) {
-    return source.peek(each -> check());
+    Thread caller = currentThread();
+    return source.peek(each -> check(caller));
   }
 
   public static IntStream checked(IntStream source) {
-    return source.peek(each -> check());
+    Thread caller = currentThread();
+    return source.peek(each -> check(caller));
   }
 
   public static LongStream checked(LongStream source) {
-    return source.peek(each -> check());
+    Thread caller = currentThread();
+    return source.peek(each -> check(caller));
   }
 
   public static DoubleStream checked(DoubleStream source) {
-    return source.peek(each -> check());
+    Thread caller = currentThread();
+    return source.peek(each -> check(caller));
   }
 
   @Override

@@ -44,9 +44,6 @@ final class JdkCalls extends MethodVisitor {
       super.visitMethodInsn(Opcodes.INVOKESTATIC, LEASH, "exit", exitDescriptor(owner), false);
       return;
     }
-    if (owner.equals("java/lang/String") && name.equals("split")) {
-      checkSplit(Type.getArgumentTypes(descriptor).length == 2);
-    }
     if (owner.equals("java/lang/reflect/Method") && name.equals("invoke")) {
       checkReflectedMethod();
     }
@@ -91,28 +88,6 @@ final class JdkCalls extends MethodVisitor {
     super.visitInsn(Opcodes.DUP_X2);
     super.visitMethodInsn(
         Opcodes.INVOKESTATIC, LEASH, "checkMethod", "(Ljava/lang/reflect/Method;)V", false);
-  }
-
-  /**
-   * Copies the text and the pattern over the limit, which the check gives back. The call itself
-   * must stay here, since the JVM words the exception for a null from the code around it.
-   */
-  private void checkSplit(boolean hasLimit) {
-    if (!hasLimit) {
-      super.visitInsn(Opcodes.ICONST_0);
-    }
-    super.visitInsn(Opcodes.DUP_X2);
-    super.visitInsn(Opcodes.POP);
-    super.visitInsn(Opcodes.DUP2_X1);
-    super.visitMethodInsn(
-        Opcodes.INVOKESTATIC,
-        LEASH,
-        "checkSplit",
-        "(ILjava/lang/String;Ljava/lang/String;)I",
-        false);
-    if (!hasLimit) {
-      super.visitInsn(Opcodes.POP);
-    }
   }
 
   /** A method reference names its method here. */

@@ -14,7 +14,9 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -41,6 +43,11 @@ public final class LeashedLoader extends URLClassLoader {
 
   private final boolean followsManifests;
 
+  /** The classes whose static fields can be read without running their initialisers. */
+  private final Queue<Class<?>> readable = new ConcurrentLinkedQueue<>();
+
+  private volatile boolean hasNativeCode;
+
   public LeashedLoader(List<Path> classpath) {
     this(urlsOf(classpath), true);
   }
@@ -58,6 +65,22 @@ public final class LeashedLoader extends URLClassLoader {
   /** A loader of the same files, which has yet to load any class. */
   LeashedLoader anew() {
     return new LeashedLoader(getURLs(), followsManifests);
+  }
+
+  /** The JVM gives a native library to only one loader. */
+  boolean hasNativeCode() {
+    return hasNativeCode;
+  }
+
+  List<Class<?>> withStaticFields() {
+    return List.copyOf(readable);
+  }
+
+  /** Only rewritten classes call it, at the end of their static initialisers. */
+  public static void onInitialised() {
+    Class<?> type =
+        StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).getCallerClass();
+    ((LeashedLoader) type.getClassLoader()).readable.add(type);
   }
 
   private static URL[] urlsOf(List<Path> classpath) {
@@ -121,8 +144,18 @@ public final class LeashedLoader extends URLClassLoader {
       if (file == null) {
         throw new ClassNotFoundException(name);
       }
-      byte[] leashed = leashIfItFits(file.readAllBytes());
-      return defineClass(name, leashed, 0, leashed.length);
+      byte[] plain = file.readAllBytes();
+      byte[] leashed = leashIfItFits(plain);
+      Class<?> type = defineClass(name, leashed, 0, leashed.length);
+      Outline outline = new Outline();
+      new ClassReader(plain).accept(outline, ClassReader.SKIP_CODE);
+      if (outline.hasNativeMethod) {
+        hasNativeCode = true;
+      }
+      if (!outline.hasInitialiser && type.getSuperclass() == Object.class) {
+        readable.add(type);
+      }
+      return type;
     } catch (IOException unreadable) {
       throw new ClassNotFoundException(name, unreadable);
     }
@@ -157,6 +190,27 @@ public final class LeashedLoader extends URLClassLoader {
     return writer.toByteArray();
   }
 
+  private static final class Outline extends ClassVisitor {
+    boolean hasInitialiser;
+    boolean hasNativeMethod;
+
+    Outline() {
+      super(Opcodes.ASM9);
+    }
+
+    @Override
+    public @Nullable MethodVisitor visitMethod(
+        int access,
+        String name,
+        String descriptor,
+        @Nullable String signature,
+        String @Nullable [] exceptions) {
+      hasInitialiser |= name.equals("<clinit>");
+      hasNativeMethod |= (access & Opcodes.ACC_NATIVE) != 0;
+      return null;
+    }
+  }
+
   /** Tells the leash where a static initialiser begins, and where it returns or throws. */
   private static final class Initialiser extends MethodVisitor {
     private final Label start = new Label();
@@ -177,6 +231,8 @@ public final class LeashedLoader extends URLClassLoader {
     @Override
     public void visitInsn(int opcode) {
       if (opcode == Opcodes.RETURN) {
+        String loader = Type.getInternalName(LeashedLoader.class);
+        super.visitMethodInsn(Opcodes.INVOKESTATIC, loader, "onInitialised", "()V", false);
         tell("leaveInitialiser");
       }
       super.visitInsn(opcode);

@@ -13,10 +13,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a service's classes anew once a static initialiser has run out of heap or stack, since the
- * JVM never runs one again.
+ * JVM never runs one again, and once their static fields are filling the heap.
  */
 public final class ReloadingService implements Service {
   /** It doubles, since an initialiser may always fail, and old classes may keep threads. */
@@ -29,12 +30,17 @@ public final class ReloadingService implements Service {
     final long keptUntilNanos;
     final long nextPauseNanos;
     final AtomicBoolean isBroken = new AtomicBoolean();
+    final @Nullable Hoard hoard;
     private volatile boolean hasRunOut;
 
     Loaded(BoundService code, long keptNanos, long nextPauseNanos) {
       this.code = code.checkedBy(Leash::check);
       keptUntilNanos = System.nanoTime() + keptNanos;
       this.nextPauseNanos = nextPauseNanos;
+      hoard =
+          code.implementation().getClassLoader() instanceof LeashedLoader own
+              ? new Hoard(own)
+              : null;
     }
 
     /** The trace of such an error may be cut short, and then only the next use shows the harm. */
@@ -64,6 +70,8 @@ public final class ReloadingService implements Service {
         && old.isBroken.compareAndSet(true, false)
         && current == old) {
       current = new Loaded(reload(old.code), old.nextPauseNanos, 2 * old.nextPauseNanos);
+    } else if (old.hoard != null && old.hoard.isFillingTheHeap() && current == old) {
+      current = new Loaded(reload(old.code), 0, old.nextPauseNanos);
     }
     return current;
   }

@@ -2,6 +2,7 @@ package dev.understudy.process.options;
 
 import dev.understudy.inbox.StoredInbox;
 import dev.understudy.process.code.Classpath;
+import dev.understudy.process.code.JdkChecks;
 import dev.understudy.process.code.KeptVersions;
 import dev.understudy.process.code.LeashedLoader;
 import dev.understudy.process.code.ReloadingService;
@@ -94,6 +95,15 @@ public final class ServiceOptions {
   public Service host(BoundService bound, Path nodeDirectory) throws IOException {
     if (bound.implementation().getClassLoader() != loader) {
       return bound;
+    }
+    // The node may come to replace these classes, and must then be able to free them.
+    loader = null;
+    try {
+      JdkChecks.install();
+    } catch (IOException | LinkageError impossible) {
+      System.err.println(
+          "A call that fills the heap within the JDK will end this node, which cannot put its checks there: "
+              + impossible);
     }
     return bound.usesStore()
         ? new NamedService(

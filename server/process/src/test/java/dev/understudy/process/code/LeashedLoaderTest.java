@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Store;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Phaser;
 import javax.tools.ToolProvider;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +40,11 @@ public class LeashedLoaderTest {
   public static final Phaser PAUSE = new Phaser(2);
 
   @TempDir private Path classes;
+
+  @BeforeAll
+  static void checkTheJdkAsANodeDoes() throws IOException {
+    JdkChecks.install();
+  }
 
   private Callable<?> load(String source) throws IOException, ReflectiveOperationException {
     Path file =
@@ -133,9 +138,6 @@ public class LeashedLoaderTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The JDK's own loops have no checks, and a thread cannot be stopped",
-      with = "but was: <1000000>")
   void aDroppedCallEndsInAnyLoopOfTheJdk() throws Exception {
     assertEquals(
         "the call has been dropped",

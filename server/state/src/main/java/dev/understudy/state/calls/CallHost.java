@@ -68,11 +68,16 @@ public final class CallHost {
     this.tableSeed = tableSeed;
     limits = host.settings().calls();
     queue.whenHeapFills(this::onHeapFilling);
+    queue.whenOthersFillHeap(this::renewInstances);
   }
 
   /** A service's fields are only a cache, so they can be let go at any time. */
-  private void onHeapFilling(int percent) {
+  private void renewInstances() {
     running.forEach(StoreCalls::renewInstance);
+  }
+
+  private void onHeapFilling(int percent) {
+    renewInstances();
     if (alarmedNanos == 0 || host.env().nanos() - alarmedNanos > ALARM_GAP_NANOS) {
       alarmedNanos = host.env().nanos();
       String remedy =

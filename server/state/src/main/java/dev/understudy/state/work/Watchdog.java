@@ -53,7 +53,11 @@ final class Watchdog {
   /** Time for a revoked call to notice. */
   private static final long STRAY_NANOS = 2_000_000_000L;
 
+  /** An idle worker's instances may hold what another worker's calls need. */
+  private static final long IDLE_TICK_NANOS = 1_000_000_000;
+
   final HeapWatch heap = new HeapWatch();
+  final HeapWatch heapWhileIdle = new HeapWatch();
 
   private final Environment env;
   private final WorkQueue queue;
@@ -64,6 +68,7 @@ final class Watchdog {
   private @Nullable Running seen;
   private long seenNanos;
   private boolean ticking;
+  private boolean watchesWhileIdle;
   private long noThreadUntilNanos;
   private boolean lacksThreads;
 
@@ -159,7 +164,17 @@ final class Watchdog {
     }
     if (!aside.isEmpty() || queue.hasCalls()) {
       start();
+    } else if (!watchesWhileIdle && heapShare > 0) {
+      watchesWhileIdle = true;
+      onIdleTick();
     }
+  }
+
+  private void onIdleTick() {
+    if (!ticking) {
+      heapWhileIdle.onSample(env.heapShare());
+    }
+    env.schedule(IDLE_TICK_NANOS, this::onIdleTick);
   }
 
   /** What a call may allocate is an estimate, which can exceed the heap. */

@@ -284,6 +284,11 @@ public final class WorkQueue {
     watchdog.heap.listener = listener;
   }
 
+  /** The same while this queue has no calls, and so cannot tell whether one call is the cause. */
+  public void whenOthersFillHeap(Runnable listener) {
+    watchdog.heapWhileIdle.listener = percent -> listener.run();
+  }
+
   boolean hasCalls() {
     return busyTracks > 0;
   }

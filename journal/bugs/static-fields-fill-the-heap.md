@@ -1,0 +1,15 @@
+# A cache in a static field ended nodes
+
+**Found by** the author of [the fix for instance fields](fields-fill-the-heap.md), which left it open.
+
+**How it showed.** Calls that each kept 30 MB in a static list ran the heap out, after an alarm.
+
+**Cause.** Only new classes have new static fields. Loading them at every full heap would harm a healthy service, whose large table would be built a second time.
+
+**Fix.** Once the heap is 40% full, the node estimates from samples what the service's static fields hold (`Hoard`). If they have grown by a tenth of the heap when it is 65% full, it loads the classes anew. Instances keep their classes, so at three quarters idle workers now replace theirs too.
+
+**Not covered.** Classes with native methods are not loaded twice. Nothing frees what a thread of the service, or a class of the JDK, holds for it. The estimate sees into the JDK's collections, texts and buffers, but not its other objects.
+
+**Test.** `HarmfulCallTest.aCacheInAStaticFieldDoesNotFillTheHeap`, which was expected to fail.
+
+**Cost.** A read of the clock for each call, and a look at the heap every 10 ms. A growing static cache is emptied, as at a failover, and static initialisers run again.
