@@ -109,9 +109,12 @@ final class NodeConnections {
     if (waitingNodes.isEmpty()) {
       return;
     }
+    boolean sparesSlow =
+        2 * leastRecentFirst.values().stream().filter(this::isSlow).count() <= limit;
     List<NodeConnection> oldest =
         leastRecentFirst.values().stream()
             .filter(link -> !link.isLeaving() && now - link.madeNanos >= TURN_NANOS)
+            .filter(link -> !sparesSlow || !isSlow(link))
             .sorted(Comparator.comparingLong(link -> link.madeNanos))
             .limit(waitingNodes.size() - leaving.size())
             .toList();
@@ -133,6 +136,11 @@ final class NodeConnections {
         listener.onLost(link, false, "the client is at its limit of connections");
       }
     }
+  }
+
+  /** Such a link need not take turns while half of the places are left for that. */
+  private boolean isSlow(NodeConnection link) {
+    return link.openCalls > 0 && cutShortNodes.contains(link.node);
   }
 
   private boolean evict() {

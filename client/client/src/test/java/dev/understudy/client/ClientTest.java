@@ -371,6 +371,22 @@ class ClientTest {
   }
 
   @Test
+  void aSlowerOneKeepsItsConnectionWhileOthersCanTakeTurns() {
+    cluster.routes = p -> new Route(1, p % 3, List.of());
+    cluster.nodes.forEach(node -> node.answerAfterNanos = 3_000_000);
+    primary.answerAfterNanos = ofSeconds(20).toNanos();
+    Client client =
+        cluster.connect(new ClientSettings(ofSeconds(30).toNanos(), 1000, 1 << 20, 2, false));
+    int[] answers = new int[12];
+    for (int key = 0; key < answers.length; key++) {
+      keepWriting(client, key, answers);
+    }
+    world.runFor(ofSeconds(40));
+    assertEquals(List.of(), outcomes);
+    assertTrue(Arrays.stream(answers).allMatch(count -> count > 0), Arrays.toString(answers));
+  }
+
+  @Test
   void aForgottenCallIsSentAgainThoughLargeOnesKeepPassing() {
     Client client = cluster.connect(ClientSettings.DEFAULTS);
     primary.script = request -> primary.requests == 1 ? null : Status.OK;
