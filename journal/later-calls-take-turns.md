@@ -6,7 +6,7 @@ After an overload, the timers and messages that it had left kept [callers waitin
 
 ## The rule
 
-A loop's partitions queue for turns (`LaterTurns`). A turn lists due work, logs it, logs messages, or settles them. It comes when the worker has under 4 ms of work beyond its first eight calls, by the pace that the worker has shown. While callers keep it busier, turns still get about half of its time. A turn logs four commands, and more while there is room.
+A loop's partitions queue for turns (`LaterTurns`). A turn lists due work, logs it, logs messages, or settles them. It comes when the worker has under 4 ms of work beyond its first eight calls, by the pace that the worker has shown. While callers keep it busier, turns still get about half of its time, counted by [what such calls themselves take](bugs/slow-reads-starve-others-timers.md). A turn logs four commands or 4 ms worth, and more while there is room.
 
 A heap service's writes that wait to share a save are no calls at the worker, so they still gather.
 

@@ -101,6 +101,11 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   }
 
   @Override
+  public long laterCallNanos() {
+    return live == null ? 0 : live.laterCallNanos();
+  }
+
+  @Override
   public long ownQueueNanos() {
     return live == null ? 0 : live.ownQueueNanos();
   }

@@ -44,6 +44,9 @@ public interface PartitionState {
   /** How long it would wait behind the partition's own calls, beyond its share of the worker. */
   long ownQueueNanos();
 
+  /** How much of its worker's time a timer or a message takes. */
+  long laterCallNanos();
+
   /**
    * Applies the committed entry after {@link #appliedIndex}. A repeated request id gets its first
    * result, and one that is too old gets {@code EXPIRED}.

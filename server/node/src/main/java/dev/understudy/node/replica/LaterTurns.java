@@ -62,9 +62,7 @@ final class LaterTurns {
     long now = env.nanos();
     while (!waiting.isEmpty() && (waiting.element().lead.hasRoom() || now >= owedFromNanos)) {
       Turn turn = waiting.remove();
-      long before = turn.lead.queueNanos();
-      turn.work.run();
-      long restNanos = Math.min(LONGEST_REST_NANOS, SHARE * (turn.lead.queueNanos() - before));
+      long restNanos = Math.min(LONGEST_REST_NANOS, SHARE * turn.lead.nanosOf(turn.work));
       owedFromNanos = Math.min(now, Math.max(owedFromNanos, now - CREDIT_NANOS)) + restNanos;
     }
     isLookDue = !waiting.isEmpty();

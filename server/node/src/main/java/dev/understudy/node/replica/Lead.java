@@ -10,6 +10,9 @@ public final class Lead {
   private final Primary primary;
   private final Replica replica;
 
+  /** How many commands it has logged or read in its latest turn. */
+  private int calls;
+
   Lead(Primary primary) {
     this.primary = primary;
     replica = primary.replica;
@@ -69,7 +72,19 @@ public final class Lead {
 
   /** Whether a turn that has logged so many commands may log another. */
   public boolean mayLogAfter(int commands) {
-    return commands < LaterTurns.LEAST_COMMANDS || hasRoom();
+    return commands < LaterTurns.LEAST_COMMANDS || hasRoom() || nanosFor(commands) < LaterTurns.SHORT_QUEUE_NANOS;
+  }
+
+  /** Runs a turn, and returns how much work that has given the worker. */
+  long nanosOf(Runnable turn) {
+    long before = queueNanos();
+    calls = 0;
+    turn.run();
+    return Math.min(queueNanos() - before, nanosFor(calls));
+  }
+
+  private long nanosFor(int commands) {
+    return commands * replica.state.laterCallNanos();
   }
 
   boolean hasRoom() {
@@ -81,18 +96,20 @@ public final class Lead {
     return replica.state.ownQueueNanos() >= LaterTurns.SHORT_QUEUE_NANOS;
   }
 
-  long queueNanos() {
+  private long queueNanos() {
     return replica.state.queueNanos();
   }
 
   /** Logs an encoded system command, if it {@link #canRun}, and returns its index. */
   public long log(byte[] command) {
     replica.node.gauge().onLaterCall();
+    calls++;
     return primary.writes.runSystem(command);
   }
 
   /** Runs one as a read, if it {@link #canRun}. The answer waits until all it saw is committed. */
   public void read(SystemCommand command, PartitionState.Answer answer) {
+    calls++;
     replica.state.read(command.encode(), answer);
   }
 

@@ -84,6 +84,11 @@ abstract class CallJob extends StoreJob {
   }
 
   @Override
+  public final boolean isLater() {
+    return request.isLater();
+  }
+
+  @Override
   public final Request request() {
     return request;
   }

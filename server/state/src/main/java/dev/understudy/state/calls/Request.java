@@ -59,6 +59,10 @@ public record Request(
     return draft != null;
   }
 
+  boolean isLater() {
+    return isWrite() && handler != null;
+  }
+
   Entry entry() {
     return Objects.requireNonNull(draft);
   }

@@ -49,6 +49,11 @@ final class WriteGroup extends HeapJob {
   }
 
   @Override
+  public boolean isLater() {
+    return running.stream().anyMatch(each -> each.request().isLater());
+  }
+
+  @Override
   @Nullable List<Request> prepare(PartitionMachine machine) {
     plans.clear();
     running.clear();

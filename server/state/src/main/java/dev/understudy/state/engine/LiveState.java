@@ -32,6 +32,10 @@ public interface LiveState {
     return 0;
   }
 
+  default long laterCallNanos() {
+    return 0;
+  }
+
   default long ownQueueNanos() {
     return 0;
   }

@@ -113,6 +113,11 @@ final class MemoryState implements LiveState {
   }
 
   @Override
+  public long laterCallNanos() {
+    return engine.queue.laterCallNanos();
+  }
+
+  @Override
   public long ownQueueNanos() {
     return calls == null ? 0 : engine.queue.backlogNanos(calls.track);
   }

@@ -210,6 +210,11 @@ final class RunState implements LiveState {
   }
 
   @Override
+  public long laterCallNanos() {
+    return worker.queue.laterCallNanos();
+  }
+
+  @Override
   public long ownQueueNanos() {
     return worker.queue.backlogNanos(calls.track);
   }

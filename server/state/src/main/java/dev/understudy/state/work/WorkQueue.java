@@ -41,6 +41,7 @@ public final class WorkQueue {
   private static final int FINISHED_TOGETHER = 32;
   private static final long FULL_BYTES = 16 << 20;
   private static final long GATHERING_NANOS = 20_000_000;
+  private static final long LEAST_LATER_NANOS = 100_000;
 
   private final Environment env;
   private final WorkerSide agenda;
@@ -83,6 +84,11 @@ public final class WorkQueue {
 
     /** Whether {@link #run} may return some. Such a task must have a track. */
     default boolean isCall() {
+      return false;
+    }
+
+    /** Whether its call is one that no caller waits for, as a timer's. */
+    default boolean isLater() {
       return false;
     }
 
@@ -259,6 +265,11 @@ public final class WorkQueue {
   /** How long the calls that have not ended will take, but for a few. */
   public long openNanos() {
     return pace.nanosBehind(openCalls);
+  }
+
+  /** How long a timer or a message takes, with the work around the service's code. */
+  public long laterCallNanos() {
+    return Math.min(pace.nanosFor(1), Math.max(LEAST_LATER_NANOS, agenda.laterPace.nanosEach()));
   }
 
   /** How long a partition's calls beyond its share will take. */

@@ -43,6 +43,8 @@ final class WorkerSide {
   /** The methods whose calls are sent back, since there is no room to set one more aside. */
   volatile Set<Integer> barredMethods = Set.of();
 
+  final LaterPace laterPace;
+
   record Running(Task task, Invocation call) {
     /** Holds back the partition's later tasks. */
     void park() {
@@ -71,6 +73,7 @@ final class WorkerSide {
   WorkerSide(Environment env, WorkQueue.Batches batches) {
     this.env = env;
     this.batches = batches;
+    laterPace = new LaterPace(env);
   }
 
   /**
@@ -79,6 +82,8 @@ final class WorkerSide {
    * @param delaying whether to treat its first call as if it had been slow
    */
   Outcome run(List<Task> batch, long nanos, boolean delaying) {
+    // A call that was set aside has had the worker until now.
+    laterPace.stop();
     batches.begin(nanos);
     tasks.addAll(batch);
     List<Running> delayed = List.of();
@@ -103,17 +108,22 @@ final class WorkerSide {
       }
       Invocation call = task.run();
       if (call != null) {
+        if (task.isLater()) {
+          laterPace.start();
+        }
         env.did(Work.CALL);
         Running watched = new Running(task, call);
         if (!runWatched(watched)) {
           return new Late(watched);
         } else if (delaying && delayed.isEmpty()) {
           watched.park();
+          laterPace.stop();
           delayed = List.of(watched);
           calls++;
           continue;
         }
         conclude(task);
+        laterPace.stop();
         calls += Objects.requireNonNull(track).isAside() ? 0 : 1;
       } else {
         endOrPark(task);
