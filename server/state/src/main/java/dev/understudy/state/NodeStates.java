@@ -1,5 +1,6 @@
 package dev.understudy.state;
 
+import java.util.function.Function;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Stroll;
 import dev.understudy.log.NodeLog;
@@ -42,6 +43,7 @@ public final class NodeStates implements NodeState {
   final Engine engine;
 
   final Copies copies;
+  final Function<Snapshots, Copies> fetcher;
   final SpaceGauge space;
   final Environment env;
   final boolean usesStore;
@@ -126,6 +128,7 @@ public final class NodeStates implements NodeState {
     ReplicaSizes census = new ReplicaSizes(new Stroll(env), partitions, settings.ballastBytes());
     space = new SpaceGauge(env, log, engine, () -> census.sizes(copies()));
     converter = new Converter(host, engine);
+    fetcher = into -> Copies.ofParts(env, switchboard, into, settings.copy());
     copies =
         new Copies(
             env, switchboard, new Transfers(), settings.copy(), settings.ballastBytes(), observer);
@@ -453,6 +456,17 @@ public final class NodeStates implements NodeState {
         then.accept(null);
       } else {
         handle.export(minIndex, then);
+      }
+    }
+
+    @Override
+    public void exportPart(
+        int partition, long minIndex, byte[] part, Consumer<@Nullable Export> then) {
+      PartitionHandle handle = partitions.get(partition);
+      if (handle == null) {
+        then.accept(null);
+      } else {
+        handle.exportPart(minIndex, part, then);
       }
     }
 

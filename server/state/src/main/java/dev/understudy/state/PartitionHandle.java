@@ -242,6 +242,19 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
         partition, Math.max(minIndex, currentLog.unreadIndex()), sources, false, done);
   }
 
+  @Override
+  public void mend(Donors donors) {
+    live().mend(donors, node.fetcher);
+  }
+
+  void exportPart(long minIndex, byte[] part, Consumer<Snapshots.@Nullable Export> then) {
+    if (durable != null && live().appliedIndex() >= minIndex) {
+      live().exportPart(part, then);
+    } else {
+      then.accept(null);
+    }
+  }
+
   /** Without a state, the copy on its way is one that must go on. */
   @Override
   public void cancelRepair() {

@@ -127,6 +127,9 @@ public interface PartitionState {
   /** Gives up on that. */
   void cancelRepair();
 
+  /** Fetches just the rows that a primary's state has lost, if any. It may be called again. */
+  void mend(Donors donors);
+
   /** Drops the state, a shelved one too, and any copy in progress. */
   void discard();
 

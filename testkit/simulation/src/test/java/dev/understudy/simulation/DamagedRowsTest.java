@@ -9,10 +9,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
+import java.util.ArrayList;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.env.Environment.Level;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.runs.StoreFiles;
@@ -272,13 +272,36 @@ class DamagedRowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a copy comes from one source, and is all or nothing",
-      with = "still waiting",
-      at = "awaitWhole")
   void soDoTwoWhoseParityIsOfNoHelp() {
     try (Story story = storyWithNoSoundCopy(false)) {
       story.awaitWhole(3);
+      USERS.forEach(user -> assertServed(story, user));
+    }
+  }
+
+  /** One key's rows fill many blocks. The peer is behind, and the primary has restarted since. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andTwoThatAreDamagedInTheRowsOfOneKey(boolean unreadable) {
+    try (Story story = Story.withSmallLog(1, "disk", "2KB", "settings.log_bytes", "64KB")) {
+      List<String> bodies = new ArrayList<>(USERS.stream().map(DamagedRowsTest::bodyOf).toList());
+      bodies.forEach(story.client::append);
+      story.run(ofSeconds(70));
+      story.wipe(0);
+      story.stop(2, Machine::kill);
+      spoil(story, 1, HIT, unreadable);
+      spoil(story, 2, "u20", unreadable);
+      bodies.add("later");
+      story.client.append("later");
+      appendMany(story, 100);
+      story.run(ofSeconds(70));
+      story.stop(1, Machine::kill);
+      NODES.forEach(story::start);
+      story.run(ofSeconds(30));
+
+      story.awaitWhole(3);
+      assertEquals(1, story.count(logged(Level.WARN, "damaged rows back")));
+      assertEquals(bodies, story.client.bodies());
     }
   }
 

@@ -1,5 +1,9 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.protocol.wire.Levels;
+import dev.understudy.state.Donors;
+import dev.understudy.env.Address;
+import java.util.Collection;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.StoppedReplica;
@@ -17,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A state that has lost only some rows serves the others for as long as no peer has a whole one.
  * Then it is shelved, and the replica joins anew. One that merely cannot read them stays a member
- * until its copy is here.
+ * until its copy is here. A primary with no whole peer fetches just its lost rows.
  */
 final class Stops {
   /** Many stops end by themselves, as when the managers name a version. */
@@ -113,8 +117,26 @@ final class Stops {
       } else if (each.stage == Stage.COPYING && waitsInVain(each, waitedNanos)) {
         each.replica.state.cancelRepair();
         moveTo(each, Stage.ANNOUNCED);
+      } else if (each.stage == Stage.ANNOUNCED && each.replica.primary() != null) {
+        mend(each.replica);
       }
     }
+  }
+
+  private void mend(Replica replica) {
+    if (node.parts.switchboard().level() >= Levels.SECOND) {
+      replica.state.mend(
+          new Donors(
+              () -> replica.primary() == null ? List.of() : othersAmong(replica.config().nodes()),
+              position -> position.index() <= replica.commitIndex() && position.precedesEndOf(replica.log, replica.config())));
+    }
+  }
+
+  private List<Address> othersAmong(Collection<Integer> nodes) {
+    return node.addressesOf(nodes).stream()
+        .filter(other -> other.node() != node.self.node())
+        .map(NodeAddress::address)
+        .toList();
   }
 
   private static boolean wantsACopy(Replica replica) {
@@ -162,10 +184,7 @@ final class Stops {
     moveTo(each, Stage.COPYING);
     replica.state.repair(
         () ->
-            node.addressesOf(List.of(replica.config().primary().node())).stream()
-                .filter(primary -> primary.node() != node.self.node())
-                .map(NodeAddress::address)
-                .toList(),
+othersAmong(List.of(replica.config().primary().node())),
         () -> {
           node.parts.env().reached("a stopped replica is repaired");
           node.parts

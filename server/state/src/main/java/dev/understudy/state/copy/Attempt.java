@@ -36,7 +36,8 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     window = new Window(copies.pathFrom(source));
     channel = copies.switchboard.connect(source, Hello.Purpose.COPY, CopyMessage.CODEC, this);
     copies.receiving++;
-    channel.send(new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent));
+    byte[] part = copies.snapshots.wantedPart();
+    channel.send(part == null ? new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent) : new CopyMessage.FetchPart(transfer.partition, transfer.minIndex, part));
     ticker = env.schedule(TICK_NANOS, this::tick);
   }
 

@@ -92,6 +92,12 @@ public final class Copies {
     return new Copies(env, switchboard, snapshots, settings, Observer.NONE, 0, prefix);
   }
 
+  /** For parts, beside a node's full copies, whose next start deletes the files that are left. */
+  public static Copies ofParts(
+      Environment env, Switchboard switchboard, Snapshots snapshots, CopySettings settings) {
+    return receiving(env, switchboard, snapshots, settings, Spool.PREFIX + "part-");
+  }
+
   private Copies(
       Environment env,
       Switchboard switchboard,

@@ -19,7 +19,7 @@ public sealed interface CopyMessage {
           .with(6, Reuse.class)
           .with(7, BlockEnd.class)
           .with(8, Ballast.class)
-          .with(9, End.class);
+          .with(9, End.class).with(10, FetchPart.class);
 
   /** The most that one message carries: a live write never waits behind more of one copy. */
   int PIECE_BYTES = 32 << 10;
@@ -31,6 +31,14 @@ public sealed interface CopyMessage {
 
   /** Asks for a partition's state at or after an index. */
   record Fetch(int partition, long minIndex, boolean urgent) implements CopyMessage {}
+
+  /** Asks urgently for a {@link Snapshots#wantedPart}. It is sent from the second feature level. */
+  record FetchPart(int partition, long minIndex, byte[] part) implements CopyMessage {
+    @Override
+    public String toString() {
+      return "FetchPart[" + partition + ", from " + minIndex + "]";
+    }
+  }
 
   /** The sender cannot serve this copy now. */
   record Refused(String reason) implements CopyMessage {}

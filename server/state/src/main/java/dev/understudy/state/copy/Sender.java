@@ -1,5 +1,6 @@
 package dev.understudy.state.copy;
 
+import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.wire.Channel;
@@ -59,7 +60,11 @@ final class Sender implements Channel.Handler<CopyMessage> {
   public void onMessage(Channel<CopyMessage> from, CopyMessage message) {
     heard = true;
     if (message instanceof CopyMessage.Fetch fetch && stage == Stage.AWAITING_FETCH) {
-      onFetch(fetch);
+      if (admit(fetch.urgent())) {
+        copies.snapshots.export(fetch.partition(), fetch.minIndex(), this::onFrozen);
+      }
+    } else if (message instanceof CopyMessage.FetchPart fetch && stage == Stage.AWAITING_FETCH) {
+      onFetchPart(fetch);
     } else if (message instanceof CopyMessage.Have have && stage == Stage.AWAITING_HAVE) {
       onHave(have);
     } else if (message instanceof CopyMessage.Credit more) {
@@ -75,20 +80,30 @@ final class Sender implements Channel.Handler<CopyMessage> {
     close();
   }
 
-  private void onFetch(CopyMessage.Fetch fetch) {
-    urgent = fetch.urgent();
+  private void onFetchPart(CopyMessage.FetchPart fetch) {
+    try {
+      if (admit(true)) {
+        copies.snapshots.exportPart(fetch.partition(), fetch.minIndex(), fetch.part(), this::onFrozen);
+      }
+    } catch (MalformedException e) {
+      refuse(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private boolean admit(boolean isUrgent) {
+    urgent = isUrgent;
     admitted = copies.hasRoom(copies.sending, urgent);
     if (!admitted) {
       env.reached("copy: the sender is busy");
       refuse("it is busy with other copies");
-      return;
+      return false;
     }
     if (urgent) {
       copies.pace.hurry();
     }
     copies.sending++;
     stage = Stage.FREEZING;
-    copies.snapshots.export(fetch.partition(), fetch.minIndex(), this::onFrozen);
+    return true;
   }
 
   private void onFrozen(Snapshots.@Nullable Export frozen) {

@@ -27,6 +27,17 @@ public interface Snapshots {
   /** Freezes a partition's state. It gives null if none exists at or after the index just now. */
   void export(int partition, long minIndex, Consumer<@Nullable Export> then);
 
+  /** Which rows to fetch, in the store's own terms, or null for all. */
+  default byte @Nullable [] wantedPart() {
+    return null;
+  }
+
+  /** As {@link #export}, for those rows. The state may be shelved, or damaged in others. */
+  default void exportPart(
+      int partition, long minIndex, byte[] part, Consumer<@Nullable Export> then) {
+    then.accept(null);
+  }
+
   /** Starts over on a partition that awaits a copy. Any earlier import has been abandoned. */
   Import startImport(int partition, long index, long term);
 

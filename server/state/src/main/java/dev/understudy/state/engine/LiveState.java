@@ -1,5 +1,8 @@
 package dev.understudy.state.engine;
 
+import dev.understudy.state.copy.Copies;
+import dev.understudy.state.Donors;
+import java.util.function.Function;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
@@ -76,6 +79,13 @@ public interface LiveState {
 
   /** Freezes the state after the work given so far, or gives null if it cannot. */
   void export(Consumer<Snapshots.@Nullable Export> then);
+
+  /** The same for a {@link Snapshots#wantedPart}, which damage elsewhere does not rule out. */
+  default void exportPart(byte[] part, Consumer<Snapshots.@Nullable Export> then) {
+    then.accept(null);
+  }
+
+  default void mend(Donors donors, Function<Snapshots, Copies> fetcher) {}
 
   /** Ends this state. Work that waits is refused, and the host hears no more of it. */
   void close();

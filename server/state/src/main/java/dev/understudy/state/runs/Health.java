@@ -162,6 +162,10 @@ final class Health {
     return took;
   }
 
+  void onRunsReplaced() {
+    List.copyOf(flaws).stream().filter(flaw -> !state.needs(flaw.read)).forEach(this::forget);
+  }
+
   private void forget(Flaw flaw) {
     flaw.read.run.isBeyondMending = false;
     flaw.read.run.isFlawed = false;

@@ -30,6 +30,9 @@ record Manifest(Owner owner, long nextFile, List<Stored> states) {
         out.putVar(run.tally.coveredBytes()).putSigned(run.tally.sinceHour());
       }
     }
+    for (Stored state : states) {
+      state.runs().forEach(run -> out.putVar(state.position().index() - run.throughIndex));
+    }
     byte[] twice = Twice.of(out.toBytes(), 0);
     int half = twice.length / 2;
     out.setInt(0, Checksums.of(twice, Integer.BYTES, half - Integer.BYTES));
@@ -63,6 +66,12 @@ record Manifest(Owner owner, long nextFile, List<Stored> states) {
       Run[] runs = new Run[in.getCount()];
       Arrays.setAll(runs, unused -> decodeRun(in, files));
       states.add(new Stored(partition, position, List.of(runs)));
+    }
+    for (Stored state : states) {
+      for (Run run : state.runs()) {
+        // Earlier releases neither write nor read these.
+        run.throughIndex = state.position().index() - (in.remaining() > 0 ? in.getVar() : 0);
+      }
     }
     return new Manifest(owner, nextFile, states);
   }

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import java.util.stream.Stream;
 import dev.understudy.env.BlockingReads;
 import dev.understudy.state.DiskStore;
 import java.io.IOException;
@@ -24,6 +25,8 @@ final class Rewrite {
   private final long nowHour;
   private final @Nullable BlockCache cache;
   private @Nullable Walk walk;
+  private Walk.@Nullable Choice choice;
+  private int idsFrom;
   private final Cut groupsEnd = Cut.before(new byte[0]);
   private final Cut itemsEnd = new Cut();
 
@@ -41,18 +44,28 @@ final class Rewrite {
     cache = isLowest ? null : state.cacheFor(bytes);
   }
 
+  /** Makes one of the lowest runs, with the rows of a patch in place of all in their holes. */
+  static Rewrite patching(RunState state, List<Run> runs, Holes holes, Run patch, long nowHour) {
+    List<Run> all = Stream.concat(Stream.of(patch), runs.stream()).toList();
+    Rewrite rewrite = new Rewrite(state, List.of(), all, true, nowHour);
+    rewrite.choice = (run, group, item) -> run == patch || !holes.cover(group, item);
+    // Only the newest run's count, and others may be damaged.
+    rewrite.idsFrom = runs.get(0) == state.stored().runs().get(0) ? 1 : 0;
+    return rewrite;
+  }
+
   /** Returns whether it has ended. Otherwise it has filled the output, or worked for a while. */
   boolean step(RunBuilder builder, int fullBytes, BlockingReads reads) {
     builder.cache = cache;
     builder.filtersRows = !isLowest;
     try {
       if (walk == null) {
-        walk = new Walk(frozen.stream().map(Freeze::table).toList(), runs, reads);
+        walk = new Walk(frozen.stream().map(Freeze::table).toList(), runs, reads).only(choice);
       }
       if (!copy(walk, builder, fullBytes)) {
         return false;
       }
-      made = end(builder, frozen.isEmpty() ? walk.storedIds() : frozen.get(0).ids());
+      made = end(builder, frozen.isEmpty() ? walk.storedIds(idsFrom) : frozen.get(0).ids());
     } catch (DiskStore.Failure unreadable) {
       failure = unreadable;
       builder.abandonRun();

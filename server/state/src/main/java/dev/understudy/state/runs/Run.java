@@ -28,6 +28,9 @@ final class Run {
   final int idsLength;
   final Tally tally;
 
+  /** The layers above it hold every change after this entry. It is set before it is listed. */
+  long throughIndex;
+
   /** Whether a merge has it. That is for the loop. */
   boolean isMerging;
 

@@ -42,6 +42,9 @@ public final class RunEngine implements Engine {
   /** Every partition that has a state here, though it may be closed. */
   private final Map<Integer, RunState> states = new LinkedHashMap<>();
 
+  /** Whether a {@link Mending} writes. One at a time does, as each counts on the free space. */
+  boolean isMending;
+
   private int withManyRuns;
   private int withTooManyRuns;
 

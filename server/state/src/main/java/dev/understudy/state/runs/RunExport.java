@@ -28,6 +28,10 @@ final class RunExport implements Snapshots.Export {
   private final SnapshotWriter snapshot;
   private final Encoder block = new Encoder(256);
   private final ArrayDeque<byte[]> ready = new ArrayDeque<>();
+
+  /** Null if all rows are wanted. */
+  private final @Nullable Holes part;
+
   private long estimatedBytes;
   private @Nullable Walk walk;
   private boolean reading;
@@ -54,12 +58,13 @@ final class RunExport implements Snapshots.Export {
       RunEngine engine,
       RunWorker worker,
       Layers layers,
+      @Nullable Holes part,
       Consumer<Snapshots.@Nullable Export> then) {
     worker.queue.add(
         layers.track,
         () ->
             Outcome.<RunExport>of(
-                () -> layers.state.isClosed() ? null : new RunExport(engine, worker, layers)),
+                () -> layers.state.isClosed() ? null : new RunExport(engine, worker, layers, part)),
         outcome -> {
           if (outcome.value != null) {
             engine.catalog.hold(outcome.value.runs);
@@ -70,8 +75,9 @@ final class RunExport implements Snapshots.Export {
   }
 
   /** Runs on the worker. */
-  private RunExport(RunEngine engine, RunWorker worker, Layers layers) {
+  private RunExport(RunEngine engine, RunWorker worker, Layers layers, @Nullable Holes part) {
     this.engine = engine;
+    this.part = part;
     state = layers.state;
     reads = worker.readers.reads;
     layers.requireSound();
@@ -89,14 +95,20 @@ final class RunExport implements Snapshots.Export {
     snapshot = new SnapshotWriter(identity, ids, this::giveRows);
   }
 
+  private Walk newWalk() {
+    Holes holes = part;
+    return new Walk(tables, runs, reads)
+        .only(holes == null ? null : (run, group, item) -> holes.touch(group, item));
+  }
+
   private boolean giveRows(RowSource.Taker taker) {
-    Walk from = walk == null ? new Walk(tables, runs, reads) : walk;
+    Walk from = walk == null ? newWalk() : walk;
     walk = from;
     do {
       boolean named = false;
       for (Merge items = from.items(); items.next(); ) {
         Item item = items.item();
-        if (item.kind == Item.ROW) {
+        if (item.kind == Item.ROW && (part == null || part.touch(from.group, item))) {
           if (!named) {
             taker.group(GroupKeys.nameOf(from.group.key()));
             named = true;

@@ -30,7 +30,7 @@ final class RunImport implements Snapshots.Import {
   private final Environment env;
   private final int partition;
   private final Position position;
-  private final Consumer<LiveState> built;
+  private final Ending ending;
   private final SnapshotReader reader;
   private final RunOutput output;
   private List<byte[]> waiting = new ArrayList<>();
@@ -47,11 +47,21 @@ final class RunImport implements Snapshots.Import {
   private final OrderedRows rows;
   private @Nullable Run made;
 
+  /** Takes the run once it is synced. Unless it lists or holds that, the file goes. */
+  interface Ending {
+    void onWritten(RunImport from, Run made, Completion done);
+  }
+
+  /** The run becomes the partition's state. */
   RunImport(RunEngine engine, int partition, Position position, Consumer<LiveState> built) {
+    this(engine, partition, position, (from, made, done) -> from.commit(made, built, done));
+  }
+
+  RunImport(RunEngine engine, int partition, Position position, Ending ending) {
     this.engine = engine;
     this.partition = partition;
     this.position = position;
-    this.built = built;
+    this.ending = ending;
     env = engine.host.env();
     reader = new SnapshotReader(engine.host.identity(partition, position));
     output = new RunOutput(env, engine.catalog, Lane.BULK, new Encoder(0));
@@ -121,9 +131,10 @@ final class RunImport implements Snapshots.Import {
       return;
     }
     long hour = engine.hour();
+    Runnable written = () -> ending.onWritten(this, Objects.requireNonNull(made), done);
     besideLoop(
         () -> endRun(hour),
-        () -> output.write(true, unlessEnded(orFail(() -> commit(done), done))),
+        () -> output.write(true, unlessEnded(orFail(written, done))),
         done);
   }
 
@@ -136,8 +147,9 @@ final class RunImport implements Snapshots.Import {
     made = rows.end(ids, hour);
   }
 
-  private void commit(Completion done) {
-    Stored stored = new Stored(partition, position, List.of(Objects.requireNonNull(made)));
+  private void commit(Run run, Consumer<LiveState> built, Completion done) {
+    run.throughIndex = position.index();
+    Stored stored = new Stored(partition, position, List.of(run));
     engine.catalog.list(this, stored, () -> {});
     Runnable install =
         () -> {

@@ -1,5 +1,8 @@
 package dev.understudy.state.runs;
 
+import dev.understudy.state.copy.Copies;
+import dev.understudy.state.Donors;
+import java.util.function.Function;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.state.PartitionState.Answer;
@@ -39,6 +42,7 @@ final class RunState implements LiveState {
   private final StoreCalls calls;
   private final Runnable onReady = this::onReady;
   private boolean takesCalls;
+  private boolean isBeingMended;
   private long appliedIndex;
   private Position durable;
   private Stored stored;
@@ -149,6 +153,7 @@ final class RunState implements LiveState {
   void onFlushed(List<Freeze> frozen, Run made) {
     List<Run> runs = new ArrayList<>(stored.runs());
     runs.add(0, made);
+    made.throughIndex = frozen.get(0).position().index();
     engine.sweeper.onWritten(made.bytes());
     become(frozen.get(0).position(), runs, frozen.size());
     engine.merger.consider(this);
@@ -159,6 +164,7 @@ final class RunState implements LiveState {
     List<Run> runs = new ArrayList<>(stored.runs());
     runs.set(runs.indexOf(merged.get(0)), made);
     runs.removeAll(merged);
+    made.throughIndex = merged.get(0).throughIndex;
     engine.sweeper.onWritten(made.bytes());
     become(stored.position(), runs, 0);
   }
@@ -265,10 +271,38 @@ final class RunState implements LiveState {
   @Override
   public void export(Consumer<Snapshots.@Nullable Export> then) {
     if (health.stop() == null) {
-      RunExport.open(engine, worker, layers, then);
+      RunExport.open(engine, worker, layers, null, then);
     } else {
       then.accept(null);
     }
+  }
+
+  @Override
+  public void exportPart(byte[] part, Consumer<Snapshots.@Nullable Export> then) {
+    if (awaited == null && !isUnreadable) {
+      RunExport.open(engine, worker, layers, Holes.CODEC.fromBytes(part), then);
+    } else {
+      then.accept(null);
+    }
+  }
+
+  @Override
+  public void mend(Donors donors, Function<Snapshots, Copies> fetcher) {
+    if (!isBeingMended && !runsToMend().isEmpty()) {
+      isBeingMended = true;
+      new Mending(engine, this, runsToMend(), donors, fetcher).start();
+    }
+  }
+
+  /** The newest that its parity cannot mend, and those under it. */
+  List<Run> runsToMend() {
+    return isClosed()
+        ? List.of()
+        : stored.runs().stream().dropWhile(run -> !run.isFlawed || !run.isBeyondMending).toList();
+  }
+
+  void onMendingEnded() {
+    isBeingMended = false;
   }
 
   @Override

@@ -89,7 +89,7 @@ final class Scrubber {
           // The walk may have had the root from the heap.
           run.storedRoot(new StreamReader(this::read));
           if (withIds) {
-            through.storedIds();
+            through.storedIds(0);
           }
         }
       } catch (BadRead bad) {

@@ -52,7 +52,9 @@ public final class StoreFiles {
 
   /** Makes a state of the rows since the last. */
   public void endState(int partition, Position position, byte[] ids) throws IOException {
-    states.add(new Stored(partition, position, List.of(rows.end(ids, nowHour))));
+    Run run = rows.end(ids, nowHour);
+    run.throughIndex = position.index();
+    states.add(new Stored(partition, position, List.of(run)));
     write();
     if (builder.outputOffset() >= FILE_BYTES) {
       file = new RunFile(file.number + 1);

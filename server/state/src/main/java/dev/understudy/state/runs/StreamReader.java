@@ -18,6 +18,8 @@ final class StreamReader implements BlockSource {
   /** The one used last is first. */
   private final @Nullable Window[] windows = new Window[WINDOWS];
 
+  private long failedStart = -1;
+
   private record Window(long offset, byte[] bytes) {}
 
   StreamReader(BlockingReads reads) {
@@ -28,8 +30,19 @@ final class StreamReader implements BlockSource {
   public Block read(Run run, long offset, int length) {
     long start = offset - (offset - run.start) % WINDOW_BYTES;
     long end = Math.min(run.end(), start + WINDOW_BYTES + OVERLAP_BYTES);
-    Window window = offset + length > end ? fetch(run, offset, length) : at(run, start, end);
+    Window around = offset + length > end ? null : tryAt(run, start, end);
+    Window window = around == null ? fetch(run, offset, length) : around;
     return run.checked(offset, window.bytes, (int) (offset - window.offset), length);
+  }
+
+  /** A bad sector must fail only the blocks that lie in it. */
+  private @Nullable Window tryAt(Run run, long start, long end) {
+    try {
+      return start == failedStart ? null : at(run, start, end);
+    } catch (BadRead somewhere) {
+      failedStart = start;
+      return null;
+    }
   }
 
   private Window at(Run run, long start, long end) {

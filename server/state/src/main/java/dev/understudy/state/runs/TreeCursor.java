@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import java.util.function.Predicate;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,7 @@ final class TreeCursor extends LayerCursor {
   private int count;
   private int index;
   private @Nullable Above above;
+  private @Nullable Predicate<Item> wanted;
 
   private record Above(Block block, int index, @Nullable Above next) {}
 
@@ -29,6 +31,12 @@ final class TreeCursor extends LayerCursor {
     block = root;
     enter(null);
     return this;
+  }
+
+  /** From here on it passes over other items, and so never opens them. */
+  void only(Predicate<Item> those) {
+    wanted = those;
+    settle();
   }
 
   Run run() {
@@ -82,6 +90,14 @@ final class TreeCursor extends LayerCursor {
   }
 
   private void settle() {
+    land();
+    while (wanted != null && valid && !wanted.test(this)) {
+      index += step;
+      land();
+    }
+  }
+
+  private void land() {
     while ((index < 0 || index >= count) && above != null) {
       Above parent = Objects.requireNonNull(above);
       block = parent.block;

@@ -1,5 +1,6 @@
 package dev.understudy.state.runs;
 
+import org.jspecify.annotations.Nullable;
 import dev.understudy.env.BlockingReads;
 import java.util.List;
 
@@ -37,14 +38,32 @@ final class Walk {
     items = new Merge(cursors, 0, false, START, null);
   }
 
+  /** Chooses among the items of runs. The group is null in the tree of groups. */
+  interface Choice {
+    boolean wants(Run run, @Nullable Cut group, Item item);
+  }
+
+  /** Leaves the other items out, and unread. It must not have begun. */
+  Walk only(@Nullable Choice choice) {
+    if (choice == null) {
+      return this;
+    }
+    for (int i = 0; i < trees.length; i++) {
+      Run run = trees[i].run();
+      trees[i].only(item -> choice.wants(run, null, item));
+      inGroup[i].only(item -> choice.wants(run, group, item));
+    }
+    return this;
+  }
+
   /** Those of the present group. There are none before the first. */
   Merge items() {
     return items;
   }
 
-  /** The request ids of the newest run. */
-  byte[] storedIds() {
-    return trees[0].run().ids(readers[0]);
+  /** The request ids of one of its runs. */
+  byte[] storedIds(int run) {
+    return trees[run].run().ids(readers[run]);
   }
 
   boolean nextGroup() {
