@@ -8,4 +8,8 @@
 
 **Test.** `DamageTest.aWriteThatAPrimaryRanAgainForWantOfItsIdIsApplied`, which fails without the fix.
 
-**Cost.** A node no longer notices a write that runs twice. The emulator's checkers do.
+**The check came back, narrower.** That fix had left nodes blind to a write that runs twice. Ids are given up only when a state is loaded, so no primary loses those of its own term. A node therefore stops again at a write that has run twice in one term. One that a later primary runs again is applied, with an alarm that the emulator's checkers never excuse. `PartitionIdsTest` has a case for each.
+
+Stopping at every id that is not dated in the future was rejected: a peer cannot know what the clock showed at the `resume`, and a wrong guess ends every replica at every start.
+
+**Cost.** After a restart from a checkpoint, and in a term's first millisecond, a repeat raises only the alarm.

@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor.Harm;
 import dev.understudy.log.SharedLog;
@@ -69,7 +70,7 @@ final class Alarms {
 
   boolean isExplained(Machine machine, String alarm) {
     Host host = cluster.hostOf(machine);
-    if (alarm.contains(GAP)) {
+    if (alarm.contains(GAP) || alarm.contains(StoreCalls.RERUN_ALARM)) {
       return false;
     } else if (alarm.startsWith(SpaceGauge.ALARM)) {
       return machine.drive().space() != null;

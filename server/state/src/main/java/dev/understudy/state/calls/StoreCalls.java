@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
  * and calls to the worker, and holds a read's answer until all that it could see is committed.
  */
 public final class StoreCalls {
+  public static final String RERUN_ALARM = "has run a write twice";
+
   private static final byte[] NOTHING = {};
   private static final int JOB_BYTES = 256;
 
@@ -283,12 +286,20 @@ public final class StoreCalls {
     }
   }
 
+  private void tellOfRerun(long index) {
+    if (index != 0) {
+      shared.host.env().log(Environment.Level.ALARM,
+          "partition %d %s (entry %d). That is a bug, unless `resume` gave up its request ids".formatted(partition, RERUN_ALARM, index));
+    }
+  }
+
   private final class Apply extends StoreJob {
     private final Entry entry;
     private final @Nullable Answer answer;
     private final @Nullable Runner ranBy = runner;
     private @Nullable Status status;
     private byte[] result = NOTHING;
+    private long rerunIndex;
     private Mode leftMode = Mode.OPEN;
 
     Apply(Entry entry, @Nullable Answer answer) {
@@ -313,6 +324,7 @@ public final class StoreCalls {
       }
       afterApplying(entry, ranBy);
       status = machine.status();
+      rerunIndex = machine.takeRerunIndex();
       leftMode = machine.mode();
       return null;
     }
@@ -320,6 +332,7 @@ public final class StoreCalls {
     @Override
     void report() {
       setMode(leftMode);
+      tellOfRerun(rerunIndex);
       Status outcome = closed ? null : status;
       if (outcome != null && entry.write() != null && entry.effect() == null) {
         shared.host.observer().onApplied(partition, entry, outcome, result);
@@ -347,6 +360,7 @@ public final class StoreCalls {
 
     private final @Nullable Runner ranBy = runner;
     private Entry @Nullable [] decoded;
+    private long rerunIndex;
     private Mode foundMode = Mode.OPEN;
     private Mode leftMode = Mode.OPEN;
 
@@ -391,12 +405,14 @@ public final class StoreCalls {
         machine.apply(entry);
         afterApplying(entry, ranBy);
       }
+      rerunIndex = machine.takeRerunIndex();
       leftMode = machine.mode();
       return null;
     }
 
     @Override
     void report() {
+      tellOfRerun(rerunIndex);
       // Otherwise the partition need not be fetched into the processor's cache again.
       if (foundMode != Mode.OPEN || leftMode != Mode.OPEN) {
         setMode(leftMode);

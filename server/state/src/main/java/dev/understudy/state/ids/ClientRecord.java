@@ -103,6 +103,10 @@ final class ClientRecord {
     return -1;
   }
 
+  static int appliedAt(byte[] record, int at) {
+    return getInt(record, at + APPLIED);
+  }
+
   static boolean hasResultAt(byte[] record, int at) {
     return getInt(record, at + RESULT_LENGTH) != DROPPED;
   }

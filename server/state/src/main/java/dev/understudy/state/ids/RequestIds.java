@@ -68,6 +68,9 @@ public final class RequestIds {
 
   private int sweptAtMillis;
 
+  /** The entries of at least so much elapsed time have had the present term. It is not stored. */
+  private long termMillis;
+
   /** The slot of the client that was judged last. */
   private int slot;
 
@@ -146,7 +149,9 @@ public final class RequestIds {
 
   /** Takes the times of the next entry, and evicts what is old enough. */
   public void advance(Entry entry) {
-    elapsedMillis += (int) Math.max(0, Math.min(entry.elapsedMillis(), windowMillis));
+    int passedMillis = (int) Math.max(0, Math.min(entry.elapsedMillis(), windowMillis));
+    elapsedMillis += passedMillis;
+    termMillis += passedMillis;
     int sinceSweep = elapsedMillis - sweptAtMillis;
     if (sinceSweep > windowMillis / 4
         || (weight > CROWDED_BYTES && sinceSweep > CROWDED_SWEEP_GAP_MILLIS)) {
@@ -258,6 +263,18 @@ public final class RequestIds {
   public byte[] result(Write write) {
     byte[] record = Objects.requireNonNull(table[slot]);
     return ClientRecord.resultAt(record, ClientRecord.find(record, write.sequence()));
+  }
+
+  /** The entry that was just taken is the first of its term. */
+  public void onNewTerm() {
+    termMillis = 0;
+  }
+
+  /** Whether the write that was just found repeated is known to have been applied in this term. */
+  public boolean isOfThisTerm(Write write) {
+    byte[] record = Objects.requireNonNull(table[slot]);
+    int appliedMillis = ClientRecord.appliedAt(record, ClientRecord.find(record, write.sequence()));
+    return Integer.toUnsignedLong(elapsedMillis - appliedMillis) < termMillis;
   }
 
   /** Keeps the result of the write that was just found new. */

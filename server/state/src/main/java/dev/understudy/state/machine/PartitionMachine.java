@@ -42,6 +42,7 @@ public final class PartitionMachine {
 
   private long index;
   private long term;
+  private long rerunIndex;
   private Status status = Status.OK;
   private @Nullable RequestIds ids;
   private @Nullable GuardedStore store;
@@ -96,6 +97,7 @@ public final class PartitionMachine {
     if (entry.index() != index + 1) {
       throw new IllegalStateException("entry " + entry.index() + " cannot follow " + index);
     }
+    boolean beginsTerm = entry.term() != term;
     index = entry.index();
     term = entry.term();
     if (status != Status.OK) {
@@ -124,6 +126,9 @@ public final class PartitionMachine {
       ids.useSecondRules();
     }
     ids.advance(entry);
+    if (beginsTerm) {
+      ids.onNewTerm();
+    }
     for (int i = 0; i < entry.carried().size(); i++) {
       Entry carried = entry.carried().get(i);
       apply(carried, Objects.requireNonNull(carried.write()), ids);
@@ -142,11 +147,15 @@ public final class PartitionMachine {
     Effect effect = entry.effect();
     if (effect != null) {
       if (effect.kind() == Effect.Kind.RAN) {
-        Changes.apply(entry, groups.get());
-        // A primary that has lost its ids may run a write again.
         if (verdict != RequestIds.Verdict.REPEATED) {
           known.remember(write, entry.wallMillis(), effect.result());
+        } else if (known.isOfThisTerm(write)) {
+          // A primary may go on without the ids that it has stored, but never loses its term's.
+          throw new IllegalStateException("the write of entry " + index + " ran twice: " + write);
+        } else {
+          rerunIndex = index;
         }
+        Changes.apply(entry, groups.get());
       } else {
         status = effect.status();
         known.keepClosingIn(effect);
@@ -250,6 +259,13 @@ public final class PartitionMachine {
   /** The next step: the results that are remembered for the client. */
   public int warmResults(long client) {
     return ids == null ? 0 : ids.warmResults(client);
+  }
+
+  /** The latest entry since the last call whose write an earlier primary had run too, or 0. */
+  public long takeRerunIndex() {
+    long taken = rerunIndex;
+    rerunIndex = 0;
+    return taken;
   }
 
   /** The status of the entry applied last. */

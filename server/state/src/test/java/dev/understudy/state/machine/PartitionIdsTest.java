@@ -1,5 +1,6 @@
 package dev.understudy.state.machine;
 
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -33,6 +34,32 @@ class PartitionIdsTest {
   private PartitionMachine machine = load(Position.EMPTY, new byte[0]);
   private long wall = 1000 * HOUR;
   private long clients;
+
+  private void runAgain(Write write, long term) {
+    Entry entry = new Entry(term, machine.position().index() + 1, wall, 1, write);
+    machine.apply(entry.withEffect(new Effect(Kind.RAN, new byte[1])));
+  }
+
+  @Test
+  void aWriteThatOnePrimaryHasRunTwiceIsNotApplied() {
+    open();
+    Write write = writeFor(2000).get(0);
+
+    String refusal = assertThrows(IllegalStateException.class, () -> runAgain(write, 1)).toString();
+    assertTrue(refusal.contains("ran twice"), refusal);
+  }
+
+  @Test
+  void oneThatALaterPrimaryRunsAgainIsReportedSinceThatMayHaveLostItsIds() {
+    open();
+    Write write = writeFor(500).get(0);
+    machine.apply(Entry.opening(2, machine.position().index() + 1, wall, WINDOW));
+    runAgain(newWrite(), 2);
+    assertEquals(0, machine.takeRerunIndex());
+
+    runAgain(write, 2);
+    assertEquals(machine.position().index(), machine.takeRerunIndex());
+  }
 
   @Test
   void freshIdsWorkAfterClocksThatRanAheadArePutRight() {
