@@ -94,6 +94,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Rows cached by group, outside the heap](row-cache.md)
 - [A disk store of our own](store-of-runs.md)
 - [Parity beside each file of runs](parity.md)
+- [A damaged primary is mended from a damaged peer](mending-from-a-damaged-peer.md)
 - [A write for every key](for-each.md)
 - [Readers of the log](log-readers.md)
 - [Reads from the disk](cold-reads.md)

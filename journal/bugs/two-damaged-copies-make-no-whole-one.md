@@ -1,4 +1,4 @@
-# Two damaged copies make no whole one (open)
+# Two damaged copies made no whole one
 
 **Found by** a tester, on real processes, after bad blocks had been confined.
 
@@ -6,8 +6,10 @@
 
 **Cause.** A copy comes from one source, which must read all its rows. A replica keeps every entry until its copy arrives, and here none ever does.
 
-**Fix.** Only in part. [Parity](../parity.md) mends single sectors, so it now takes worse damage, or files of an earlier release, on every replica. Overwrites now stop at half of the reserve, and the tester's script passes. Having such a replica start its log anew was tried and undone: the check of retention rightly objects when an intact disk gives up acknowledged entries. A full fix would fetch the damaged range from another replica's shelved state.
+**Fix.** At first only in part. [Parity](../parity.md) mends single sectors, so it then took worse damage, or files of an earlier release, on every replica. Overwrites now stop at half of the reserve, and the tester's script passes. Having such a replica start its log anew was tried and undone: the check of retention rightly objects when an intact disk gives up acknowledged entries. 
 
-**Tests.** `DamagedRowsTest.soDoTwoWhoseParityIsOfNoHelp`, expected to fail.
+Now the primary [fetches its lost rows](../mending-from-a-damaged-peer.md) from the other's shelved state. An unreadable sector also fails only its own blocks, where a merge or a copy had taken 192 KiB around it for bad.
 
-**Cost.** None.
+**Tests.** `DamagedRowsTest.soDoTwoWhoseParityIsOfNoHelp`, which was expected to fail, and `andTwoThatAreDamagedInTheRowsOfOneKey`.
+
+**Not fixed.** If some rows are on no replica, there is still no copy.
