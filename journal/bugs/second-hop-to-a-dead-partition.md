@@ -4,10 +4,10 @@
 
 **Cause.** A message never waited for a backlog that stood still, so that it would not delay the messages behind it. Only the disk's reserve ended that, and then for every write.
 
-**Fix.** Once the primary has less than twice its reserve free, it waits as for any other backlog. Its own then stands still, and so on up to the caller. As before, that cannot hold all round a cycle. A parcel that has waited for 10 s now passes only backlogs that move, or it would be a leak without a bound.
+**Fix.** Committed messages still never wait for it. But once the primary has less than twice its reserve free, it notes the keys whose messages add to such a backlog, and keeps telling their senders (`JamFeeders`). Those drop callers' writes, and put off timers, that would send to these keys. A partition whose own messages go to them tells its senders in turn. A hold lasts for 5 s from the last word of the first partition, so one that goes round a cycle cannot keep itself alive.
 
-**What failed.** A first version waited from 16 MiB on, whatever the space. A tester showed that this broke M1 on roomy disks, since two partitions have one ordered stream (`flows/down-partition-stops-messages-between-others`). Telling senders which keys or methods feed the backlog was not built: the first gives no bound, and the second drops calls for healthy keys.
+**What failed.** Twice the message itself was made to wait. From 16 MiB on, that broke M1 on roomy disks, since two partitions have one ordered stream (`flows/down-partition-stops-messages-between-others`). Waiting only on a cramped disk needed an exception in the promises.
 
-**Tests.** `MessageProgressTest.aSecondHopToAPartitionThatIsDownDelaysNoOtherMessage`, which fails with the first version, and `butHoldsBackCallersBeforeItTakesTheRoomOfOtherWrites`.
+**Tests.** `MessageProgressTest.aSecondHopToAPartitionThatIsDownDelaysNoOtherMessage`, `butHoldsBackCallersBeforeItTakesTheRoomOfOtherWrites` and `soDoesAFourthHopBehindACycleUntilItsTargetIsBack`.
 
-**Cost.** On such a disk, later messages between the two earlier partitions wait one reserve sooner than they did. A backup with a smaller disk than its primary's can still reach its reserve. `Batch` and `DLV1` have one more field.
+**Cost.** Any write that sends to a held key is dropped, also one that would not have added to the backlog, and for up to 5 s after the target is back. Beyond 256 keys, all of that partition's are held. Messages that were already committed can still take a disk to its reserve. Holds wait for feature level 2.

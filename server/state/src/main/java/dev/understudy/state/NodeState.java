@@ -1,5 +1,6 @@
 package dev.understudy.state;
 
+import dev.understudy.state.mail.Jams;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Role;
 import dev.understudy.state.ids.Mode;
@@ -66,6 +67,8 @@ public interface NodeState {
   SpaceGauge space();
 
   Holdbacks holdbacks();
+
+  Jams jams();
 
   /** The copies that are being received. */
   List<CopyProgress> copies();

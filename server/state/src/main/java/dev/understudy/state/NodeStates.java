@@ -1,5 +1,6 @@
 package dev.understudy.state;
 
+import dev.understudy.state.mail.Jams;
 import java.util.function.Function;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Stroll;
@@ -56,6 +57,7 @@ public final class NodeStates implements NodeState {
   private final TreeMap<Integer, Mode> modes = new TreeMap<>();
   private long modeChanges;
   private volatile Role role = Role.UNKNOWN;
+  private final Jams jams;
   private final Holdbacks holdbacks = new Holdbacks();
   private final List<Listener> listeners = new ArrayList<>(1);
 
@@ -128,6 +130,7 @@ public final class NodeStates implements NodeState {
     ReplicaSizes census = new ReplicaSizes(new Stroll(env), partitions, settings.ballastBytes());
     space = new SpaceGauge(env, log, engine, () -> census.sizes(copies()));
     converter = new Converter(host, engine);
+    jams = new Jams(settings.calls().backlogBytes(), space::isShort);
     fetcher = into -> Copies.ofParts(env, switchboard, into, settings.copy());
     copies =
         new Copies(
@@ -194,6 +197,11 @@ public final class NodeStates implements NodeState {
       enabledVersion = enabled.version();
       holdbacks.onNewVersion();
     }
+  }
+
+  @Override
+  public Jams jams() {
+    return jams;
   }
 
   @Override
@@ -318,8 +326,8 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
-    public boolean isShortOfSpace() {
-      return space.isShort();
+    public Jams jams() {
+      return jams;
     }
 
     @Override

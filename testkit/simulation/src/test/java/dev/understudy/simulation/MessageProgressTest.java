@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -12,7 +13,6 @@ import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Dropped;
@@ -40,6 +40,10 @@ class MessageProgressTest {
     /** Has another key send the text. */
     @Write
     void pass(@Key String from, String through, List<String> to, String text);
+
+    /** Sends the text from key to key, and the last takes it. */
+    @Write
+    void forward(@Key String from, List<String> path, String text);
 
     @Write
     void take(@Key String to, String text);
@@ -79,6 +83,15 @@ class MessageProgressTest {
     }
 
     @Override
+    public void forward(String from, List<String> path, String text) {
+      if (path.isEmpty()) {
+        take(from, text);
+      } else {
+        outbox.send(relay -> relay.forward(path.get(0), path.subList(1, path.size()), text));
+      }
+    }
+
+    @Override
     public void take(String to, String text) {
       store.own("taken").put(new byte[0], Rows.key(taken(to) + 1));
     }
@@ -105,13 +118,15 @@ class MessageProgressTest {
   private static List<String> keys(int partitions) {
     return IntStream.range(0, partitions)
         .mapToObj(
-            partition ->
-                IntStream.iterate(0, i -> i + 1)
-                    .mapToObj(i -> "k" + i)
-                    .filter(key -> Partitioning.partitionOf(key, partitions) == partition)
-                    .findFirst()
-                    .orElseThrow())
-        .toList();
+partition -> keyIn(partition, partitions, "k")).toList();
+  }
+
+  private static String keyIn(int partition, int partitions, String prefix) {
+    return IntStream.iterate(0, i -> i + 1)
+        .mapToObj(i -> prefix + i)
+        .filter(key -> Partitioning.partitionOf(key, partitions) == partition)
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test
@@ -179,24 +194,61 @@ class MessageProgressTest {
       }
       assertTrue(String.valueOf(answer).contains("is not taking messages"), sent + " were sent");
       assertEquals(null, rig.call("take", keys.get(1), "a new row"));
+      String neighbour = keyIn(1, 3, "other");
+      rig.run(20);
+      assertEquals(null, rig.call("send", keys.get(0), List.of(neighbour), 10));
+      rig.run(1);
+      assertEquals(1L, rig.call("taken", neighbour));
+      assertEquals(answer, rig.call("pass", keys.get(0), keys.get(1), to, ""));
 
       rig.start(down, RELAY);
       rig.run(14);
       assertEquals(sent, rig.call("taken", keys.get(2)));
+      assertEquals(null, rig.call("pass", keys.get(0), keys.get(1), to, ""));
     }
   }
 
   @Test
-  @ExpectedToFail(value = "a timer may always send", with = "MB of messages wait")
+  void soDoesAFourthHopBehindACycleUntilItsTargetIsBack() {
+    List<String> keys = keys(3);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
+      int down = rig.primaryOf(2);
+      rig.nodes.get(down).kill();
+      Drive last = rig.nodes.get(rig.primaryOf(1)).drive();
+      last.holdBallast(500_000_000L);
+      last.resize(1_050_000_000L);
+      List<String> path = List.of(keys.get(1), keys.get(0), keys.get(1), keys.get(2));
+      List<String> longer = Stream.concat(Stream.of(keyIn(0, 3, "first")), path.stream()).toList();
+      long sent = 0;
+      for (int second = 0; second < 80; second++) {
+        sent += rig.call("forward", "caller", longer, "x".repeat(LARGE)) == null ? 1 : 0;
+        rig.run(1);
+      }
+      assertTrue(sent < 30, sent + " were sent");
+
+      rig.start(down, RELAY);
+      rig.run(14);
+      assertEquals(sent, rig.call("taken", keys.get(2)));
+      assertEquals(null, rig.call("forward", "caller", longer, ""));
+    }
+  }
+
+  @Test
   void aTimersMessagesForAPartitionThatIsDownAreBounded() {
     List<String> keys = keys(3);
     try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
-      rig.nodes.get(rig.primaryOf(2)).kill();
+      int down = rig.primaryOf(2);
+      rig.nodes.get(down).kill();
       rig.call("keepSending", keys.get(0), keys.get(2));
       rig.run(30);
 
       long megabytes = rig.waitingMessages() * LARGE / 1_000_000;
       assertTrue(megabytes < 40, megabytes + " MB of messages wait");
+
+      long waiting = rig.waitingMessages();
+      rig.start(down, RELAY);
+      rig.run(14);
+      assertTrue((Long) rig.call("taken", keys.get(2)) > waiting + 30, "the timer has not gone on");
     }
   }
 

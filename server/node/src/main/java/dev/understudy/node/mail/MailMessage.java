@@ -54,6 +54,12 @@ public sealed interface MailMessage {
    */
   record Probe(int partition, int detour) implements MailMessage {}
 
+  /**
+   * Asks that no caller or timer send to these keys of the target for so long. It is sent from the
+   * second feature level. See {@link dev.understudy.state.mail.Jams}.
+   */
+  record Hold(int target, List<Integer> keyHashes, long nanos) implements MailMessage {}
+
   /** The answer to a probe. */
   record Whereabouts(CallMessage.Located located, int node, boolean leads, int detour)
       implements MailMessage {}
@@ -72,5 +78,5 @@ public sealed interface MailMessage {
           .with(1, Receipt.class)
           .with(2, Probe.class)
           .with(3, Whereabouts.class)
-          .with(4, Passed.class);
+          .with(4, Passed.class).with(5, Hold.class);
 }

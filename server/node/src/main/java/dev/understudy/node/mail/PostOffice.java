@@ -1,5 +1,6 @@
 package dev.understudy.node.mail;
 
+import dev.understudy.state.mail.Jams;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeClock;
@@ -33,6 +34,7 @@ public final class PostOffice {
 
   final Environment env;
   final Searches searches;
+  final Jams jams;
   final Switchboard switchboard;
 
   /** Counts repeats too. */
@@ -60,6 +62,7 @@ public final class PostOffice {
     this.replicas = replicas;
     env = parts.env();
     clock = parts.clock();
+    jams = parts.state().jams();
     switchboard = parts.switchboard();
     self = parts.log().self().node();
     atlas = new Atlas(parts, own, partitions, this::onNewRoute);
@@ -103,6 +106,7 @@ public final class PostOffice {
 
   public void onTick() {
     roads.onTick();
+    jams.expire(clock.turnNanos());
     expire(waitingLong, PATIENCE_NANOS);
     expire(waitingBriefly, BRIEF_NANOS);
   }
@@ -141,6 +145,8 @@ public final class PostOffice {
       if (desk != null) {
         desk.sender.onReceipt(receipt);
       }
+    } else if (message instanceof MailMessage.Hold hold) {
+      hold.keyHashes().forEach(key -> jams.hold(hold.target(), key, clock.turnNanos() + hold.nanos()));
     } else if (message instanceof MailMessage.Probe probe) {
       int partition = probe.partition();
       back.send(
@@ -183,18 +189,21 @@ public final class PostOffice {
   private final class Desk implements SystemWork {
     final MailSender sender;
     final Recipient recipient;
+    private final JamFeeders feeders;
     private final int partition;
 
     Desk(Lead lead) {
       partition = lead.partition();
       sender = new MailSender(PostOffice.this, lead);
-      recipient = new Recipient(PostOffice.this, lead);
+      feeders = new JamFeeders(PostOffice.this, partition);
+      recipient = new Recipient(PostOffice.this, lead, feeders);
       desks.put(partition, this);
     }
 
     @Override
     public void onRan(Entry entry) {
       sender.onRan(entry);
+      feeders.onRan(entry);
     }
 
     @Override
@@ -212,6 +221,7 @@ public final class PostOffice {
     public void abandon() {
       desks.remove(partition, this);
       sender.abandon();
+      feeders.forget();
       recipient.abandon();
     }
   }

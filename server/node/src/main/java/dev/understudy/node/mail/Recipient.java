@@ -23,6 +23,7 @@ final class Recipient {
 
   private final PostOffice office;
   private final Lead lead;
+  private final JamFeeders feeders;
   private final Map<Integer, Arrival> bySource = new LinkedHashMap<>(0);
   private final ArrayDeque<Arrival> unlogged = new ArrayDeque<>(0);
   private final ArrayDeque<Logged> running = new ArrayDeque<>(0);
@@ -32,20 +33,23 @@ final class Recipient {
   /** One message. Once it has run, the index is that of the entry with its outcome. */
   private static final class Logged {
     final Arrival arrival;
+    final byte[] key;
 
     /** The stamp of its parcel, if it is the last in that. */
     final @Nullable Stamp ends;
 
     long index;
 
-    Logged(Arrival arrival, @Nullable Stamp ends, long index) {
+    Logged(Arrival arrival, byte[] key, @Nullable Stamp ends, long index) {
+      this.key = key;
       this.arrival = arrival;
       this.ends = ends;
       this.index = index;
     }
   }
 
-  Recipient(PostOffice office, Lead lead) {
+  Recipient(PostOffice office, Lead lead, JamFeeders feeders) {
+    this.feeders = feeders;
     this.office = office;
     this.lead = lead;
   }
@@ -106,6 +110,7 @@ final class Recipient {
       unlogged.remove(arrival);
     } else if (!arrival.wasRefused) {
       arrival.messagesRun++;
+      feeders.onDelivered(arrival.batch.source(), ran.key, arrival.back);
       arrival.through = Objects.requireNonNullElse(ran.ends, arrival.through);
     }
   }
@@ -190,7 +195,7 @@ final class Recipient {
         parcelAt++;
       }
       underWay++;
-      running.add(new Logged(this, isLast ? parcel.stamp() : null, lead.log(deliver.encode())));
+      running.add(new Logged(this, deliver.message().to(), isLast ? parcel.stamp() : null, lead.log(deliver.encode())));
     }
 
     void answer(MailMessage.Outcome outcome) {

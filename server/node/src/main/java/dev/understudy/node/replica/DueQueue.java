@@ -21,7 +21,7 @@ public final class DueQueue {
 
   public static final String DROP_ALARM = "kept a timer or a message whose call has failed";
   public static final String PUT_OFF_ALARM =
-      "put off a timer or a message until a version of the service leads it that has its method and can load its state";
+      "put off a timer or a message until a version of the service leads it that has its method and can load its state, or until a partition to which it sends is back";
   public static final String NO_SPACE_ALARM =
       "put off a timer or a message that would take more space, until its disks have room";
 

@@ -1,5 +1,8 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.service.KeptMessage;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.state.mail.Jams;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.SystemRows;
 import dev.understudy.state.mail.Backlog;
@@ -13,16 +16,13 @@ import java.util.List;
 final class Outgoing {
   private static final int MOST_BYTES = Effect.MAX_CHANGE_BYTES / 2;
 
-  /**
-   * A client retries a write that finds no room ahead of its other calls to the partition. That is
-   * right while the backlog moves, and must not last as long as an outage.
-   */
-  private static final long STUCK_MILLIS = 3000;
+  /** Timers wait only at so many times the limit, since callers leave a backlog just at it. */
+  private static final int TIMERS_FACTOR = 4;
 
   private List<Parcel.Message> messages = List.of();
   private int bytes;
 
-  /** Drops a write that would add to a backlog which has stood still. */
+  /** Drops a write, or puts off a timer, that would add to a backlog which has stood still. */
   static final class Stuck extends Invocation.Breach {
     private static final long serialVersionUID = 1;
 
@@ -45,6 +45,10 @@ final class Outgoing {
     if (messages.isEmpty()) {
       return;
     }
+    Jams jams = shared.host.events().jams();
+    if (jams.holdsAny() && mayBeHeld(sender)) {
+      requireNoneHeld(jams, shared.host.events().partitions());
+    }
     Backlog full =
         new OutboxTable(store)
             .addUnlessFull(
@@ -54,7 +58,7 @@ final class Outgoing {
                 backlog -> isFull(backlog, sender, shared));
     if (full != null) {
       String what = "met a full backlog for partition " + full.target();
-      throw sender.handler() == null && isStuck(full, sender)
+      throw mayBeHeld(sender) && isStuck(full, sender)
           ? new Stuck(what + ", which is not taking messages")
           : new StoreCall.Crowded(what);
     }
@@ -62,26 +66,44 @@ final class Outgoing {
     bytes = 0;
   }
 
+  private void requireNoneHeld(Jams jams, int partitions) {
+    for (Parcel.Message each : messages) {
+      int target = Partitioning.partitionOf(each.to(), 0, each.to().length, partitions);
+      if (jams.heldUntilNanos(target, Jams.hashOf(each.to())) != 0) {
+        throw new Stuck(
+            "sent to a key of partition " + target
+                + " whose own messages pile up for a partition that is not taking messages");
+      }
+    }
+  }
+
   /**
-   * A message waits only for a backlog that is larger than the one from which it comes. That cannot
-   * hold all the way round a cycle, so the largest always moves.
+   * A message waits only for a backlog that moves, and is larger than the one from which it comes.
+   * That cannot hold all the way round a cycle, so the largest always moves.
    */
   private static boolean isFull(Backlog backlog, Request sender, CallHost shared) {
     long limitBytes = shared.limits.backlogBytes();
     if (sender.handler() instanceof DeliverHandler message
         && message.deliver().backlogBytes() > 0) {
-      long excessBytes = backlog.bytes() - message.deliver().backlogBytes();
-      // A partition that is down must not delay the messages behind this one, while there is room.
-      boolean mayWait =
-          isStuck(backlog, sender)
-              ? shared.host.events().isShortOfSpace()
-              : !message.deliver().isOverdue();
-      return mayWait && excessBytes >= limitBytes;
+      return !isStuck(backlog, sender)
+          && !message.deliver().isOverdue()
+          && backlog.bytes() - message.deliver().backlogBytes() >= limitBytes;
+    } else if (isTimer(sender)) {
+      return isStuck(backlog, sender) && backlog.bytes() / TIMERS_FACTOR >= limitBytes;
     }
     return sender.handler() == null && backlog.bytes() >= limitBytes;
   }
 
+  private static boolean isTimer(Request sender) {
+    return sender.handler() instanceof FireHandler due && KeptMessage.of(due.fire().name()) == null;
+  }
+
+  /** A message must not wait for a partition that is down, as others would wait behind it. */
+  private static boolean mayBeHeld(Request sender) {
+    return sender.handler() == null || isTimer(sender);
+  }
+
   private static boolean isStuck(Backlog backlog, Request sender) {
-    return Math.abs(sender.entry().wallMillis() - backlog.movedMillis()) >= STUCK_MILLIS;
+    return backlog.isStuckAt(sender.entry().wallMillis());
   }
 }

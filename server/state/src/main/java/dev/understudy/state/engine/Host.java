@@ -1,5 +1,6 @@
 package dev.understudy.state.engine;
 
+import dev.understudy.state.mail.Jams;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Role;
@@ -79,9 +80,9 @@ public record Host(
       return Lineage.NONE;
     }
 
-    /** Whether the disk is close to its reserve, or into it. It is asked on any thread. */
-    default boolean isShortOfSpace() {
-      return false;
+    /** It is asked on any thread. */
+    default Jams jams() {
+      return new Jams(0, () -> false);
     }
 
     default Holdbacks holdbacks() {

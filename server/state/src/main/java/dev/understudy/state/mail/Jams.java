@@ -1,0 +1,59 @@
+package dev.understudy.state.mail;
+
+import dev.understudy.protocol.wire.Checksums;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The keys to which a loop sends nothing new for now, since their messages end up in a jam: a full
+ * backlog that stands still, on a disk that is short of space. Only the loop changes it.
+ */
+public final class Jams {
+  /** In place of a key's hash, for all keys of a partition. */
+  public static final int ALL_KEYS = 0;
+
+  private final long limitBytes;
+  private final BooleanSupplier isShortOfSpace;
+  private final Map<Long, Long> untilNanos = new ConcurrentSkipListMap<>();
+
+  public Jams(long limitBytes, BooleanSupplier isShortOfSpace) {
+    this.limitBytes = limitBytes;
+    this.isShortOfSpace = isShortOfSpace;
+  }
+
+  public static int hashOf(byte[] key) {
+    return Checksums.of(key, 0, key.length) | 1;
+  }
+
+  public boolean mayFormHere() {
+    return isShortOfSpace.getAsBoolean();
+  }
+
+  public boolean isJam(Backlog own, long wallMillis) {
+    return mayFormHere() && own.bytes() >= limitBytes && own.isStuckAt(wallMillis);
+  }
+
+  public boolean holdsAny() {
+    return !untilNanos.isEmpty();
+  }
+
+  public void hold(int partition, int keyHash, long nanos) {
+    untilNanos.put(idOf(partition, keyHash), nanos);
+  }
+
+  /** 0 unless the key is held. */
+  public long heldUntilNanos(int partition, int keyHash) {
+    return Math.max(
+        untilNanos.getOrDefault(idOf(partition, keyHash), 0L),
+        untilNanos.getOrDefault(idOf(partition, ALL_KEYS), 0L));
+  }
+
+  public void expire(long nowNanos) {
+    untilNanos.values().removeIf(nanos -> nanos <= nowNanos);
+  }
+
+  private static long idOf(int partition, int keyHash) {
+    return (long) partition << Integer.SIZE | Integer.toUnsignedLong(keyHash);
+  }
+}
