@@ -1,7 +1,5 @@
 package dev.understudy.log;
 
-import dev.understudy.env.Disk;
-import dev.understudy.env.DiskFile;
 
 /**
  * Watches a place that could not be read at start-up, while a partition still needs it. Only a new
@@ -29,9 +27,7 @@ final class Reread {
   private void read() {
     // While it is needed no segment is dropped, so the file is still there.
     if (isNeeded()) {
-      DiskFile file = log.env.disk().open(place.file(), Disk.Lane.READ);
-      file.read(place.offset(), SegmentLoad.BLOCK_BYTES, bytes -> onRead(), failure -> schedule());
-      file.close();
+      place.readAgain(log.env, this::onRead, this::schedule);
     }
   }
 

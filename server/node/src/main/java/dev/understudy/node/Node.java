@@ -88,17 +88,19 @@ public final class Node {
       @Nullable DiskStore diskStore,
       Observer observer) {
     Node node = new Node(env, options, service, observer);
-    new StartNotice(env, options.node(), options.managers(), () -> node.hasArrived).schedule();
-    node.level.read(() -> node.open(diskStore));
+    StartNotice notice = new StartNotice(env, options.node(), options.managers(), () -> node.hasArrived);
+    notice.schedule();
+    node.level.read(() -> node.open(diskStore, notice));
     return node;
   }
 
-  private void open(@Nullable DiskStore diskStore) {
+  private void open(@Nullable DiskStore diskStore, StartNotice notice) {
     SharedLog.open(
         env,
         options.node(),
         options.log(),
         observer,
+        cluster -> level.isAtLeast(Levels.SECOND) && notice.mayBeGivenUp(cluster),
         log -> {
           openLog = log;
           Switchboard switchboard = new Switchboard(env, log.cluster(), log.self());

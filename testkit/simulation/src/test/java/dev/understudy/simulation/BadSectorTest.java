@@ -1,5 +1,8 @@
 package dev.understudy.simulation;
 
+import java.nio.charset.StandardCharsets;
+import dev.understudy.log.SharedLog;
+import dev.understudy.emulator.Monitor;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -154,6 +157,52 @@ class BadSectorTest {
       NODES.forEach(node -> story.node(node).drive().heal());
       story.run(Story.LIMIT);
       assertEquals(saved, story.client.bodies());
+    }
+  }
+
+  private static void restartWithAnUnreadEnd(Story story, List<Integer> nodes) {
+    nodes.forEach(node -> story.stop(node, Machine::kill));
+    for (int node : nodes) {
+      story.cluster.nodes.get(node).mayHalt = true;
+      story.harms.onHarm(story.node(node), Monitor.Harm.DAMAGED);
+      Drive drive = story.node(node).drive();
+      for (String name : drive.list().subMap("log-", "log.").keySet()) {
+        int at = new String(drive.read(name), StandardCharsets.ISO_8859_1).indexOf("the last");
+        if (at >= 0) {
+          drive.failSector(name, at);
+        }
+      }
+      story.start(node);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNodeGivesUpAnEndThatItCannotReadOnceItsPartitionsGoOnWithoutIt(boolean led) {
+    try (Story story = new Story(1, "fleet.partitions", 12)) {
+      story.client.append("the last");
+      int node = led ? story.primary() : story.backups().get(0);
+      restartWithAnUnreadEnd(story, List.of(node));
+
+      story.awaitEvent(logged(Level.ALARM, SharedLog.NEW_DISK_ALARM));
+      story.awaitWhole(3);
+      NODES.stream().filter(other -> other != node).forEach(other -> story.stop(other, Machine::kill));
+      assertEquals(List.of("the last"), story.client.bodies());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void butNotWhileFewerThanTwoCopiesAreLeft(int failing) {
+    try (Story story = new Story(1)) {
+      story.client.append("the last");
+      restartWithAnUnreadEnd(story, NODES.subList(0, failing));
+      story.run(ofSeconds(60));
+      NODES.forEach(node -> story.node(node).drive().heal());
+
+      assertEquals(List.of("the last"), story.client.bodies());
+      story.awaitWhole(3);
+      assertEquals(0, story.count(logged(Level.ALARM, SharedLog.NEW_DISK_ALARM)));
     }
   }
 }
