@@ -1,6 +1,5 @@
 package dev.understudy.log;
 
-import java.util.function.BooleanSupplier;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
@@ -8,6 +7,7 @@ import dev.understudy.protocol.NodeIds;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +136,8 @@ final class Recovery {
         scan.sawNewDamage() || (identity == null && files.containsKey(IdentityFile.FILE));
     boolean reachesSeal =
         seal.isReachedBy(manifest == null ? 0 : manifest.self().disk(), scan.position);
-    boolean lostEnd = scan.lastSegment < promised() || !reachesSeal || (damaged && scan.wholeBadTail);
+    boolean lostEnd =
+        scan.lastSegment < promised() || !reachesSeal || (damaged && scan.wholeBadTail);
     boolean lostUnknown = formatted && (scan.lostTrack || lostEnd);
     // A failed read shows nothing about what is stored, so it must not count as a loss.
     IOException sealFailure = seal.unknownFor();

@@ -1,6 +1,5 @@
 package dev.understudy.log;
 
-
 /**
  * Watches a place that could not be read at start-up, while a partition still needs it. Only a new
  * start can find the entries there, and no peer may have a state to take instead.

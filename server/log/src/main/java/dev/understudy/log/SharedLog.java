@@ -78,7 +78,12 @@ public final class SharedLog implements NodeLog {
 
   /** The same, but it halts at an end that cannot be read only if there is nobody to ask. */
   public static void open(
-      Environment env, int node, LogSettings settings, Observer observer, @Nullable UnreadEnd unreadEnd, Consumer<NodeLog> ready) {
+      Environment env,
+      int node,
+      LogSettings settings,
+      Observer observer,
+      @Nullable UnreadEnd unreadEnd,
+      Consumer<NodeLog> ready) {
     new Recovery(
             env,
             node,

@@ -5,6 +5,8 @@ package dev.understudy.log;
  * and the error may pass, or be shared by every replica.
  */
 public interface UnreadEnd {
-  /** It is asked every few seconds, until the place can be read. The cluster may be unknown, as 0. */
+  /**
+   * It is asked every few seconds, until the place can be read. The cluster may be unknown, as 0.
+   */
   boolean mayBeGivenUp(long cluster);
 }

@@ -88,7 +88,8 @@ public final class Node {
       @Nullable DiskStore diskStore,
       Observer observer) {
     Node node = new Node(env, options, service, observer);
-    StartNotice notice = new StartNotice(env, options.node(), options.managers(), () -> node.hasArrived);
+    StartNotice notice =
+        new StartNotice(env, options.node(), options.managers(), () -> node.hasArrived);
     notice.schedule();
     node.level.read(() -> node.open(diskStore, notice));
     return node;

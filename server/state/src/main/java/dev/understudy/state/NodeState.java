@@ -1,9 +1,9 @@
 package dev.understudy.state;
 
-import dev.understudy.state.mail.Jams;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Role;
 import dev.understudy.state.ids.Mode;
+import dev.understudy.state.mail.Jams;
 import dev.understudy.state.work.Ailment;
 import java.util.List;
 import java.util.Map;

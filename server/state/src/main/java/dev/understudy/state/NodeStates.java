@@ -1,7 +1,5 @@
 package dev.understudy.state;
 
-import dev.understudy.state.mail.Jams;
-import java.util.function.Function;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Stroll;
 import dev.understudy.log.NodeLog;
@@ -21,6 +19,7 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.mail.Jams;
 import dev.understudy.state.memory.MemoryEngine;
 import dev.understudy.state.released.Converter;
 import dev.understudy.state.runs.RunEngine;
@@ -34,6 +33,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;

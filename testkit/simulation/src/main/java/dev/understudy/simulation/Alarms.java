@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.state.calls.StoreCalls;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor.Harm;
 import dev.understudy.log.SharedLog;
@@ -12,6 +11,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.simulation.check.Configurations;
 import dev.understudy.simulation.check.Prospects;
 import dev.understudy.state.SpaceGauge;
+import dev.understudy.state.calls.StoreCalls;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
@@ -135,11 +135,15 @@ final class Alarms {
         || cluster.managers.stream().anyMatch(condition);
   }
 
-  /** Whose disks can have led to an alarm: its process's, the managers' and its partitions'. */
+  /**
+   * Whose disks can have led to an alarm: its process's, the managers' and its partitions'. A node
+   * that reports a stop may just have left its partition.
+   */
   private Stream<Host> involved(@Nullable Host host, String alarm) {
     return Stream.of(
             Stream.ofNullable(host),
             cluster.managers.stream(),
+            cluster.nodes.stream().filter(node -> alarm.startsWith(node.name + " has stopped ")),
             concerned(alarm).flatMap(this::nodesOf))
         .flatMap(hosts -> hosts);
   }

@@ -1,8 +1,5 @@
 package dev.understudy.simulation;
 
-import java.nio.charset.StandardCharsets;
-import dev.understudy.log.SharedLog;
-import dev.understudy.emulator.Monitor;
 import static dev.understudy.simulation.Seen.logged;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,9 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.Monitor;
 import dev.understudy.env.Environment.Level;
+import dev.understudy.log.SharedLog;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.memory.Pack;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -186,7 +186,9 @@ class BadSectorTest {
 
       story.awaitEvent(logged(Level.ALARM, SharedLog.NEW_DISK_ALARM));
       story.awaitWhole(3);
-      NODES.stream().filter(other -> other != node).forEach(other -> story.stop(other, Machine::kill));
+      NODES.stream()
+          .filter(other -> other != node)
+          .forEach(other -> story.stop(other, Machine::kill));
       assertEquals(List.of("the last"), story.client.bodies());
     }
   }

@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -22,6 +21,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Neither a full disk nor a partition that is down or slow stops other messages. */
@@ -117,8 +117,8 @@ class MessageProgressTest {
   /** One for each partition, in their order. */
   private static List<String> keys(int partitions) {
     return IntStream.range(0, partitions)
-        .mapToObj(
-partition -> keyIn(partition, partitions, "k")).toList();
+        .mapToObj(partition -> keyIn(partition, partitions, "k"))
+        .toList();
   }
 
   private static String keyIn(int partition, int partitions, String prefix) {

@@ -1,16 +1,16 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.manager.state.NodeEntry;
-import dev.understudy.protocol.Member;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
+import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Judges the copies that nodes hold of partitions that do not name them. Such a copy may go only
@@ -77,7 +77,9 @@ final class Leftovers {
         : IntStream.of(entry.partitions()).mapToObj(facts.state::config);
   }
 
-  /** Members that have restarted, or a takeover that has not ended, may yet need it as a witness. */
+  /**
+   * Members that have restarted, or a takeover that has not ended, may yet need it as a witness.
+   */
   private boolean goesWithout(int node, Config config, long sinceNanos) {
     List<Member> heard =
         config.members().stream()

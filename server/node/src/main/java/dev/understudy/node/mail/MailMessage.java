@@ -78,5 +78,6 @@ public sealed interface MailMessage {
           .with(1, Receipt.class)
           .with(2, Probe.class)
           .with(3, Whereabouts.class)
-          .with(4, Passed.class).with(5, Hold.class);
+          .with(4, Passed.class)
+          .with(5, Hold.class);
 }

@@ -1,6 +1,5 @@
 package dev.understudy.node.mail;
 
-import dev.understudy.state.mail.Jams;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeClock;
@@ -10,6 +9,7 @@ import dev.understudy.node.replica.Replicas;
 import dev.understudy.node.replica.SystemWork;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.state.mail.Jams;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;
 import java.util.HashMap;
@@ -146,7 +146,8 @@ public final class PostOffice {
         desk.sender.onReceipt(receipt);
       }
     } else if (message instanceof MailMessage.Hold hold) {
-      hold.keyHashes().forEach(key -> jams.hold(hold.target(), key, clock.turnNanos() + hold.nanos()));
+      hold.keyHashes()
+          .forEach(key -> jams.hold(hold.target(), key, clock.turnNanos() + hold.nanos()));
     } else if (message instanceof MailMessage.Probe probe) {
       int partition = probe.partition();
       back.send(

@@ -195,7 +195,12 @@ final class Recipient {
         parcelAt++;
       }
       underWay++;
-      running.add(new Logged(this, deliver.message().to(), isLast ? parcel.stamp() : null, lead.log(deliver.encode())));
+      running.add(
+          new Logged(
+              this,
+              deliver.message().to(),
+              isLast ? parcel.stamp() : null,
+              lead.log(deliver.encode())));
     }
 
     void answer(MailMessage.Outcome outcome) {

@@ -72,7 +72,9 @@ public final class Lead {
 
   /** Whether a turn that has logged so many commands may log another. */
   public boolean mayLogAfter(int commands) {
-    return commands < LaterTurns.LEAST_COMMANDS || hasRoom() || nanosFor(commands) < LaterTurns.SHORT_QUEUE_NANOS;
+    return commands < LaterTurns.LEAST_COMMANDS
+        || hasRoom()
+        || nanosFor(commands) < LaterTurns.SHORT_QUEUE_NANOS;
   }
 
   /** Runs a turn, and returns how much work that has given the worker. */

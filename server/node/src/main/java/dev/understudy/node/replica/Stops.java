@@ -1,14 +1,14 @@
 package dev.understudy.node.replica;
 
-import dev.understudy.protocol.wire.Levels;
-import dev.understudy.state.Donors;
 import dev.understudy.env.Address;
-import java.util.Collection;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.NodeAddress;
 import dev.understudy.protocol.StoppedReplica;
+import dev.understudy.protocol.wire.Levels;
+import dev.understudy.state.Donors;
 import dev.understudy.state.Stop;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -128,7 +128,9 @@ final class Stops {
       replica.state.mend(
           new Donors(
               () -> replica.primary() == null ? List.of() : othersAmong(replica.config().nodes()),
-              position -> position.index() <= replica.commitIndex() && position.precedesEndOf(replica.log, replica.config())));
+              position ->
+                  position.index() <= replica.commitIndex()
+                      && position.precedesEndOf(replica.log, replica.config())));
     }
   }
 
@@ -183,8 +185,7 @@ final class Stops {
     each.pauseNanos = Math.min(2 * each.pauseNanos + PATIENCE_NANOS, LONGEST_PAUSE_NANOS);
     moveTo(each, Stage.COPYING);
     replica.state.repair(
-        () ->
-othersAmong(List.of(replica.config().primary().node())),
+        () -> othersAmong(List.of(replica.config().primary().node())),
         () -> {
           node.parts.env().reached("a stopped replica is repaired");
           node.parts

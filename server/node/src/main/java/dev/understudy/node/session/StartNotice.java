@@ -1,8 +1,8 @@
 package dev.understudy.node.session;
 
-import dev.understudy.log.UnreadEnd;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
+import dev.understudy.log.UnreadEnd;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
@@ -13,8 +13,8 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Tells the managers of a node that is slow to open its disk, so that no partition goes on alone
- * just before it could have had this machine. If its log cannot be read, it asks them
- * instead whether that may be given up.
+ * just before it could have had this machine. If its log cannot be read, it asks them instead
+ * whether that may be given up.
  */
 public final class StartNotice implements Channel.Handler<ReportMessage>, UnreadEnd {
   private static final long PERIOD_NANOS = ReportMessage.Starting.LAPSE_NANOS * 2 / 3;

@@ -1,11 +1,11 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.service.KeptMessage;
-import dev.understudy.protocol.Partitioning;
-import dev.understudy.state.mail.Jams;
 import dev.understudy.protocol.Effect;
+import dev.understudy.protocol.Partitioning;
+import dev.understudy.service.KeptMessage;
 import dev.understudy.service.SystemRows;
 import dev.understudy.state.mail.Backlog;
+import dev.understudy.state.mail.Jams;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.work.Invocation;
@@ -71,7 +71,8 @@ final class Outgoing {
       int target = Partitioning.partitionOf(each.to(), 0, each.to().length, partitions);
       if (jams.heldUntilNanos(target, Jams.hashOf(each.to())) != 0) {
         throw new Stuck(
-            "sent to a key of partition " + target
+            "sent to a key of partition "
+                + target
                 + " whose own messages pile up for a partition that is not taking messages");
       }
     }

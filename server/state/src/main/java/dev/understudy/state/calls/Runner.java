@@ -232,8 +232,10 @@ final class Runner {
     if (failure instanceof StoreCall.Crowded) {
       return NO_ROOM;
     } else if (failure instanceof Outgoing.Stuck) {
-      return request.handler() != null ? BLAMELESS : new Effect(
-          Effect.Kind.RAN, Dropped.forBacklog(detailOf(request, Invocation.causeOf(failure))));
+      return request.handler() != null
+          ? BLAMELESS
+          : new Effect(
+              Effect.Kind.RAN, Dropped.forBacklog(detailOf(request, Invocation.causeOf(failure))));
     }
     return mayWait(request.handler(), failure)
         ? BLAMELESS

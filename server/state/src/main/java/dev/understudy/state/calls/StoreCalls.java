@@ -288,8 +288,13 @@ public final class StoreCalls {
 
   private void tellOfRerun(long index) {
     if (index != 0) {
-      shared.host.env().log(Environment.Level.ALARM,
-          "partition %d %s (entry %d). That is a bug, unless `resume` gave up its request ids".formatted(partition, RERUN_ALARM, index));
+      shared
+          .host
+          .env()
+          .log(
+              Environment.Level.ALARM,
+              "partition %d %s (entry %d). That is a bug, unless `resume` gave up its request ids"
+                  .formatted(partition, RERUN_ALARM, index));
     }
   }
 

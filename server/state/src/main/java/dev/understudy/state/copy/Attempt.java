@@ -37,7 +37,10 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
     channel = copies.switchboard.connect(source, Hello.Purpose.COPY, CopyMessage.CODEC, this);
     copies.receiving++;
     byte[] part = copies.snapshots.wantedPart();
-    channel.send(part == null ? new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent) : new CopyMessage.FetchPart(transfer.partition, transfer.minIndex, part));
+    channel.send(
+        part == null
+            ? new CopyMessage.Fetch(transfer.partition, transfer.minIndex, transfer.urgent)
+            : new CopyMessage.FetchPart(transfer.partition, transfer.minIndex, part));
     ticker = env.schedule(TICK_NANOS, this::tick);
   }
 

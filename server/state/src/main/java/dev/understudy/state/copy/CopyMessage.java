@@ -19,7 +19,8 @@ public sealed interface CopyMessage {
           .with(6, Reuse.class)
           .with(7, BlockEnd.class)
           .with(8, Ballast.class)
-          .with(9, End.class).with(10, FetchPart.class);
+          .with(9, End.class)
+          .with(10, FetchPart.class);
 
   /** The most that one message carries: a live write never waits behind more of one copy. */
   int PIECE_BYTES = 32 << 10;

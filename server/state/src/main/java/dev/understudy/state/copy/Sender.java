@@ -1,11 +1,11 @@
 package dev.understudy.state.copy;
 
-import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Hello;
+import dev.understudy.protocol.wire.MalformedException;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -83,7 +83,8 @@ final class Sender implements Channel.Handler<CopyMessage> {
   private void onFetchPart(CopyMessage.FetchPart fetch) {
     try {
       if (admit(true)) {
-        copies.snapshots.exportPart(fetch.partition(), fetch.minIndex(), fetch.part(), this::onFrozen);
+        copies.snapshots.exportPart(
+            fetch.partition(), fetch.minIndex(), fetch.part(), this::onFrozen);
       }
     } catch (MalformedException e) {
       refuse(String.valueOf(e.getMessage()));

@@ -1,6 +1,5 @@
 package dev.understudy.state.engine;
 
-import dev.understudy.state.mail.Jams;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Role;
@@ -14,6 +13,7 @@ import dev.understudy.state.ids.IdAccount;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.mail.Jams;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.snapshot.SnapshotId;
 import java.util.function.Supplier;

@@ -1,17 +1,17 @@
 package dev.understudy.state.engine;
 
-import dev.understudy.state.copy.Copies;
-import dev.understudy.state.Donors;
-import java.util.function.Function;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.Donors;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Stop;
+import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.snapshot.HeapImage;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -137,7 +137,9 @@ final class Mending implements Snapshots {
     if (state.stored().position().index() < fetched.index) {
       // A restart would otherwise find rows that are ahead of their state.
       state.checkpoint();
-    } else if (!engine.isMending && hasRoomFor(0) && runs.stream().noneMatch(run -> run.isMerging)) {
+    } else if (!engine.isMending
+        && hasRoomFor(0)
+        && runs.stream().noneMatch(run -> run.isMerging)) {
       Rewrite rewrite =
           Rewrite.patching(state, runs, Objects.requireNonNull(holes), fetched.rows, engine.hour());
       setWriting(true);

@@ -1,10 +1,10 @@
 package dev.understudy.state.runs;
 
-import java.util.stream.Stream;
 import dev.understudy.env.BlockingReads;
 import dev.understudy.state.DiskStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one run out of neighbouring layers of a partition, a step at a time, beside the loop. */

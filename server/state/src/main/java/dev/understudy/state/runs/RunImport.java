@@ -133,9 +133,7 @@ final class RunImport implements Snapshots.Import {
     long hour = engine.hour();
     Runnable written = () -> ending.onWritten(this, Objects.requireNonNull(made), done);
     besideLoop(
-        () -> endRun(hour),
-        () -> output.write(true, unlessEnded(orFail(written, done))),
-        done);
+        () -> endRun(hour), () -> output.write(true, unlessEnded(orFail(written, done))), done);
   }
 
   private void endRun(long hour) {

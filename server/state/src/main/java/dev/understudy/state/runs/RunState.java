@@ -1,14 +1,13 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.state.copy.Copies;
-import dev.understudy.state.Donors;
-import java.util.function.Function;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.Donors;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.Stop;
 import dev.understudy.state.calls.StoreCalls;
+import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.ids.RequestIds;
@@ -16,6 +15,7 @@ import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The loop's side of one partition's state in the disk store. All calls go to its worker. */

@@ -1,7 +1,7 @@
 package dev.understudy.state.runs;
 
-import java.util.function.Predicate;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Walks a block and those of its children that are opened. */

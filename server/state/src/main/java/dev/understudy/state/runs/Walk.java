@@ -1,8 +1,8 @@
 package dev.understudy.state.runs;
 
-import org.jspecify.annotations.Nullable;
 import dev.understudy.env.BlockingReads;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Goes through all groups of some layers in order, as a flush, a merge and an export do. */
 final class Walk {
