@@ -12,6 +12,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.Monitor;
 import dev.understudy.env.Environment.Level;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.runs.StoreFiles;
@@ -276,6 +277,19 @@ class DamagedRowsTest {
     try (Story story = storyWithNoSoundCopy(false)) {
       story.awaitWhole(3);
       USERS.forEach(user -> assertServed(story, user));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "a copy is all or nothing", with = "still waiting", at = "awaitWhole")
+  void theOtherRowsGetASecondCopyThoughSomeAreOnNoReplica() {
+    try (Story story = storyWithColdRows()) {
+      spoil(story, 1, HIT, false);
+      spoil(story, 2, HIT, false);
+      story.wipe(0);
+      story.start(0);
+      story.run(ofSeconds(30));
+      story.awaitWhole(3);
     }
   }
 
