@@ -11,6 +11,9 @@ final class SpaceMeter {
   /** Terabytes are many files, whose listing may take one part in so many of the time. */
   private static final int PAUSES_PER_LISTING = 100;
 
+  /** A listing is outdated once this share of the room has come or gone, as a divisor. */
+  private static final int OUTDATING_SHARE = 16;
+
   private final Storage storage;
   private final ExecutorService thread;
   private final AtomicBoolean reading = new AtomicBoolean();
@@ -18,6 +21,7 @@ final class SpaceMeter {
 
   // These belong to the thread.
   private long usedBytes;
+  private long freeWhenListed;
   private long listAtNanos = System.nanoTime();
 
   SpaceMeter(Storage storage, ExecutorService thread) {
@@ -38,14 +42,19 @@ final class SpaceMeter {
     thread.shutdown();
   }
 
+  private boolean hasChangedMuch(long freeBytes) {
+    return Math.abs(freeBytes - freeWhenListed) > (usedBytes + freeWhenListed) / OUTDATING_SHARE;
+  }
+
   private void read() {
     try {
       long startNanos = System.nanoTime();
-      if (startNanos - listAtNanos >= 0) {
+      long freeBytes = storage.freeBytes();
+      if (startNanos - listAtNanos >= 0 || hasChangedMuch(freeBytes)) {
+        freeWhenListed = freeBytes;
         usedBytes = storage.usedBytes();
         listAtNanos = startNanos + PAUSES_PER_LISTING * (System.nanoTime() - startNanos);
       }
-      long freeBytes = storage.freeBytes();
       last = freeBytes < 0 ? null : new Space(usedBytes, freeBytes);
     } catch (IOException failure) {
       // The log and the store speak for a failing disk.

@@ -10,6 +10,8 @@ import dev.understudy.protocol.wire.Encoder;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -52,6 +54,7 @@ final class Segments {
   private boolean warned;
   private int lastNumber;
   private long noSurplusUntilNanos;
+  private long mostRetiredBytes = Long.MAX_VALUE;
 
   /** The segments that start before this address take no more batches, and are not reused. */
   private long closedEnd;
@@ -122,8 +125,11 @@ final class Segments {
 
   /** The size of all files. */
   long sizeBytes() {
-    long waiting = retired.stream().mapToLong(segment -> segment.fileBytes).sum();
-    return liveBytes() + waiting + (spare == null ? 0 : spare.fileBytes);
+    return liveBytes() + retiredBytes() + (spare == null ? 0 : spare.fileBytes);
+  }
+
+  private long retiredBytes() {
+    return retired.stream().mapToLong(segment -> segment.fileBytes).sum();
   }
 
   /** Whether entries must wait for the next segment. */
@@ -225,6 +231,21 @@ final class Segments {
     retired.add(segment);
     if (retired.size() > KEPT_RETIRED) {
       env.schedule(SURPLUS_NANOS, () -> deleteIfUnused(segment));
+    }
+    trimRetired();
+  }
+
+  /** Bounds the files that wait for reuse. Large writes make them several times the full size. */
+  void limitRetiredTo(long bytes) {
+    mostRetiredBytes = bytes;
+    trimRetired();
+  }
+
+  /** The next segment's file stays, since a full disk would give no other. */
+  private void trimRetired() {
+    int needed = spare == null ? 1 : 0;
+    while (retired.size() > needed && retiredBytes() > mostRetiredBytes) {
+      deleteIfUnused(Collections.max(retired, Comparator.comparingLong(each -> each.fileBytes)));
     }
   }
 

@@ -24,6 +24,9 @@ final class Trimmer {
   private static final int MAX_CARRIES = 128;
   private static final int LEAST_CHECKPOINTS = 8;
 
+  /** Files that wait for reuse may take this share of the log's room on the disk, as a divisor. */
+  private static final int RETIRED_SHARE = 8;
+
   /** With more, reviews are rare and checkpoints small, so each review asks for a larger share. */
   private static final int MANY_PARTITIONS = 2048;
 
@@ -92,6 +95,7 @@ final class Trimmer {
 
   void limitTo(long bytes) {
     settings = given.within(bytes);
+    log.segments.limitRetiredTo(bytes / RETIRED_SHARE);
     if (settings.limitBytes() < given.limitBytes() && isOverLimit()) {
       log.segments.keepNoSurplus();
       reviewSoon();

@@ -168,6 +168,22 @@ class SharedLogTest {
   }
 
   @Test
+  void filesThatWaitForReuseGoWhenTheDiskIsShortOfSpace() {
+    host.partition(0).retainAfter(0);
+    load(0, 500);
+    host.partition(0).checkpointed(host.partition(0).lastIndex());
+    host.log().makeRoom();
+    host.world.runFor(Duration.ofSeconds(15));
+    long roomy = host.log().sizeBytes();
+
+    host.log().fitBeside(0);
+    host.world.runFor(Duration.ofSeconds(1));
+
+    long freed = roomy - host.log().sizeBytes();
+    assertTrue(freed >= 3L * SMALL.segmentBytes(), freed + " of " + roomy);
+  }
+
+  @Test
   void aPartitionThatCannotCheckpointDoesNotPinTheLog() {
     host.append(1, 3000);
     long largest = load(0, 4000);

@@ -19,6 +19,7 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
   private @Nullable GroupTable table;
   private @Nullable MemoryEngine keeper;
   private long countedBytes;
+  private volatile long rowBytes;
 
   /** The empty state. */
   Contents(Host host, long tableSeed) {
@@ -28,6 +29,7 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
 
   Contents(Host host, GroupTable table, Position position, byte[] ids) {
     this.table = table;
+    rowBytes = table.rowBytes();
     tableSeed = 0;
     machine = host.machine(this, position, ids);
   }
@@ -79,6 +81,14 @@ final class Contents implements Supplier<GroupTable>, StoreCalls.Backing {
     if (table != null && table.memoryBytes() != countedBytes) {
       count(table.memoryBytes());
     }
+    if (table != null && table.rowBytes() != rowBytes) {
+      rowBytes = table.rowBytes();
+    }
+  }
+
+  /** See {@link GroupTable#rowBytes}. Any thread may ask. */
+  long rowBytes() {
+    return rowBytes;
   }
 
   private void count(long bytes) {

@@ -2,6 +2,7 @@ package dev.understudy.state.memory;
 
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;
+import dev.understudy.env.Space;
 import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.calls.Prefetch;
 import dev.understudy.state.copy.Snapshots;
@@ -15,7 +16,9 @@ import dev.understudy.state.work.Backpressure;
 import dev.understudy.state.work.Turns;
 import dev.understudy.state.work.WorkQueue;
 import java.io.IOException;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,12 +27,14 @@ import org.jspecify.annotations.Nullable;
 public final class MemoryEngine implements Engine {
   private static final int SAVES_AT_ONCE = 2;
   private static final int LOADS_AT_ONCE = 4;
+  private static final long REVIEW_GAP_NANOS = 1_000_000_000L;
 
   final Host host;
   final CheckpointFiles files;
   final Turns saves = new Turns(SAVES_AT_ONCE);
   final Turns smallFreezes = new Turns(Pack.SLOTS);
   final Turns loads = new Turns(LOADS_AT_ONCE);
+  final Set<MemoryState> loaded = new LinkedHashSet<>();
 
   /** For the worker only. */
   final Slabs slabs = new Slabs();
@@ -44,6 +49,7 @@ public final class MemoryEngine implements Engine {
   final Backpressure behind;
   private boolean failing;
   private long toldRowBytes;
+  private long reviewAtNanos;
 
   public MemoryEngine(Host host) {
     this.host = host;
@@ -90,6 +96,25 @@ public final class MemoryEngine implements Engine {
   @Override
   public void giveBackSpace() {
     files.giveBackSpace();
+    if (host.env().nanos() >= reviewAtNanos) {
+      reviewAtNanos = host.env().nanos() + REVIEW_GAP_NANOS;
+      saveShrunkStates();
+    }
+  }
+
+  /** The log asks for checkpoints only as it grows, which it does not on a nearly full disk. */
+  private void saveShrunkStates() {
+    Space space = host.env().disk().space();
+    // An old checkpoint goes only once the new one is whole.
+    long roomBytes = space == null ? Long.MAX_VALUE : space.freeBytes() / 2;
+    roomBytes -=
+        loaded.stream().filter(MemoryState::isSaving).mapToLong(MemoryState::rowBytes).sum();
+    for (MemoryState state : loaded.stream().filter(MemoryState::hasShrunk).toList()) {
+      if (!state.isSaving() && state.rowBytes() <= roomBytes) {
+        roomBytes -= state.rowBytes();
+        state.checkpoint();
+      }
+    }
   }
 
   @Override

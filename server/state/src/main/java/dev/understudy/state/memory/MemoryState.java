@@ -25,12 +25,18 @@ final class MemoryState implements LiveState {
   private static final byte[] NOTHING = {};
   private static final long REREAD_NANOS = 5_000_000_000L;
 
+  /** A checkpoint is not replaced to free less than this share of it, as a divisor, or a block. */
+  private static final int LEAST_FREED_SHARE = 50;
+
+  private static final int LEAST_FREED_BYTES = 4 << 10;
+
   private final MemoryEngine engine;
   private final int partition;
   private long appliedIndex;
   private Position durable;
   private long checkpointBytes;
   private long unsavedBytes;
+  private long savedRowBytes;
   private @Nullable Contents contents;
 
   /** Null until the contents have loaded. */
@@ -75,6 +81,8 @@ final class MemoryState implements LiveState {
 
   private void keep(Contents whole) {
     contents = whole.keptIn(engine);
+    savedRowBytes = whole.rowBytes();
+    engine.loaded.add(this);
     calls = new StoreCalls(engine.callHost, partition, new Track(), whole);
   }
 
@@ -203,6 +211,20 @@ final class MemoryState implements LiveState {
     }
   }
 
+  long rowBytes() {
+    return contents == null ? 0 : contents.rowBytes();
+  }
+
+  boolean isSaving() {
+    return checkpointing;
+  }
+
+  /** Whether a new checkpoint would give space back. */
+  boolean hasShrunk() {
+    return savedRowBytes - rowBytes()
+        >= Math.max(LEAST_FREED_BYTES, savedRowBytes / LEAST_FREED_SHARE);
+  }
+
   @Override
   public void checkpoint() {
     if (appliedIndex == durable.index() && (calls == null || !engine.files.isSpoilt(partition))) {
@@ -243,6 +265,7 @@ final class MemoryState implements LiveState {
         failure -> {
           if (failure == null && !closed) {
             durable = frozen.snapshot().position();
+            savedRowBytes = frozen.rowBytes();
             checkpointBytes = engine.files.current(partition).bytes;
             engine.host.events().onDurable(partition, durable, checkpointBytes);
           }
@@ -285,6 +308,7 @@ final class MemoryState implements LiveState {
 
   private void dropContents() {
     if (contents != null) {
+      engine.loaded.remove(this);
       contents.machine.close();
       contents = null;
     }
@@ -318,7 +342,8 @@ final class MemoryState implements LiveState {
             release.run();
             failed.accept(new IOException("the state was dropped"));
           } else {
-            then.accept(new Frozen(frozen.snapshot(), frozen.estimatedBytes(), release));
+            then.accept(
+                new Frozen(frozen.snapshot(), frozen.estimatedBytes(), frozen.rowBytes(), release));
           }
         });
   }

@@ -24,6 +24,7 @@ public final class GroupTable implements Groups {
   private int[] hashes = new int[FIRST_CAPACITY];
   private int groups;
   private long pageBytes;
+  private long rowBytes;
 
   /** Changes whenever a group may have moved to another slot, or become another object. */
   private int layout;
@@ -53,6 +54,11 @@ public final class GroupTable implements Groups {
   /** About the heap that the rows take. */
   public long memoryBytes() {
     return pageBytes + 8L * slots.length;
+  }
+
+  /** What the rows take without their spare room, so every deletion lowers it. */
+  public long rowBytes() {
+    return rowBytes;
   }
 
   /** The rows as they are now, until the matching {@link #thaw}. */
@@ -105,12 +111,18 @@ public final class GroupTable implements Groups {
   /** Takes note of a new page. */
   Page count(Page page) {
     pageBytes += page.memoryBytes();
+    rowBytes += page.usedRoom();
     return page;
+  }
+
+  private void uncount(Page page) {
+    pageBytes -= page.memoryBytes();
+    rowBytes -= page.usedRoom();
   }
 
   /** Takes note that a page has left the table. */
   void drop(Page page) {
-    pageBytes -= page.memoryBytes();
+    uncount(page);
     retire(page, newestView());
   }
 
@@ -310,7 +322,7 @@ public final class GroupTable implements Groups {
       if (found >= 0 && page.overwrite(found, value)) {
         return;
       }
-      int before = page.memoryBytes();
+      uncount(page);
       if (found < 0) {
         page.insert(~found, prefix, key, value, slabs);
       } else {
@@ -318,7 +330,7 @@ public final class GroupTable implements Groups {
         page.insert(found, prefix, key, value, slabs);
         page.shrinkIfSparse(slabs);
       }
-      pageBytes += page.memoryBytes() - before;
+      count(page);
       if (page.usedRoom() > Page.SPLIT_BYTES && page.count() > 1) {
         paged().split(position, ~found == page.count() - 1, GroupTable.this);
       }
@@ -342,10 +354,10 @@ public final class GroupTable implements Groups {
         return;
       }
       Page page = writable(position, old);
-      int before = page.memoryBytes();
+      uncount(page);
       page.remove(found);
       page.shrinkIfSparse(slabs);
-      pageBytes += page.memoryBytes() - before;
+      count(page);
       if (group != old) {
         mergeIfSmall(position);
       }
