@@ -2,6 +2,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -15,6 +16,9 @@ final class Main {
   public static void main(String[] arguments) throws IOException {
     if (arguments[0].equals("--check")) {
       System.exit(check(Files.readAllLines(Path.of(arguments[1]))));
+    }
+    if (arguments[0].equals("waits")) {
+      System.exit(showWaits() ? 0 : 1);
     }
     Search.Result result = search(List.of(arguments));
     result.trace().forEach(step -> System.out.println("    " + step));
@@ -42,8 +46,15 @@ final class Main {
         }
       }
     }
+    if (!showWaits()) {
+      problems.add("A wait lacks its two runs");
+    }
     problems.forEach(System.err::println);
     return problems.isEmpty() ? 0 : 1;
+  }
+
+  private static boolean showWaits() {
+    return Arrays.stream(LookAlikes.Wait.values()).allMatch(LookAlikes::show);
   }
 
   private static Search.Result search(List<String> words) {

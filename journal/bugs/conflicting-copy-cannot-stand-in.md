@@ -1,9 +1,13 @@
-# A node with a conflicting copy cannot stand in
+# A node with a conflicting copy could not stand in
 
-**Found by** exploration: seed 973020954 on `0d893101`. A member was out of reach for 15 s and was not dropped, though a third machine was up.
+**Found by** a review, in the emulator.
 
-**Cause.** The only manager and one node had lost their disks, and `recover` had restarted the partition without the third machine. That machine came back with saved writes of the earlier history. It keeps them, as it must, and a node has one log for each partition, so it cannot also log the new history.
+**How it showed.** Three nodes keep a history that a rebuild missed and a `recover` went on without. When the partition's backups died, it went on alone beside them.
 
-**Not fixed.** It would need two logs of one partition on one node, or giving up saved writes unasked. The partition counts that machine as absent, and goes on alone once a write has waited 8 s.
+**Cause.** A node holds one history of a partition, and kept this one so that an operator could go back to it.
 
-**Test.** `RebuildMemoryTest.aNodeWithAConflictingCopyStandsIn` is expected to fail. The scenario of the seed stopped showing it when the rules of recovery changed.
+**Fix.** When a recovered partition has no other stand-in, the managers ask those nodes what they hold. If two machines have that history, one that has no more than the other sets it aside in a `given-up-N` file and stands in.
+
+**What stays.** The last machine with such a history does not stand in. That would trade acknowledged writes which can still be served for a second copy of new ones.
+
+**Test.** `RebuildMemoryTest.oneOfSeveralNodesWithAConflictingCopyStandsIn`. `aNodeWithAConflictingCopyStandsIn` has only one, and is marked.

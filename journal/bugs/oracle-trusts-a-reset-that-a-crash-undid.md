@@ -7,3 +7,12 @@
 **Fix.** `Salvage` remembers where a log without a state began, until the reset is seen synced. A starting node that finds entries beyond an unsynced reset gets the old beginning back.
 
 **Test.** `CheckersTest.aLogWithoutAStateIsOwedOnlyIfItsResetOutlivedTheCrash`, which also shows that a reset that lasted is still owed.
+
+## Two more errors of the same oracle
+
+| Seed | What the trace showed | Change |
+|---|---|---|
+| 10100006813 | The holder answered, but nothing of it reached the leader for 5 s. Its connection was waiting to retransmit after a fault that had ended. The dry run named it as silent. | A node is in touch only while no retransmission is waited for. |
+| 10100008718 | A stand-in's log began before an earlier recovery's fork. The only states had applied given-up writes beyond it. | Such a state is owed as far as it shares the history, and leads into no other log (`CheckersTest`). |
+
+In the second, a checkpoint from before the fork may still have been on a disk. `recover` does not go back to checkpoints, and sets the stand-in's log aside.

@@ -8,4 +8,6 @@
 
 **Fix.** The look-up takes constant time. `Inspector` asks 500 questions at a time for as long as answers come, and the command is refused if a node that is up has not answered.
 
+**At 300,000 partitions** on 100 emulated nodes, of which 25 stayed down after a blackout, the dry run of 176,040 took 3 s. All were recovered 9 s after the order, in one round and under one leader. The answer came after 16 s, and the command waits 40 s.
+
 **Test.** `RecoverTest`.

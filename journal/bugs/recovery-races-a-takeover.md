@@ -16,6 +16,6 @@ The second answers must meet the dry run like the first. This happens only where
 And the managers try one primary after another in a stuck partition, so its recovery would often be refused. Asking again without ending the term only
 shortens the race to the time of a commit.
 
-**Limit.** Managers that [may be old images](../../docs/managers.md#managers-that-may-be-old-images) must not end the term of a partition whose nodes they have not heard. They only ask again, which leaves that short race.
+**Under doubted managers.** Managers that [may be old images](../../docs/managers.md#managers-that-may-be-old-images) must not end the term of a partition whose nodes they have not heard. They only ask again, which left a race of half a second: the story stranded the partition at two of five timings. So a recovered partition may also begin on a log that ends in a later term than the kept entry (`Config.isFloorMetBy`). Only a completed takeover makes such a log, and it cuts nothing committed.
 
 **Test.** `RecoverBesideATakeoverTest`. The seed stopped meeting the bug before it was fixed.

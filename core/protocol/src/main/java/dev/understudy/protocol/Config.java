@@ -128,6 +128,15 @@ public record Config(
     return forcedAt > evidence.floor().term();
   }
 
+  /**
+   * Whether a term may begin on that log. A takeover that ended just as the partition was forced
+   * may have replaced the entry that was to be kept, which then was never committed.
+   */
+  public boolean isFloorMetBy(LogSummary log) {
+    return log.contains(evidence.floor())
+        || (isRecovering() && log.lastTerm() > evidence.floor().term());
+  }
+
   /** The member on that node, if there is one. */
   public @Nullable Member member(int node) {
     return Member.on(node, members);

@@ -6,6 +6,8 @@ import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
 import dev.understudy.env.Work;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,7 @@ public final class Machine {
   boolean hasCompanion = true;
   long slowCallNanos;
   int powerLosses;
+  final Map<Machine, Long> stalledUntil = new HashMap<>();
   int bootMemoryLosses;
   double packetLoss;
   long extraDelayNanos;
@@ -289,6 +292,11 @@ public final class Machine {
   /** True time, as of the event that this machine is handling. */
   public long trueNanos() {
     return shard.now;
+  }
+
+  /** When the last wait to retransmit to that machine ends, which may be long after its cause. */
+  public long stalledUntilNanos(Machine remote) {
+    return stalledUntil.getOrDefault(remote, 0L);
   }
 
   public boolean isRunning() {

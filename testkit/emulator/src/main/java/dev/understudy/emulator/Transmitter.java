@@ -186,7 +186,9 @@ abstract class Transmitter {
       return;
     }
     long first = peer == null ? REDIAL_NANOS : RETRANSMIT_NANOS + 2 * pathNanos();
-    waitFor(Math.min(first << failures++, LONGEST_BACKOFF_NANOS));
+    long nanos = Math.min(first << failures++, LONGEST_BACKOFF_NANOS);
+    machine.stalledUntil.merge(remote, machine.shard.now + nanos, Math::max);
+    waitFor(nanos);
   }
 
   private void waitFor(long nanos) {

@@ -125,10 +125,20 @@ final class Rescuer {
         ? Set.of()
         : cluster.nodes.stream()
             .filter(isSteady)
+            .filter(host -> stalledUntil(host, cluster.managers.get(leader)) <= nanos)
             .filter(
                 host ->
                     Arrays.stream(host.nodes).allMatch(node -> node != null && node.isRegistered()))
             .collect(Collectors.toSet());
+  }
+
+  private static long stalledUntil(Host node, Host leader) {
+    Machine manager = leader.loops.get(0);
+    return node.loops.stream()
+        .mapToLong(
+            loop -> Math.max(loop.stalledUntilNanos(manager), manager.stalledUntilNanos(loop)))
+        .max()
+        .orElse(0);
   }
 
   private long salvageable(int partition, Set<Host> among) {

@@ -321,20 +321,37 @@ class RebuildMemoryTest {
   }
 
   @Test
+  void oneOfSeveralNodesWithAConflictingCopyStandsIn() {
+    assertOneStandsInAmong(3);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "a node keeps its copy of another history, and so cannot stand in",
+      value = "a node holds one history of a partition, and this is the last copy of its own",
       with = "it went on alone")
   void aNodeWithAConflictingCopyStandsIn() {
+    assertOneStandsInAmong(1);
+  }
+
+  private static void assertOneStandsInAmong(int conflicting) {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
       List<Integer> late = forgetARecovery(story);
       new StoryOperator(story).recover();
       story.awaitWhole(3);
-      late.forEach(story::start);
+      late.subList(0, conflicting).forEach(story::start);
       story.run(ofSeconds(5));
 
       story.backups().forEach(node -> story.stop(node, Machine::kill));
       story.client.append("on two machines");
       assertTrue(story.config().members().size() > 1, "it went on alone");
+
+      story.run(ofSeconds(10));
+      assertTrue(
+          late.stream()
+              .anyMatch(node -> story.node(node).drive().list().containsKey("given-up-1")));
+      assertTrue(
+          new StoryOperator(story)
+              .status().warnings().stream().anyMatch(each -> each.contains("[0]")));
     }
   }
 

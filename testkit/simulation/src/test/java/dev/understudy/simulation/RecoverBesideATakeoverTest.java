@@ -66,6 +66,29 @@ class RecoverBesideATakeoverTest {
     }
   }
 
+  /** Such managers may not end the term, so the takeover can end after any answer. */
+  @ParameterizedTest
+  @ValueSource(longs = {100, 400, 700, 900, 1200})
+  void norDoesOneStrandThePartitionUnderDoubtedManagers(long endsAfterMillis) {
+    try (Story story = story(1)) {
+      Cast cast = leaveALoneOpening(story);
+      beginATakeoverThatWaits(story, cast);
+      story.cluster.managers.forEach(manager -> manager.hold(Machine::powerLoss));
+      story.cluster.managers.forEach(Host::release);
+      story.run(ofSeconds(10));
+      StoryOperator operator = new StoryOperator(story);
+      Recover accept = dryRun(operator, cast);
+      story.world.after(
+          ofMillis(endsAfterMillis), () -> story.node(cast.standIn).drive().stall(false));
+
+      if (operator.ask(accept, Reply.class) instanceof Refused) {
+        operator.recover();
+      }
+
+      assertEquals(List.of("before", "on the stand-in"), story.client.bodies());
+    }
+  }
+
   /** The ballast keeps the stand-in copying. */
   private static Story story(long seed) {
     return Story.withSmallLog(

@@ -225,7 +225,7 @@ class RecoverTest {
   @ValueSource(longs = {1, 2, 3})
   void aStandInCopiesNoStateOfTheHistoryThatWasGivenUp(long seed) {
     try (Story story =
-        Story.withSmallLog(seed, "memory", "2KB", "fleet.nodes", 4, "fleet.ballast", "700MB")) {
+        Story.withSmallLog(seed, "memory", "2KB", "fleet.nodes", 4, "fleet.ballast", "3GB")) {
       List<Integer> members = List.of(story.primary(), story.backups().get(1));
       int source = leaveBehind(story);
       members.forEach(member -> story.stop(member, Machine::powerLoss));
@@ -244,6 +244,7 @@ class RecoverTest {
       story.world.heal();
       story.run(ofSeconds(10));
       story.start(source);
+      story.run(ofSeconds(45));
       story.awaitWhole(3);
       story.stop(source, Machine::kill);
       List<String> bodies = story.client.bodies();

@@ -4,13 +4,16 @@ import static dev.understudy.simulation.RebuildTest.wipeManagers;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Recover;
 import dev.understudy.protocol.operations.OperatorMessage.RecoverAll;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
+import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
 import dev.understudy.simulation.RebuildTest.Command;
 import java.util.List;
@@ -20,6 +23,42 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A recovery finds the writes on nodes that the partition no longer counts on. */
 class RecoverySourcesTest {
+  @Test
+  void oneWhoseDiskHasStalledIsWaitedFor() {
+    try (Story story = new Story(1)) {
+      story.client.append("kept");
+      int stalled = story.primary();
+      story.node(stalled).drive().stall(true);
+      story.backups().forEach(node -> story.stop(node, Machine::powerLoss));
+      story.run(ofSeconds(10));
+      StoryOperator operator = new StoryOperator(story);
+
+      String reason = operator.ask(new RecoverAll(0), Refused.class).reason();
+
+      assertTrue(reason.contains("node:" + stalled + ", which is up"), reason);
+      story.node(stalled).drive().stall(false);
+      assertEquals(List.of("kept"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void recoveredPartitionsWaitForTheSecondCopiesThatAreUp() {
+    try (Story story =
+        new Story(1, "fleet.nodes", 5, "fleet.partitions", 30, "fleet.ballast", "20GB")) {
+      story.client.append("kept");
+      story.cluster.nodes.forEach(host -> host.hold(Machine::powerLoss));
+      List.of(0, 1, 2, 3).forEach(story::start);
+      story.run(ofSeconds(10));
+      story.leaveTheModel();
+      StoryOperator operator = new StoryOperator(story);
+      long dryRun = operator.ask(new RecoverAll(0), RecoveryOfAll.class).version();
+      assertTrue(operator.ask(new RecoverAll(dryRun), RecoveryOfAll.class).recovered() > 10);
+      story.client.append("on two disks");
+      story.run(ofSeconds(3));
+      assertEquals(0, story.count(Seen.decided(Event.Kind.ONE_COPY)));
+    }
+  }
+
   @Test
   void aReplacedNodeThatHasOnlyJustResumed() {
     try (Story story = new Story(1, "fleet.nodes", 5, "settings.copy_delay", "1s")) {

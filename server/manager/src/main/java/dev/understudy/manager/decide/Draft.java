@@ -116,6 +116,10 @@ final class Draft {
     return Facts.those(formers, each -> vouchers.contains(each.node()));
   }
 
+  boolean isRecovering() {
+    return forced || base.forcedAt() > floor.term();
+  }
+
   boolean hasNewTerm() {
     return newTerm;
   }
@@ -316,10 +320,7 @@ final class Draft {
         gaps.stream()
             .map(
                 gap ->
-                    new Config.Gap(
-                        gap.contains(kept.term()) ? kept.term() : gap.afterTerm(),
-                        gap.beforeTerm(),
-                        Stream.concat(gap.waived().stream(), givenUp.stream()).distinct().toList()))
+                    waived(gap, gap.contains(kept.term()) ? kept.term() : gap.afterTerm(), givenUp))
             .toList();
     vouchers.clear();
     learners.clear();
@@ -329,6 +330,25 @@ final class Draft {
     floor = kept;
     forced = true;
     appoint(source, false);
+  }
+
+  /** Makes a learner of a life with a forgotten history, as long as the other node keeps that. */
+  void free(Member life, int keeper) {
+    if (gaps.stream().anyMatch(gap -> gap.waived().contains(keeper))) {
+      return;
+    }
+    gaps = gaps.stream().map(gap -> waived(gap, gap.afterTerm(), List.of(life.node()))).toList();
+    if (!isHolder(life.node())) {
+      learners.add(new Config.Learner(life.node(), life.disk(), primary.node()));
+    }
+    touched = true;
+  }
+
+  private static Config.Gap waived(Config.Gap gap, long afterTerm, List<Integer> nodes) {
+    return new Config.Gap(
+        afterTerm,
+        gap.beforeTerm(),
+        Stream.concat(gap.waived().stream(), nodes.stream()).distinct().toList());
   }
 
   /** Lets a node that returns long after a restart tell whether it holds anything given up. */
@@ -438,7 +458,7 @@ final class Draft {
     Invariant.ROLES_ARE_CONSISTENT.require(
         primary.equals(Member.NOBODY) || names(primary.node()), next);
     Invariant.FLOOR_NEVER_FALLS.require(
-        forced || floor.index() >= base.evidence().floor().index(), next);
+        forced || base.isRecovering() || floor.index() >= base.evidence().floor().index(), next);
     return next;
   }
 }

@@ -126,6 +126,21 @@ public final class Orders {
     errands.accept(round -> Overrides.force(round.draft(restart.partition()), restart, facts));
   }
 
+  /** Has one of two lives with a forgotten history set it aside and stand in. */
+  public void free(int partition, Member freed, Member kept) {
+    errands.accept(
+        round -> {
+          if (!holds.isHeld(partition) && isCurrent(freed) && isCurrent(kept)) {
+            round.draft(partition).free(freed, kept.node());
+          }
+        });
+  }
+
+  private boolean isCurrent(Member life) {
+    NodeView view = facts.fleet.find(life.node());
+    return view != null && view.life().equals(life);
+  }
+
   /** Forgets those of the nodes that drain and that nothing names, then calls back. */
   public void remove(List<NodeView> views, Runnable then) {
     errands.accept(

@@ -309,7 +309,8 @@ final class StandIns {
     // least.
     for (int i = draft.formers().size() - 1; i >= 0; i--) {
       NodeView former = facts.view(draft.formers().get(i));
-      if (draft.isIntactFormer(former.node()) && test.test(former)) {
+      // A recovery calls them all lost, whatever they hold.
+      if ((draft.isIntactFormer(former.node()) || draft.isRecovering()) && test.test(former)) {
         return former;
       }
     }

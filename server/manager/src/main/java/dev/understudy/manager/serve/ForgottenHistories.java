@@ -1,10 +1,12 @@
 package dev.understudy.manager.serve;
 
 import dev.understudy.manager.decide.Orders;
+import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.RebuiltState;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Comparator;
 import java.util.List;
@@ -15,15 +17,18 @@ import java.util.stream.Stream;
 
 /**
  * A node may turn up with a history that rebuilt managers did not know of. A partition that has
- * waited ever since the rebuild goes on from that history once all its witnesses have answered.
+ * waited ever since the rebuild goes on from that history once all its witnesses have answered. One
+ * that went on without it has such a node set its copy aside only for lack of a stand-in.
  */
 final class ForgottenHistories {
   private final ClusterState state;
+  private final Fleet fleet;
   private final Orders orders;
   private final Inspector inspector;
   private final Set<Integer> inspecting = new TreeSet<>();
 
-  ForgottenHistories(ClusterState state, Orders orders, Inspector inspector) {
+  ForgottenHistories(ClusterState state, Fleet fleet, Orders orders, Inspector inspector) {
+    this.fleet = fleet;
     this.state = state;
     this.orders = orders;
     this.inspector = inspector;
@@ -34,7 +39,10 @@ final class ForgottenHistories {
         report.diverged().stream()
             .filter(state::hasPartition)
             .filter(each -> !state.config(each).evidence().gaps().isEmpty())
-            .filter(each -> hasWaitedSinceRebuild(each) && !inspecting.contains(each))
+            .filter(
+                each ->
+                    (hasWaitedSinceRebuild(each) || lacksAStandIn(each))
+                        && !inspecting.contains(each))
             .toList();
     if (inspecting.addAll(due)) {
       inspector.inspect(due, found -> found.forEach(this::judge));
@@ -48,6 +56,46 @@ final class ForgottenHistories {
 
   private void judge(Inspection found) {
     inspecting.remove(found.config.partition());
+    if (found.config.members().isEmpty()) {
+      takeUpTheLatest(found);
+    } else if (lacksAStandIn(found.config.partition())) {
+      freeAStandIn(found);
+    }
+  }
+
+  /** Whether a recovered partition has no second machine but those with a forgotten history. */
+  private boolean lacksAStandIn(int partition) {
+    Config config = state.config(partition);
+    return config.forcedAt() > 0
+        && config.solo() != Config.Solo.PLANNED
+        && config.members().size() - config.dismissed().size() == 1
+        && config.learners().stream()
+            .map(each -> fleet.view(each.node()).report())
+            .allMatch(report -> report != null && report.diverged().contains(partition));
+  }
+
+  /** An operator can still go back to that history, on the other machine. */
+  private void freeAStandIn(Inspection found) {
+    List<Member> keepers =
+        found.holdings.keySet().stream()
+            .filter(found::isForgotten)
+            .filter(life -> found.of(life).lastTerm() < found.config.forcedAt())
+            .toList();
+    found
+        .latest(keepers::contains)
+        .ifPresent(
+            kept ->
+                keepers.stream()
+                    .filter(life -> NodeIds.machine(life.node()) != NodeIds.machine(kept.node()))
+                    .filter(
+                        life ->
+                            found.of(life).usable()
+                                && found.of(life).lastTerm() == found.of(kept).lastTerm())
+                    .findFirst()
+                    .ifPresent(freed -> orders.free(found.config.partition(), freed, kept)));
+  }
+
+  private void takeUpTheLatest(Inspection found) {
     found.holdings.keySet().stream()
         .filter(found::isForgotten)
         .map(life -> found.of(life).stored())

@@ -52,6 +52,17 @@ final class Inspection {
     holdings.keySet().removeIf(life -> life.node() == node);
   }
 
+  /**
+   * For a node that is up but cannot be used. It is waited for if less would be kept without it.
+   */
+  void passOver(int node) {
+    EntryId with = kept();
+    forget(node);
+    if (!kept().equals(with)) {
+      overdue.add(node);
+    }
+  }
+
   /** Its copy is of a history that the managers have missed. */
   boolean isForgotten(Member life) {
     Holding held = answers.get(life);

@@ -85,6 +85,7 @@ final class Inspector {
           if (owed.stream().allMatch(Interview::hasStalled)) {
             inspecting.remove(interviews);
             owed.forEach(Interview::giveUp);
+            interviews.values().forEach(Interview::passOverAStoppedDisk);
             then.run();
           } else {
             await(interviews, then);
@@ -116,9 +117,7 @@ final class Inspector {
    * has no peers.
    */
   private boolean isUp(NodeView view) {
-    if (hasStoppedDisk(view)) {
-      return false;
-    } else if (!view.health().isAlive()) {
+    if (!view.health().isAlive()) {
       return fleet.link(view) != null && fleet.isHeard(view);
     }
     long lately = agenda.now() - fleet.reportIntervalNanos() - PATIENCE_NANOS;
@@ -192,9 +191,7 @@ final class Inspector {
       if (answered == asked || subjects.get(answered).config.partition() != holding.partition()) {
         return;
       }
-      if (!hasStoppedDisk(view)) {
-        subjects.get(answered).add(view.life(), holding);
-      }
+      subjects.get(answered).add(view.life(), holding);
       progressNanos = agenda.now();
       if (++answered == asked) {
         ask();
@@ -208,6 +205,13 @@ final class Inspector {
 
     boolean hasStalled() {
       return agenda.now() - progressNanos > fleet.reportIntervalNanos() + PATIENCE_NANOS;
+    }
+
+    void passOverAStoppedDisk() {
+      NodeView view = fleet.find(node);
+      if (view != null && hasStoppedDisk(view)) {
+        subjects.forEach(each -> each.passOver(node));
+      }
     }
 
     void giveUp() {

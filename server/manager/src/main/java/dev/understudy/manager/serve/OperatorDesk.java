@@ -57,7 +57,7 @@ public final class OperatorDesk {
     view = new StatusView(state, raft, fleet, planner, builds);
     inspector = new Inspector(state, agenda, fleet, pusher);
     recoveries = new Recoveries(state, agenda, fleet, orders, view, inspector);
-    forgotten = new ForgottenHistories(state, orders, inspector);
+    forgotten = new ForgottenHistories(state, fleet, orders, inspector);
     writeOffs = new WriteOffs(state, agenda, fleet, orders, view);
     turns = new RestartTurns(agenda.now());
   }

@@ -101,6 +101,10 @@ final class Backup implements Role {
     if (align.how() == PeerMessage.Alignment.IF_SAME
         && (log.lastIndex() != align.index() || log.termAt(align.index()) != align.term())) {
       return;
+    } else if (align.how() == PeerMessage.Alignment.IF_SAME && stage == Stage.STORING) {
+      // It was dropped after the primary had spoken, which would wait for its answer for ever.
+      replica.stopFollowing();
+      return;
     } else if (align.how() == PeerMessage.Alignment.CONFLICT
         || replica.node.divergences.holdsForgottenHistory(replica.config())) {
       replica.node.divergences.onDiverged(replica.partition, true);

@@ -57,9 +57,6 @@ final class CopyWait {
   private long leftNanos() {
     if (!primary.followers.isShortOfAMachine() || !parts.managers().allowsOneCopy()) {
       return Long.MAX_VALUE;
-    } else if (primary.replica.config().isRecovering()) {
-      // An operator has restarted it from one copy, and its callers' backlog needs P4's time.
-      return 0;
     }
     long waitedNanos =
         Math.max(parts.clock().awakeNanos() - wantedSince, primary.commitWait.nanos());

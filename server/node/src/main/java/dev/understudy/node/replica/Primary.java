@@ -363,8 +363,7 @@ final class Primary implements Role {
 
   private void openTerm(Standing evidence) {
     Config config = replica.config();
-    Invariant.TERM_CONTAINS_FLOOR.require(
-        replica.log.summary().contains(config.evidence().floor()), config);
+    Invariant.TERM_CONTAINS_FLOOR.require(config.isFloorMetBy(replica.log.summary()), config);
     replica.onLogCompleted();
     followers.releaseFormers();
     takeover = null;

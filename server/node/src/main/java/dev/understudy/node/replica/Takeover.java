@@ -84,7 +84,7 @@ final class Takeover {
     if (verdict.best.lastTerm() >= config.term()) {
       replica.node.alarm(replica.partition, "holds a term that the managers have not issued");
       return new Outcome.Stuck(List.of());
-    } else if (!verdict.best.contains(config.evidence().floor())) {
+    } else if (!config.isFloorMetBy(verdict.best)) {
       replica.node.parts.env().reached("no log that was heard contains the floor");
       return new Outcome.Stuck(List.of());
     }

@@ -122,6 +122,19 @@ class ReplicaTest {
   }
 
   @Test
+  void oneThatWasDroppedMeanwhileFollowsNoPresumptionBeforeItHasAnswered() {
+    Replica replica = learner();
+    replica.log.append(Entry.opening(TERM, 1, 0, 1));
+    Backup backup =
+        new Backup(
+            replica, replica.node.links.to(1), new PeerMessage.Open(replica.news(), 1, false));
+    backup.onMessage(new PeerMessage.Align(0, PeerMessage.Alignment.IF_SAME, 1, TERM, 1));
+    backup.onMessage(new PeerMessage.Prepare(0, 0, new Entries(TERM, 2, 1, new byte[8])));
+
+    assertEquals(1, replica.log.lastIndex());
+  }
+
+  @Test
   void aBackupStopsTakingEntriesThatItsDiskDoesNotTake() {
     Replica replica = learner();
     Backup backup =

@@ -120,7 +120,7 @@ public final class Marks {
       return value;
     }
     return meansNothingOnceRestored(group, value)
-        ? TermEnds.UNKNOWN.encode()
+        ? TermEnds.decode(value).restored().encode()
         : encode(decode(value).restored());
   }
 

@@ -25,7 +25,7 @@ public record Stamp(int restores, long term, long index, int ordinal) implements
   }
 
   Stamp restored() {
-    return new Stamp(restores + 1, term, index, ordinal);
+    return hasTermOf(NONE) ? this : new Stamp(restores + 1, term, index, ordinal);
   }
 
   boolean hasTermOf(Stamp other) {

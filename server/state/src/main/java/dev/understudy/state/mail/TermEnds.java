@@ -15,7 +15,6 @@ import java.util.List;
  */
 record TermEnds(List<Stamp> ends, Stamp open) {
   static final byte FORMAT = 2;
-  static final TermEnds UNKNOWN = since(Stamp.NONE);
 
   private static final int MOST_KEPT = 32;
 
@@ -41,6 +40,10 @@ record TermEnds(List<Stamp> ends, Stamp open) {
     all.add(end);
     all.sort(null);
     return new TermEnds(all.subList(Math.max(0, all.size() - MOST_KEPT), all.size()), nextOpen);
+  }
+
+  TermEnds restored() {
+    return new TermEnds(ends.stream().map(Stamp::restored).toList(), open.restored());
   }
 
   byte[] encode() {

@@ -3,7 +3,11 @@ package dev.understudy.state.mail;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.service.SystemGroups;
 import dev.understudy.state.rows.GroupTable;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 class MarksTest {
@@ -44,6 +48,30 @@ class MarksTest {
     assertTrue(takes(1, revived, later));
     assertFalse(takes(1, Stamp.NONE, revived));
     assertFalse(takes(1, Stamp.NONE, givenUp));
+  }
+
+  @Test
+  void soAreTheyInARestoredClusterOrAPromotedStandby() {
+    Stamp saved = new Stamp(0, 5, 9, 0);
+    Stamp givenUp = new Stamp(0, 7, 11, 0);
+    Stamp revived = new Stamp(0, 5, 10, 0).restored();
+    assertTrue(takes(1, Stamp.NONE, saved));
+    assertTrue(takes(1, Stamp.NONE, givenUp));
+    byte[] group = SystemGroups.ofPartition(SystemGroups.Space.RECEIVED);
+    Map<byte[], byte[]> copied = new TreeMap<>(Arrays::compare);
+    table
+        .rows(group)
+        .ascend(
+            new byte[0],
+            new byte[] {-1},
+            (key, value) -> copied.put(key, Marks.restoredValue(group, value)) == null);
+    copied.forEach(table.rows(group)::put);
+
+    assertFalse(takes(1, Stamp.NONE, saved.restored()));
+    assertTrue(takes(1, saved.restored(), revived));
+    assertFalse(takes(1, saved.restored(), revived));
+    assertTrue(takes(1, revived, new Stamp(0, 1, 1, 0)));
+    assertFalse(takes(1, Stamp.NONE, givenUp.restored()));
   }
 
   @Test

@@ -23,6 +23,7 @@ final class Salvage {
 
     EntryId end = EntryId.START;
     boolean hasStateAtBase;
+    long appliedIndex;
 
     /** Where the log began before a reset that a crash could still undo, or 0. */
     long undoneBaseIndex;
@@ -62,6 +63,7 @@ final class Salvage {
   /** A state that was shelved may still finish entries that its log no longer has. */
   void onApplied(int node, long index) {
     Stock stock = stockOf(node);
+    stock.appliedIndex = Math.max(stock.appliedIndex, Math.min(index, stock.end.index()));
     stock.hasStateAtBase |= index > stock.baseIndex && index <= stock.end.index();
   }
 
@@ -75,14 +77,21 @@ final class Salvage {
             .map(this::stockOf)
             .toList();
     long reach = 0;
+    long forked = 0;
     for (int round = 0; round < sound.size(); round++) {
       for (Stock stock : sound) {
         if (stock.hasStateAtBase || stock.baseIndex <= reach) {
-          reach = Math.max(reach, history.sharedWith(stock.end));
+          long shared = history.sharedWith(stock.end);
+          // A state cannot take back writes of a history that was given up.
+          if (stock.appliedIndex > shared) {
+            forked = Math.max(forked, shared);
+          } else {
+            reach = Math.max(reach, shared);
+          }
         }
       }
     }
-    return reach;
+    return Math.max(reach, forked);
   }
 
   private Stock stockOf(int node) {

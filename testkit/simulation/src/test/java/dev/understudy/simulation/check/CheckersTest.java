@@ -380,6 +380,18 @@ class CheckersTest {
     assertEquals(owed, checkers.salvageable(0, node -> node == 3));
   }
 
+  @Test
+  void aStateThatHasAppliedGivenUpWritesLeadsIntoNoLaterLog() {
+    recoverAfter(3);
+    node(2).onLogged(0, 5, 1);
+    apply(2, 5, 5, 5);
+    open(9, 4);
+    node(3).onReset(0, 2, 1);
+    node(3).onLogged(0, 4, 9);
+    assertBroken();
+    assertEquals(3, checkers.salvageable(0, node -> node >= 2));
+  }
+
   /** Five writes of term 1, and then a recovery in term 9. */
   private void recoverAfter(long keptIndex) {
     checkers.expectRecoveries();

@@ -1,0 +1,9 @@
+# A restore or a promotion dropped messages that `recover` had brought back
+
+**Found by** reading, on a suspicion about `promote --force` soon after the source's `recover`. It was shown on the marks alone, and not in a cluster.
+
+**Cause.** A target knows [such messages](recovery-drops-kept-writes-messages.md) for new by the ends of their source's terms. A restore and a standby copied its marks but not those ends, so the messages that were still on their way counted as repeats.
+
+**Fix.** The ends are restored like the marks.
+
+**Test.** `MarksTest.soAreTheyInARestoredClusterOrAPromotedStandby`.
