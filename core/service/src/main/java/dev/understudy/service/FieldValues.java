@@ -184,6 +184,11 @@ final class FieldValues {
     return count == other.count && (hasItems() || isWithin(other));
   }
 
+  /** New scalars belong to new items, but new items may have joined an old one. */
+  boolean identifiesItemsIn(FieldValues other) {
+    return hasItems() ? count == other.count : isWithin(other);
+  }
+
   boolean isWithin(FieldValues other) {
     return IntStream.of(positionsIn(other)).allMatch(position -> position >= 0);
   }

@@ -36,7 +36,7 @@ public final class StateChange {
       steady(i -> !one.get(i).isLike(next.get(i))).forEach(unsteady::set);
     }
     leftOut.or(unsteady);
-    steady(i -> !before.get(i).isLike(after.get(i))).forEach(leftOut::set);
+    steady(i -> !before.get(i).identifiesItemsIn(after.get(i))).forEach(leftOut::set);
     steady(i -> leftOut.get(i) && !before.get(i).hasItems())
         .filter(i -> before.get(i).differsOnlyInTimes(after.get(i)))
         .forEach(changedTimes::set);

@@ -1,6 +1,7 @@
 package dev.understudy.service;
 
 import java.math.BigDecimal;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
@@ -103,6 +104,10 @@ public final class Times {
   }
 
   private static Temporal back(Temporal time, int amount, ChronoUnit unit) {
-    return time.isSupported(unit) ? time.minus(amount, unit) : time;
+    try {
+      return time.minus(amount, unit);
+    } catch (DateTimeException lacksTheUnitOrIsTheEarliest) {
+      return time;
+    }
   }
 }

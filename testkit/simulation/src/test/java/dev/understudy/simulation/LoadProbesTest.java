@@ -239,7 +239,21 @@ class LoadProbesTest {
     }
   }
 
+  static final class AddingAJob extends Plain {
+    @Override
+    Stream<Job> taken(List<Job> saved) {
+      return Stream.concat(saved.stream(), Stream.of(new Job("z", 1, START_MILLIS + 1))).distinct();
+    }
+
+    @Override
+    void put(Job job) {
+      jobs.remove(job);
+      super.put(job);
+    }
+  }
+
   static final class NeverNotingLess extends Plain {
+    final Instant never = Instant.MIN;
     private Instant lastNoted = Instant.EPOCH;
 
     @Override
@@ -260,12 +274,13 @@ class LoadProbesTest {
         Heaping.class,
         HashingByIdentity.class,
         CachingItsTable.class,
+        AddingAJob.class,
         NeverNotingLess.class
       })
   void aRightOneIsNotRefused(Class<?> version) {
     String answers = afterUpgrade(Plain.class, version, "pear", "fig", "peach");
 
-    assertTrue(answers.endsWith("[fig, peach, pear, z]"), answers);
+    assertEquals("null [fig, peach, pear, z]", answers);
   }
 
   static final class Sharing extends Heaping {
