@@ -10,4 +10,4 @@
 
 **Cost.** A logged repeat for each such result, one at a time.
 
-**Tests.** `SharedRoomTest`, whose stub now remembers results as a node does.
+**Tests.** `SharedRoomTest`, whose stub now remembers results as a node does, and `callers/large-results-find-no-room`.
