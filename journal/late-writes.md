@@ -42,7 +42,7 @@ Threads that share a connection and a key can get a false refusal for writes tha
 
 Any refusal would have been false for the three that resend in order, and with `AFTER`. The script does not tell whether Lettuce's nine were. redis-py 8 was not run, since conda-forge does not have it.
 
-Two runs had an outage of 65 s, which is beyond Lettuce's time-out. Without `AFTER`, node-redis got 28 and 10 refusals, and Lettuce 1,455 and 1,484. In the second, 2 of Lettuce's 43,048 writes were stored out of order. That was not traced; a swap across two connections would explain it. With `AFTER`, the second run had no refusal and no swap. The first had 90 swaps with Lettuce, whose program then gave a write up after 100 tries and let its follower say `AFTER NONE`.
+Two runs had an outage of 65 s, which is beyond Lettuce's time-out. Without `AFTER`, node-redis got 28 and 10 refusals, and Lettuce 1,455 and 1,484. In the second, 2 of Lettuce's 43,048 writes were stored out of order. A later run [traced such swaps](bugs/swap-within-a-shuffled-millisecond.md). With `AFTER`, the second run had no refusal and no swap. The first had 90 swaps with Lettuce, whose program then gave a write up after 100 tries and let its follower say `AFTER NONE`.
 
 ## Behind an expired write
 

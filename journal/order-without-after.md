@@ -19,4 +19,4 @@ In the wrong run, one sender makes A and then B, sends B, connects again and sen
 | Refuse only if B's connection had ended | At a restart all of a pool's connections have. |
 | A word by which a sender says that it is one sequence | That needs a change of the program, and `AFTER` is that word. |
 
-We counted what the first two would refuse. Sixteen threads shared a named pool of redis-py 7.4.0 and one key, and each awaited every answer. Of 31,145 writes, 52 were made before their connection began and ran behind a later id: 7 as the pool opened, and 45 in three planned restarts of the gateway. All were right. The wrong run may have been seen once, in 2 of 43,048 writes of Lettuce through six outages.
+We counted what the first two would refuse. Sixteen threads shared a named pool of redis-py 7.4.0 and one key, and each awaited every answer. Of 31,145 writes, 52 were made before their connection began and ran behind a later id: 7 as the pool opened, and 45 in three planned restarts of the gateway. All were right. The wrong run has not been seen with a real library: the swaps that we traced had [another cause](bugs/swap-within-a-shuffled-millisecond.md).

@@ -2,10 +2,13 @@ package dev.understudy.remote;
 
 import dev.understudy.client.FeedCursor;
 import dev.understudy.remote.Feed.Batch;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -114,9 +117,13 @@ final class FeedOffers<E> {
 
   /** One future with its stages, and what is known of the waits for them. */
   private final class Offer implements Handout.Waits {
-    final Handout<Batch<E>> future = new Handout<>(this);
+    final Handout<Batch<E>> future = new Handout<>(this, null);
+    private final Deque<Handout<?>> stages = new ConcurrentLinkedDeque<>();
+
+    /** Those that something else waited for when the batch came. */
+    private List<Handout<?>> awaited = List.of();
+
     private volatile Unread<E>.@Nullable Share share;
-    private volatile @Nullable Handout<?> lastStage;
     private volatile @Nullable Thread runningStages;
     private volatile boolean wasReadByStage;
     private volatile boolean wasReturned;
@@ -128,7 +135,7 @@ final class FeedOffers<E> {
     }
 
     boolean isAwaitedUnseen() {
-      return !wasGivenUp && lastStage != null && lastStage.getNumberOfDependents() > 0;
+      return !wasGivenUp && !wasCutShort && !stages.isEmpty();
     }
 
     Runnable fillWithUnread() {
@@ -138,9 +145,12 @@ final class FeedOffers<E> {
     Runnable fill(Unread<E>.Share given) {
       share = given;
       isLatestOffered = true;
+      awaited =
+          Stream.concat(Stream.of(future), stages.stream()).filter(Handout::isAwaited).toList();
+      Handout<?> lastStage = stages.peekLast();
       // Another future has ended it, as in applyToEither.
       if (lastStage != null && lastStage.hasEnded()) {
-        onCutShort();
+        lastStage.markCutShort();
       }
       Batch<E> batch = new Batch<>(given, latest.cursor());
       return () -> {
@@ -154,18 +164,21 @@ final class FeedOffers<E> {
     /** Returns whether the program is known to have missed the batch. */
     boolean close() {
       Unread<E>.Share given = share;
-      Handout<?> stage = lastStage;
+      Handout<?> stage = stages.peekLast();
       if (given == null) {
         return true;
       }
-      if (!wasCutShort && (wasReturned || Thread.currentThread().equals(runningStages))) {
+      if (wasReturned || (!wasCutShort && Thread.currentThread().equals(runningStages))) {
         given.take();
       } else if (wasCutShort || wasGivenUp) {
         if (stage != null) {
           given.giveBack();
         }
         return true;
-      } else if (beforeDoubt == null && stage != null && holdsReadEvents(stage, given)) {
+      } else if (beforeDoubt == null
+          && stage != null
+          && Stream.concat(awaited.stream(), Stream.of(stage))
+              .anyMatch(each -> holdsReadEvents(each, given))) {
         beforeDoubt = given.after();
       }
       return false;
@@ -179,7 +192,7 @@ final class FeedOffers<E> {
 
     @Override
     public void onStage(Handout<?> stage) {
-      lastStage = stage;
+      stages.add(stage);
       wasGivenUp = false;
     }
 
@@ -196,10 +209,16 @@ final class FeedOffers<E> {
 
     @Override
     public void onReturned() {
-      wasReturned = true;
       if (share == null) {
         onCutShort();
+      } else {
+        wasReturned = true;
       }
+    }
+
+    @Override
+    public void onSeenDone() {
+      wasGivenUp = false;
     }
 
     @Override

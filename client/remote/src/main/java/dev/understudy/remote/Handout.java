@@ -4,18 +4,25 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** A future that tells how the waits for it, and for its stages, end. */
 final class Handout<T> extends CompletableFuture<T> {
   private final Waits waits;
+  private final @Nullable Handout<?> source;
+  private final AtomicInteger stages = new AtomicInteger();
+  private volatile boolean isCutShort;
 
   interface Waits {
     void onStage(Handout<?> stage);
 
     void onWaiting();
 
+    /** A wait has ended with what came of the value. */
     void onReturned();
+
+    void onSeenDone();
 
     void onGivenUp();
 
@@ -23,7 +30,8 @@ final class Handout<T> extends CompletableFuture<T> {
     void onCutShort();
   }
 
-  Handout(Waits waits) {
+  Handout(Waits waits, @Nullable Handout<?> source) {
+    this.source = source;
     this.waits = waits;
   }
 
@@ -40,6 +48,11 @@ final class Handout<T> extends CompletableFuture<T> {
     return super.isDone();
   }
 
+  /** Whether something waits for it that is none of its stages, as {@link #anyOf} does. */
+  boolean isAwaited() {
+    return getNumberOfDependents() > stages.get();
+  }
+
   /** It is no wait. */
   @Nullable T value() {
     return hasEnded() && !isCompletedExceptionally() ? super.join() : null;
@@ -51,6 +64,8 @@ final class Handout<T> extends CompletableFuture<T> {
     waits.onWaiting();
     try {
       return returned(super.get(timeout, unit));
+    } catch (ExecutionException failed) {
+      throw returned(failed);
     } catch (InterruptedException | TimeoutException missed) {
       waits.onGivenUp();
       throw missed;
@@ -62,6 +77,8 @@ final class Handout<T> extends CompletableFuture<T> {
     waits.onWaiting();
     try {
       return returned(super.get());
+    } catch (ExecutionException failed) {
+      throw returned(failed);
     } catch (InterruptedException missed) {
       waits.onGivenUp();
       throw missed;
@@ -79,15 +96,23 @@ final class Handout<T> extends CompletableFuture<T> {
     return isDone() ? join() : absent;
   }
 
-  private T returned(T value) {
-    waits.onReturned();
-    return value;
+  private <U> U returned(U outcome) {
+    Handout<?> stage = this;
+    while (stage != null && !stage.isCutShort) {
+      stage = stage.source;
+    }
+    if (stage == null) {
+      waits.onReturned();
+    }
+    return outcome;
   }
 
   @Override
   public boolean isDone() {
     boolean done = super.isDone();
-    if (!done) {
+    if (done) {
+      waits.onSeenDone();
+    } else {
       waits.onGivenUp();
     }
     return done;
@@ -113,13 +138,20 @@ final class Handout<T> extends CompletableFuture<T> {
 
   private void cutShort() {
     if (!super.isDone()) {
-      waits.onCutShort();
+      markCutShort();
     }
+  }
+
+  /** It ends without its source's value. */
+  void markCutShort() {
+    isCutShort = true;
+    waits.onCutShort();
   }
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    Handout<U> stage = new Handout<>(waits);
+    Handout<U> stage = new Handout<>(waits, this);
+    stages.incrementAndGet();
     waits.onStage(stage);
     return stage;
   }

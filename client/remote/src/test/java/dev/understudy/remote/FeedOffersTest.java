@@ -135,6 +135,24 @@ class FeedOffersTest {
     assertFalse(feed.next().isDone());
   }
 
+  @Test
+  void aStageThatIsPolledUntilItIsDoneHasTakenItsBatch() {
+    var work = feed.next().thenAccept(batch -> numbers.got.add(copied(batch)));
+    assertFalse(work.isDone());
+    numbers.emit();
+    assertTrue(work.isDone());
+    assertFalse(feed.next().isDone());
+  }
+
+  @Test
+  void aCopyThatTimedOutBringsNoReturnedBatchBack() {
+    var next = feed.next();
+    assertTrue(timedOut(next.copy()).isDone());
+    numbers.emit();
+    next.join();
+    assertFalse(feed.next().isDone());
+  }
+
   private void queueTwoUnread() {
     for (int n = 0; n < 2; n++) {
       var unused = feed.next().thenApply(numbers.got::add);
@@ -157,9 +175,23 @@ class FeedOffersTest {
     assertEquals(List.of(1, 2), numbers.read());
   }
 
-  @Test
-  void aLoopThatMayDropWhatItsStageHasReadIsToldWhereToStartAgain() throws Exception {
-    Way way = next -> orStop(next.thenApply(FeedOffersTest::copied));
+  static List<Way> waysThatMayDrop() {
+    return List.of(
+        next -> orStop(next.thenApply(FeedOffersTest::copied)),
+        next -> {
+          var unused = next.thenAccept(batch -> assertEquals(1, batch.events().size()));
+          return orStop(next);
+        },
+        next -> {
+          var converted = next.thenApply(FeedOffersTest::copied);
+          var unused = converted.thenRun(() -> {});
+          return orStop(converted);
+        });
+  }
+
+  @ParameterizedTest
+  @MethodSource("waysThatMayDrop")
+  void aLoopThatMayDropWhatItsStageHasReadIsToldWhereToStartAgain(Way way) throws Exception {
     numbers.await(way);
     numbers.emit();
     numbers.await(way);

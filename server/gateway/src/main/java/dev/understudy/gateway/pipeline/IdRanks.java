@@ -29,6 +29,13 @@ final class IdRanks {
 
   private final long aroundMillis;
   private @Nullable RequestId last;
+
+  /** The last of the latest millisecond. In a shuffled backlog, older ids come between those. */
+  private @Nullable RequestId latest;
+
+  /** That the counter begins at zero, which needs no two ids of one millisecond. */
+  private long evidenceOfLowCounts;
+
   private long evidence;
   private boolean hasSharedASeed;
   private boolean drawsSeeds = true;
@@ -39,13 +46,21 @@ final class IdRanks {
   }
 
   void onArrived(RequestId id) {
-    if (last != null && last.issuedMillis() == id.issuedMillis() && !last.equals(id)) {
-      evidence += evidenceIn(last, id);
+    boolean followsItsLike = last != null && last.issuedMillis() == id.issuedMillis();
+    RequestId like = followsItsLike ? last : latest;
+    if (like != null && like.issuedMillis() == id.issuedMillis() && !like.equals(id)) {
+      evidence += evidenceIn(like, id);
       hasSharedASeed |=
-          beginAlike(last, id, SEED_BITS) && id.placeInMillisecond(SEED_BITS / 2) != 0;
-    } else if (last != null && last.issuedMillis() != id.issuedMillis()) {
+          beginAlike(like, id, SEED_BITS) && id.placeInMillisecond(SEED_BITS / 2) != 0;
+    }
+    if (last != null && !followsItsLike) {
       drawsSeeds = !beginAlike(last, id, SEED_BITS / 2);
     }
+    long count = id.placeInMillisecond(SEED_BITS / 2);
+    if (!followsItsLike && count != 0) {
+      evidenceOfLowCounts += count <= SMALL_STEP ? WORTH_OF_A_SMALL_STEP : -COST_OF_A_FALL;
+    }
+    latest = latest == null || id.issuedMillis() >= latest.issuedMillis() ? id : latest;
     last = id;
   }
 
@@ -55,7 +70,8 @@ final class IdRanks {
 
   /** Bits that two ids share prove nothing if their maker keeps them constant. */
   private boolean areCounted() {
-    return evidence >= ENOUGH_EVIDENCE || (hasSharedASeed && drawsSeeds);
+    return Math.max(evidence, evidenceOfLowCounts) >= ENOUGH_EVIDENCE
+        || (hasSharedASeed && drawsSeeds);
   }
 
   private static int evidenceIn(RequestId earlier, RequestId later) {

@@ -17,8 +17,13 @@ class IdRanksTest {
   private static final long MILLIS = 1_800_000_000_000L;
 
   private static RequestId uuid(long twelveBits, long rest) {
+    return uuid(0, twelveBits, rest);
+  }
+
+  private static RequestId uuid(long laterMillis, long twelveBits, long rest) {
     return RequestId.parse(
-        new UUID(MILLIS << 16 | 0x7000 | twelveBits, rest >>> 2 | Long.MIN_VALUE).toString());
+        new UUID((MILLIS + laterMillis) << 16 | 0x7000 | twelveBits, rest >>> 2 | Long.MIN_VALUE)
+            .toString());
   }
 
   private static int overtakenAmong(Stream<RequestId> ids) {
@@ -49,6 +54,29 @@ class IdRanksTest {
   void twoIdsShowACounterThatBeginsAtRandom() {
     assertEquals(
         1, overtakenAmong(LongStream.of(0xABCD2, 0xABCD1).mapToObj(n -> uuid(0x5E7, n << 44))));
+  }
+
+  @Test
+  void soDoTwoWithAnOlderIdBetweenThem() {
+    assertEquals(
+        2,
+        overtakenAmong(
+            Stream.of(
+                uuid(5, 0x5E7, 0xABCD2L << 44),
+                uuid(0, 0x123, 7),
+                uuid(5, 0x5E7, 0xABCD1L << 44))));
+  }
+
+  @Test
+  void aCounterThatBeginsAtZeroShowsInIdsOfOtherMilliseconds() {
+    Random random = new Random(1);
+    assertEquals(
+        1,
+        overtakenAmong(
+            Stream.of(
+                uuid(0, 1, random.nextLong()),
+                uuid(5, 1, random.nextLong()),
+                uuid(5, 0, random.nextLong()))));
   }
 
   /** Some makers leave the first bits constant. */
