@@ -184,6 +184,7 @@ class LoadProbesTest {
         SortingImmutably.class,
         SortingAnArray.class,
         SortingAndAdding.class,
+        CachingAndSorting.class,
         MixingUp.class,
         Rounding.class,
         ForgettingItsTime.class
@@ -239,6 +240,29 @@ class LoadProbesTest {
     }
   }
 
+  /** Its save lists the table once, and keeps that list until the next change. */
+  static class Caching extends Plain {
+    private List<Job> cached = List.of();
+
+    Caching() {
+      jobs = new PriorityQueue<>(BY_NAME);
+    }
+
+    @Override
+    Stream<Job> listed() {
+      cached = cached.size() == jobs.size() ? cached : List.copyOf(jobs);
+      return cached.stream();
+    }
+  }
+
+  static final class CachingAndSorting extends Caching {
+    @Override
+    Stream<Job> taken(List<Job> saved) {
+      jobs = new ArrayList<>();
+      return saved.stream().sorted(BY_NAME);
+    }
+  }
+
   static final class AddingAJob extends Plain {
     @Override
     Stream<Job> taken(List<Job> saved) {
@@ -275,6 +299,7 @@ class LoadProbesTest {
         HashingByIdentity.class,
         CachingItsTable.class,
         AddingAJob.class,
+        Caching.class,
         NeverNotingLess.class
       })
   void aRightOneIsNotRefused(Class<?> version) {

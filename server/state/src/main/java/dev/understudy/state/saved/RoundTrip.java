@@ -5,6 +5,7 @@ import dev.understudy.service.StateMachine;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A state that was saved otherwise than it was loaded, and what that has lost of it. */
@@ -32,8 +33,11 @@ final class RoundTrip {
     byte[] next = Saving.save(first);
     StateChange change = changeTo(result, next);
     String lost = change.lostValues();
-    return lost == null && (change.changesOrder() || change.changesTimes())
-        ? probe(change, result, next, true)
+    if (lost == null && change.changesOrder()) {
+      lost = heldOrder(change, result, next);
+    }
+    return lost == null && change.changesTimes()
+        ? change.heldTimes(newSpare().savedBackdated(), Saving.save(load.apply(again)))
         : lost;
   }
 
@@ -44,31 +48,34 @@ final class RoundTrip {
       return null;
     }
     StateChange change = changeTo(result, again);
-    return change.changesOrder() ? probe(change, result, again, false) : null;
+    return change.changesOrder() ? heldOrder(change, result, again) : null;
   }
 
   private StateChange changeTo(byte[] result, byte[] nextOfFirst) {
     return first.check().change(given, result, again, nextOfFirst);
   }
 
-  private @Nullable String probe(
-      StateChange seen, byte[] result, byte[] nextOfFirst, boolean judgesTimes) {
+  private Spare newSpare() {
+    return new Spare(load.apply(again), instance);
+  }
+
+  private @Nullable String heldOrder(StateChange seen, byte[] result, byte[] nextOfFirst) {
     boolean isFirstAlike = Arrays.equals(again, result);
     StateMachine alike = isFirstAlike ? first : load.apply(again);
     // A table of objects that hash by their identity has another order in each instance.
     StateChange change = isFirstAlike ? seen : changeTo(Saving.save(alike), nextOfFirst);
-    Spare spare = new Spare(alike, instance);
-    String lost =
-        change.changesOrder()
-            ? spare
-                .savedMirrored()
-                .map(change::heldOrder)
-                .filter(Objects::nonNull)
-                .findFirst()
-                .orElse(null)
-            : null;
-    return lost == null && judgesTimes && change.changesTimes()
-        ? change.heldTimes(spare.savedBackdated(), Saving.save(alike))
-        : lost;
+    Spare saved = new Spare(alike, instance);
+    // That one's list may be a cache that save has left, so instances that never saved must agree.
+    return heldOrder(change, () -> saved) == null ? null : heldOrder(change, this::newSpare);
+  }
+
+  private static @Nullable String heldOrder(StateChange change, Supplier<Spare> spares) {
+    return spares
+        .get()
+        .savedMirrored(spares)
+        .map(change::heldOrder)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -103,20 +104,29 @@ final class Spare {
   /**
    * What it saves with lists turned round, for one depth after another: lists side by side may hold
    * the parts of the same items, and one within another may be an item.
+   *
+   * @param spares gives this one, or one like it, for each save
    */
-  Stream<byte[]> savedMirrored() {
-    return sequences().map(each -> each.depth).distinct().flatMap(this::savedMirroredAt);
+  Stream<byte[]> savedMirrored(Supplier<Spare> spares) {
+    return sequences()
+        .map(each -> each.depth)
+        .distinct()
+        .flatMap(depth -> savedMirroredAt(depth, spares));
   }
 
   /** A {@code save} that insists on one list's order must not hide the others. */
-  private Stream<byte[]> savedMirroredAt(int depth) {
-    byte[] together = savedWith(each -> each.depth == depth, false);
+  private Stream<byte[]> savedMirroredAt(int depth, Supplier<Spare> spares) {
+    byte[] together = spares.get().savedWith(each -> each.depth == depth, false);
     return together != null
         ? Stream.<byte[]>of(together)
         : sequences()
             .map(each -> each.field)
             .distinct()
-            .map(field -> savedWith(each -> each.depth == depth && each.field == field, false))
+            .map(
+                field ->
+                    spares
+                        .get()
+                        .savedWith(each -> each.depth == depth && each.field == field, false))
             .filter(Objects::nonNull);
   }
 
