@@ -43,6 +43,7 @@ final class Election {
   private long deadlineNanos;
   private long heardLeaderNanos;
   private long heardLeaderTerm;
+  private long goneLeaderTerm;
   private long loyalUntilNanos;
   private long stoodAtNanos;
   private int failures;
@@ -74,6 +75,8 @@ final class Election {
     excusedForPause = false;
     if (heardLeaderTerm == replica.term()) {
       replica.noise.onHeardAfter(env.nanos() - heardLeaderNanos);
+    } else if (heardLeaderTerm != goneLeaderTerm) {
+      replica.noise.onLeaderReplacedAfter(env.nanos() - heardLeaderNanos);
     }
     heardLeaderTerm = replica.term();
     heardLeaderNanos = env.nanos();
@@ -91,6 +94,7 @@ final class Election {
     }
     if (loyalUntilNanos != 0 && isLeaderUnreachable()) {
       env.reached("raft: the leader's machine is unreachable");
+      goneLeaderTerm = heardLeaderTerm;
       loyalUntilNanos = 0;
       standIn(Math.max(0, UNREACHABLE_NANOS - silentNanos) + stagger(leader.id()));
     }
@@ -108,6 +112,7 @@ final class Election {
 
   /** The leader's process is known to be dead, so there is no silence to wait out. */
   void onLeaderGone(int leader) {
+    goneLeaderTerm = heardLeaderTerm;
     loyalUntilNanos = 0;
     standIn(STAGGER_NANOS / 5 + stagger(leader));
   }

@@ -24,6 +24,9 @@ final class Leader {
   /** With a stopped disk, how long it leads on although too few of the others work. */
   private static final int STOPPED_TICKS = 30;
 
+  /** Disks that have all turned slow differ by less. */
+  private static final int OUTDONE_TICKS = 10;
+
   private final Replica replica;
   private final RaftLog log;
   private final Map<Integer, EntryStream> feeds = new TreeMap<>();
@@ -33,6 +36,7 @@ final class Leader {
   private @Nullable EntryStream successor;
   private int handoverTicks;
   private int stoppedTicks;
+  private int outrunTicks;
   private boolean successorInvited;
   private boolean pumpDue;
   private boolean closed;
@@ -179,12 +183,13 @@ final class Leader {
       return;
     }
     stoppedTicks = replica.storage.isHealthy() ? 0 : stoppedTicks + 1;
+    outrunTicks = log.commitIndex() > replica.storage.durableIndex() ? outrunTicks + 1 : 0;
     if (successor != null && ++handoverTicks > HANDOVER_TICKS) {
       successor = null;
       if (!replica.storage.isHealthy()) {
         replica.stepDown("its disk has stopped");
       }
-    } else if (stoppedTicks > (membership.isMajority(this::isWorking) ? 0 : STOPPED_TICKS)) {
+    } else if (stoppedTicks > (isOutdone(membership) ? 0 : STOPPED_TICKS)) {
       // A successor may reach managers that this one does not.
       replica.env.reached("raft: leader's disk stopped");
       handOver(Raft.ANY);
@@ -221,6 +226,12 @@ final class Leader {
   void close() {
     closed = true;
     feeds.values().forEach(EntryStream::close);
+  }
+
+  /** The others say that they work until their own first slow write has taken too long. */
+  private boolean isOutdone(Membership membership) {
+    return membership.isMajority(this::isWorking)
+        && Math.max(outrunTicks, stoppedTicks) > OUTDONE_TICKS;
   }
 
   private boolean couldElectAnother(Seat seat) {

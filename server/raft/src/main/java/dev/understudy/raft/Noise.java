@@ -18,6 +18,9 @@ final class Noise {
   private final Environment env;
   private final ArrayDeque<Long> gapEndsNanos = new ArrayDeque<>();
 
+  /** Until then even the stretched time-outs are known to be too short. */
+  private long doubledUntilNanos = Long.MIN_VALUE;
+
   Noise(Environment env) {
     this.env = env;
   }
@@ -36,6 +39,17 @@ final class Noise {
     noteGap();
   }
 
+  /**
+   * A leader whose machine answered was replaced after that silence. Where cores are short, each
+   * successor falls silent too, and none lasts long enough to be heard again.
+   */
+  void onLeaderReplacedAfter(long silentNanos) {
+    if (silentNanos >= GAP_NANOS) {
+      doubledUntilNanos = isNoisy() ? env.nanos() + MEMORY_NANOS : doubledUntilNanos;
+      noteGap();
+    }
+  }
+
   private void noteGap() {
     gapEndsNanos.add(env.nanos());
     if (gapEndsNanos.size() > GAPS) {
@@ -49,6 +63,9 @@ final class Noise {
 
   /** What a time-out should be now. */
   long stretch(long usual) {
+    if (env.nanos() < doubledUntilNanos) {
+      return 2 * PATIENCE_FACTOR * usual;
+    }
     return isNoisy() ? PATIENCE_FACTOR * usual : usual;
   }
 }
