@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.client.Callback;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.Event;
@@ -183,11 +182,17 @@ class SaturationTest {
     assertEquals(0, story.count(Seen.decided(Event.Kind.NODE_SILENT)));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {3000, 8000})
+  void noRoleMovesWhenAllAreSwampedAtOnce(int percent) {
+    start(1);
+    List<Config> before = configs();
+    story.nodes().forEach(node -> node.scaleProcessorTime(percent));
+    story.run(Duration.ofSeconds(20));
+    assertEquals(before, configs());
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a turn handles whole frames, and one of them can be seconds of work",
-      with = "expected: <0>",
-      at = "NODE_SILENT")
   void turnsOfSeveralSecondsCauseNoFailover() {
     start(1);
     story.nodes().forEach(node -> node.scaleProcessorTime(20_000));

@@ -93,6 +93,7 @@ public final class Strains {
     private long reportedNanos;
     private long reconfiguredNanos;
     private long heldNanos;
+    private long fellBehindNanos;
     private long hotNanos;
     private double laterCallsPerSecond;
     private long countedChanges;
@@ -225,6 +226,7 @@ public final class Strains {
       account.soundNanos = agenda.now();
       return;
     }
+    account.fellBehindNanos = behind > 0 ? agenda.now() : account.fellBehindNanos;
     boolean spare = canBeReplaced(view);
     Patience patience = spare ? WITH_A_SPARE : WITHOUT;
     double harm =
@@ -239,7 +241,7 @@ public final class Strains {
     account.holdingSeconds =
         Math.max(0, account.holdingSeconds - patience.forgiven * Math.max(0, seconds - holding))
             + holding * harm;
-    if (isExcused(view, patience)) {
+    if (isExcused(view, patience) || areMostPeersBehindToo(view)) {
       account.behindSeconds = Math.min(account.behindSeconds, FORGIVEN);
       account.holdingSeconds = 0;
     } else if (holding > 0 && account.holdingSeconds >= HOLDING_SECONDS && mayGo(view, spare)) {
@@ -269,6 +271,19 @@ public final class Strains {
             || !view.entry.isCompleteEverywhere())
         && agenda.now() - account.soundNanos < longestNanos
         && account.failedNanos < account.soundNanos;
+  }
+
+  /**
+   * A node compares itself with heartbeats that it reads late. When all are swamped at once, each
+   * takes itself for the only one.
+   */
+  private boolean areMostPeersBehindToo(NodeView view) {
+    return medianOfPeers(view, peer -> keepsUp(peer) ? 1 : 0).orElse(1) == 0;
+  }
+
+  private boolean keepsUp(NodeView view) {
+    return fleet.stalenessNanos(view) == 0
+        && agenda.now() - view.account.fellBehindNanos >= SETTLING_NANOS;
   }
 
   /** Leading less mends no disk, and a change of primary would wait in the longest queues. */
