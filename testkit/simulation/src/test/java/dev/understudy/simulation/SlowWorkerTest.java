@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event;
@@ -26,6 +27,23 @@ class SlowWorkerTest {
 
       writeUntilNone(story, 80, config -> config.member(0) != null);
       assertEquals(0, story.count(Seen.decided(Event.Kind.DISK_STOPPED)));
+    }
+  }
+
+  /** Its one partition has all the calls, so a relief would leave that where it is. */
+  @Test
+  void oneWhoseStoreCrawlsIsSetAsideThoughItRunsHardlyAnyWrite() {
+    try (Story story = Story.withSmallLog(1, "disk", "1MB", "fleet.nodes", 4, "fleet.racks", 4)) {
+      story.client.append("before");
+      story.run(ofSeconds(5));
+      int crawling = story.primary();
+      story.node(crawling).slowWorkers(ofMillis(600).toNanos());
+      for (int call = 0; call < 100; call++) {
+        story.client.sendAppend("waits");
+        story.run(ofMillis(100));
+      }
+
+      assertNotEquals(crawling, story.primary());
     }
   }
 

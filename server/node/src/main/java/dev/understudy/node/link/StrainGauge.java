@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.node.Timing;
 import dev.understudy.protocol.report.Strain;
+import dev.understudy.state.NodeState;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
@@ -41,16 +42,24 @@ public final class StrainGauge {
   private static final double LONGEST_FADE_NANOS = 4000e6;
   private static final long REPORT_EVERY_NANOS = 200_000_000L;
 
+  /** A store that stalls for this long, again and again, is not just working off a queue. */
+  private static final long CRAWLING_STEP_NANOS = 250_000_000L;
+
+  private static final long CRAWL_NANOS = 4_000_000_000L;
+
   public final RunTimes runs = new RunTimes();
 
   private final Environment env;
   private final NodeClock clock;
   private final NodeLog log;
+  private final NodeState state;
   private final Timing timing;
   private long sampledNanos;
   private long[] busyNanos = {};
   private double[] busyShares = {};
   private long callWaitNanos;
+  private long crawledNanos;
+  private long unstalledNanos;
   private double meanDelayNanos;
   private long usualDelayNanos;
   private long lastMedianNanos;
@@ -64,6 +73,7 @@ public final class StrainGauge {
     env = parts.env();
     clock = parts.clock();
     log = parts.log();
+    state = parts.state();
     timing = parts.timing();
     sampledNanos = env.nanos();
   }
@@ -115,6 +125,7 @@ public final class StrainGauge {
     long countedNanos = Math.min(elapsedNanos, 2 * timing.hiccupNanos() + clock.laggingNanos());
     // A machine that its host keeps stopping has quick syncs in between.
     long backupNanos = Math.max(steadyNanos, countedNanos - timing.tickNanos());
+    backupNanos = Math.max(backupNanos, crawlsAfter(countedNanos) ? FULL_QUEUE_NANOS : 0);
     meanDelayNanos +=
         weight(countedNanos, MEAN_DELAY_NANOS)
             * ((double) (backupNanos + queuedNanos) - meanDelayNanos);
@@ -123,6 +134,14 @@ public final class StrainGauge {
     long before = behindNanos;
     count(backupNanos, queuedNanos, countedNanos);
     return behindNanos / REPORT_EVERY_NANOS != before / REPORT_EVERY_NANOS;
+  }
+
+  /** Such a store runs too few writes for their median, and its partitions let no queue grow. */
+  private boolean crawlsAfter(long elapsedNanos) {
+    boolean stalls = state.stalledNanos() >= CRAWLING_STEP_NANOS;
+    unstalledNanos = stalls ? 0 : unstalledNanos + elapsedNanos;
+    crawledNanos = unstalledNanos > 3 * CRAWLING_STEP_NANOS ? 0 : crawledNanos + elapsedNanos;
+    return crawledNanos >= CRAWL_NANOS;
   }
 
   private static double weight(long elapsedNanos, double spanNanos) {
