@@ -1,5 +1,6 @@
 package dev.understudy.simulation;
 
+import dev.understudy.state.copy.Snapshots;
 import dev.understudy.workload.scenario.Fault;
 
 /** Tells the faults that a process must work through from those that excuse it. */
@@ -11,6 +12,8 @@ final class Ailments {
 
   /** Two such machines lose a fifth of the packets between them. */
   private static final double MILD_LOSS = 0.1;
+
+  private static final int SEGMENT_BYTES = 1448;
 
   private Ailments() {}
 
@@ -27,6 +30,17 @@ final class Ailments {
         && host.faults.stream()
             .anyMatch(
                 fault -> fault.syncNanos() > MILD_SYNC_NANOS / 2 || fault.loss() > MILD_LOSS / 2);
+  }
+
+  /** A lost segment holds a copy up for a round trip, and each block waits for a sync. */
+  static long copyDelayNanos(Fault fault, long bytes, long latencyNanos) {
+    long roundTripNanos = 2 * (latencyNanos + 2 * fault.delayNanos());
+    return switch (fault.kind()) {
+      case BAD_NETWORK ->
+          (long) (2 * fault.loss() * (double) bytes / SEGMENT_BYTES) * roundTripNanos;
+      case SLOW_DISK -> bytes / Snapshots.BLOCK_BYTES * fault.syncNanos();
+      default -> 0;
+    };
   }
 
   static boolean isSlowdown(Fault fault) {

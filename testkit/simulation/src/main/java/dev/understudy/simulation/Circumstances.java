@@ -232,6 +232,17 @@ final class Circumstances implements Conditions {
   }
 
   @Override
+  public long copyDelayNanos() {
+    long bytes = cluster.scenario.fleet().ballastBytes();
+    return cluster.nodes.stream()
+        .filter(Ailments::works)
+        .flatMap(host -> host.faults.stream())
+        .mapToLong(fault -> Ailments.copyDelayNanos(fault, bytes, world.hardware().latencyNanos()))
+        .max()
+        .orElse(0);
+  }
+
+  @Override
   public long failedNanos(int node) {
     return failedNanos.getOrDefault(cluster.node(node), -1L);
   }

@@ -58,7 +58,7 @@ final class Cluster implements Targets.View {
 
   private final Queue<Spans> timelines = new ConcurrentLinkedQueue<>();
   private final World world;
-  private final Scenario scenario;
+  final Scenario scenario;
   private final Watch watch;
 
   private final Map<String, Host> byMachine = new HashMap<>();

@@ -155,7 +155,8 @@ class StandInTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void oneThatHasItsCopyNeedsNoFormer(long seed) {
-    try (Story story = new Story(seed, "fleet.replicas", 2, "fleet.ballast", "1800MB")) {
+    try (Story story =
+        new Story(seed, "fleet.replicas", 2, "fleet.ballast", "1800MB", "fleet.disk_mb_s", 210)) {
       int last = story.primary();
       story.client.append("in the copy");
       story.stop(story.backups().get(0), Machine::powerLoss);

@@ -64,7 +64,16 @@ class StandInsInTurnTest {
   @CsvSource({"1, 1", "2, 1", "2, 2", "2, 3", "3, 1", "3, 2", "4, 1"})
   void recoverKeepsWhatTheyHaveLogged(int standIns, long seed) {
     try (Story story =
-        new Story(seed, "fleet.nodes", 2 + standIns, "fleet.replicas", 2, "fleet.ballast", "2GB")) {
+        new Story(
+            seed,
+            "fleet.nodes",
+            2 + standIns,
+            "fleet.replicas",
+            2,
+            "fleet.ballast",
+            "2GB",
+            "fleet.disk_mb_s",
+            210)) {
       int primary = story.primary();
       List<String> saved = new ArrayList<>(List.of("on both members"));
       story.client.append(saved.get(0));

@@ -46,7 +46,8 @@ class StuckCopyTest {
   @ParameterizedTest
   @CsvSource({"2, 4", "3, 6"})
   void soDoesAStandIn(int replicas, int nodes) {
-    try (Story story = written(nodes, replicas, "disk", "fleet.ballast", "1800MB")) {
+    try (Story story =
+        written(nodes, replicas, "disk", "fleet.ballast", "1800MB", "fleet.disk_mb_s", 210)) {
       story.backups().forEach(backup -> story.stop(backup, Machine::kill));
       int full = story.standIn();
       story.node(full).drive().fill(true);

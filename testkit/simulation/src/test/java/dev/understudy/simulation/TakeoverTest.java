@@ -111,6 +111,8 @@ class TakeoverTest {
             4,
             "fleet.ballast",
             "1710MB",
+            "fleet.disk_mb_s",
+            210,
             "settings.store",
             "disk")) {
       int source = story.primary();
@@ -152,7 +154,16 @@ class TakeoverTest {
   @Test
   void aStandInReplacesAFormerThatTookOverAndCannotReachTheManagers() {
     try (Story story =
-        new Story(1, "fleet.replicas", 2, "fleet.nodes", 4, "fleet.ballast", "1800MB")) {
+        new Story(
+            1,
+            "fleet.replicas",
+            2,
+            "fleet.nodes",
+            4,
+            "fleet.ballast",
+            "1800MB",
+            "fleet.disk_mb_s",
+            210)) {
       int last = story.primary();
       int former = story.backups().get(0);
       story.stop(former, Machine::kill);

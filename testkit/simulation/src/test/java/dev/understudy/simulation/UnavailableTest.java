@@ -58,7 +58,8 @@ class UnavailableTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void aStandInIsTriedAgainAsSoonAsItsCopyArrives(long seed) {
-    try (Story story = new Story(seed, "fleet.nodes", 4, "fleet.ballast", "2200MB")) {
+    try (Story story =
+        new Story(seed, "fleet.nodes", 4, "fleet.ballast", "2200MB", "fleet.disk_mb_s", 210)) {
       int source = story.backups().get(1);
       story.stop(story.backups().get(0), Machine::kill);
       story.client.append("on two");

@@ -58,7 +58,16 @@ class WriteOffTest {
   @Test
   void aRecoveryKeepsWhatAStandInHasLoggedAfterAFormersCopy() {
     try (Story story =
-        Story.withSmallLog(1, "disk", "64KB", "fleet.nodes", 4, "fleet.ballast", "2200MB")) {
+        Story.withSmallLog(
+            1,
+            "disk",
+            "64KB",
+            "fleet.nodes",
+            4,
+            "fleet.ballast",
+            "2200MB",
+            "fleet.disk_mb_s",
+            210)) {
       story.client.append("saved");
       int last = story.primary();
       List<Integer> formers = story.backups();

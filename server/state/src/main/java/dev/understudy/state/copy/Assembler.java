@@ -21,6 +21,7 @@ final class Assembler {
   private final ArrayDeque<Runnable> steps = new ArrayDeque<>();
   private Block block = new Block();
   private long ballastBytes;
+  private int unstoredBallastBytes;
   private boolean working;
   private boolean stopped;
 
@@ -89,8 +90,12 @@ final class Assembler {
       block = new Block();
       queue(() -> gather(complete, 0, new Encoder(complete.length), end.checksum()));
     } else if (message instanceof CopyMessage.Ballast ballast && ballast.bytes() > 0) {
-      queue(() -> storeBallast(ballast.bytes()));
+      unstoredBallastBytes += ballast.bytes();
+      if (unstoredBallastBytes >= Snapshots.BLOCK_BYTES) {
+        queueBallast();
+      }
     } else if (message instanceof CopyMessage.End && block.length == 0) {
+      queueBallast();
       queue(() -> target.finish(then(this::onFinished)));
     } else {
       return false;
@@ -154,6 +159,15 @@ final class Assembler {
       env.atEndOfTurn(() -> then(add).onComplete(null));
     } else {
       spool.append(arrived, ballastBytes, then(add));
+    }
+  }
+
+  /** Modelled state meets the disk in blocks, as real state does. */
+  private void queueBallast() {
+    int bytes = unstoredBallastBytes;
+    unstoredBallastBytes = 0;
+    if (bytes > 0) {
+      queue(() -> storeBallast(bytes));
     }
   }
 

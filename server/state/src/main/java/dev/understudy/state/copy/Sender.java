@@ -19,6 +19,8 @@ final class Sender implements Channel.Handler<CopyMessage> {
   /** A live receiver speaks every second. */
   private static final long SILENCE_NANOS = 5_000_000_000L;
 
+  private static final int PIECES_OF_A_BLOCK = Snapshots.BLOCK_BYTES / CopyMessage.PIECE_BYTES;
+
   private final Copies copies;
   private final Environment env;
   private final ArrayDeque<CopyMessage> outbox = new ArrayDeque<>();
@@ -138,10 +140,10 @@ final class Sender implements Channel.Handler<CopyMessage> {
 
   /** Keeps about one block ready, and asks for a turn when there is credit to send some of it. */
   private void advance() {
-    if (!producing && stage == Stage.BLOCKS && outbox.size() < 16) {
+    if (!producing && stage == Stage.BLOCKS && outbox.size() < PIECES_OF_A_BLOCK) {
       producing = true;
       Objects.requireNonNull(export).next(this::onBlock, () -> refuse("its state is unreadable"));
-    } else if (!producing && stage == Stage.BALLAST && outbox.size() < 2) {
+    } else if (!producing && stage == Stage.BALLAST && outbox.size() < PIECES_OF_A_BLOCK) {
       produceBallast();
     }
     CopyMessage next = outbox.peek();
@@ -192,7 +194,7 @@ final class Sender implements Channel.Handler<CopyMessage> {
   }
 
   private void produceBallast() {
-    int bytes = (int) Math.min(ballastLeft, CopyMessage.PIECE_BYTES);
+    int bytes = (int) Math.min(ballastLeft, Snapshots.BLOCK_BYTES);
     if (bytes == 0) {
       outbox.add(new CopyMessage.End());
       stage = Stage.ENDING;
@@ -204,7 +206,9 @@ final class Sender implements Channel.Handler<CopyMessage> {
         .moveBallast(
             bytes,
             failure -> {
-              outbox.add(new CopyMessage.Ballast(bytes));
+              for (int at = 0; at < bytes; at += CopyMessage.PIECE_BYTES) {
+                outbox.add(new CopyMessage.Ballast(Math.min(CopyMessage.PIECE_BYTES, bytes - at)));
+              }
               onProduced();
             });
   }

@@ -132,7 +132,7 @@ public final class BackInTime {
       return false;
     }
     track.copyingSince = Math.min(track.copyingSince, nanos);
-    return nanos - track.copyingSince < prospects.excusedCopyNanos();
+    return nanos - track.copyingSince < prospects.excusedCopyNanos() + conditions.copyDelayNanos();
   }
 
   private boolean awaitsACopy(Config config, Conditions conditions) {

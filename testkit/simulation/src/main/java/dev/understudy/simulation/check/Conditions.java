@@ -25,6 +25,11 @@ public interface Conditions {
   /** Whether a failure has to be got over on very slow disks, or through heavy packet loss. */
   boolean isHampered();
 
+  /** How much longer full copies take at present, for lost packets and slow syncs. */
+  default long copyDelayNanos() {
+    return 0;
+  }
+
   /** When the node last stopped working, or met a new fault while it worked. */
   long failedNanos(int node);
 
