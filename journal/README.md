@@ -46,6 +46,7 @@ One file for each design decision: the problem, the options tried with their num
 - [Full copies: resuming, and keeping out of the writers' way](copy-pacing.md)
 - [Slow is not stopped](slow-disks.md)
 - [Counting the syncs of a failover](serial-syncs.md)
+- [What slow hardware cannot do in 15 s](slow-hardware.md)
 - [A hot key and its neighbours](hot-keys.md)
 - [Deadlines, and refusing an overload](deadlines.md)
 - [Compiled code in a failover](compiled-code-in-a-failover.md)

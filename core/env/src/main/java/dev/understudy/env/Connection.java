@@ -10,6 +10,12 @@ public interface Connection {
   /** The least that Linux waits before it sends a lost segment again, if nothing follows it. */
   long RETRANSMISSION_NANOS = 200_000_000L;
 
+  /**
+   * No packet between two machines holds more. A path may lose jumbo frames without a word, and no
+   * greeting is long enough to show that.
+   */
+  int LARGEST_SEGMENT_BYTES = 2000;
+
   /** Copies and queues a frame. Does nothing once closed. */
   void send(byte[] frame, int length);
 

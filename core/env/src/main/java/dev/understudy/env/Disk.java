@@ -59,7 +59,8 @@ public interface Disk {
     /** For what frees the disk store's memory, since writes wait once that is full. */
     FLUSH,
     /**
-     * For the disk store's list of files, whose five steps would each wait their turn elsewhere.
+     * For the disk store's list of files and the log's seal, whose steps would each wait their turn
+     * elsewhere.
      */
     MANIFEST
   }

@@ -17,6 +17,7 @@ import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.EpollServerSocketChannel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.unix.Errors;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -28,6 +29,10 @@ import java.util.function.Function;
 
 /** Dials and accepts one loop's TCP connections. */
 final class NettyNetwork implements Network {
+  /** The dialler announces it, so it binds both ends. */
+  private static final ChannelOption<Integer> SEGMENT_BYTES =
+      new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
+
   private static final int ACCEPTS_PER_TURN = 256;
   private static final long WARNING_GAP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -119,6 +124,9 @@ final class NettyNetwork implements Network {
         .group(loop.netty())
         .disableResolver()
         .channel(EpollSocketChannel.class)
+        .option(
+            SEGMENT_BYTES,
+            address.getAddress().isLoopbackAddress() ? null : Connection.LARGEST_SEGMENT_BYTES)
         .handler(initializer(channel -> connection.attach(channel, tls)))
         .connect(address)
         .addListener(

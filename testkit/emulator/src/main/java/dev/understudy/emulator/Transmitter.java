@@ -1,5 +1,6 @@
 package dev.understudy.emulator;
 
+import dev.understudy.env.Connection;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -133,7 +134,7 @@ abstract class Transmitter {
       }
       if (burstBytes >= burstLimit()) {
         waitFor(burstEndsAt - now);
-      } else if (!machine.world.fabric.carries(machine, remote, first == null ? 0 : first.bytes)) {
+      } else if (!machine.world.fabric.carries(machine, remote, longestSegmentBytes(first))) {
         backOff();
       } else if (first == null) {
         transmit(packet(Packet.Kind.CREDIT, 0));
@@ -141,6 +142,10 @@ abstract class Transmitter {
         transmit(takePiece(first));
       }
     }
+  }
+
+  private static long longestSegmentBytes(@Nullable Packet packet) {
+    return packet == null ? 0 : Math.min(packet.bytes, Connection.LARGEST_SEGMENT_BYTES);
   }
 
   private boolean mayLeave(Packet packet) {

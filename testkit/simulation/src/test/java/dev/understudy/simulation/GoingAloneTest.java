@@ -10,7 +10,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.operations.Event;
@@ -187,11 +186,7 @@ class GoingAloneTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "greetings are too short to show such a path",
-      with = "still waiting",
-      at = "20_000")
-  void aMachineBehindAPathThatDropsJumboFramesCountsAsAbsent() {
+  void aPathThatDropsJumboFramesCarriesLargeWrites() {
     try (Story story = new Story(1)) {
       story.stop(story.backups().get(0), Machine::kill);
       story.client.append("on two disks");
@@ -200,6 +195,7 @@ class GoingAloneTest {
       story.world.dropPacketsFrom(8000, one, other);
       story.world.dropPacketsFrom(8000, other, one);
       assertEquals(2L, story.client.append("x".repeat(20_000)));
+      assertFalse(story.config().alone());
     }
   }
 

@@ -54,15 +54,11 @@ class OpenScenariosTest {
   }
 
   @Test
-  @ExpectedToFail(value = "going on alone takes many syncs, of 800 ms each", with = "BROKEN: P4")
   void aLastMemberWithASlowDiskGoesOnInTime() {
     assertHolds("last-member-with-a-slow-disk", 1345, 30);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a restart and syncs of 200 ms come on top of the wait to go on alone",
-      with = "BROKEN: P4")
   void aRestartedMemberBesideTwoHungDisksGoesOnInTime() {
     assertHolds("restarted-beside-hung-disks", 4_100_004_022L, 30);
   }

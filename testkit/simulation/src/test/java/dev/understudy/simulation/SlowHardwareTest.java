@@ -66,6 +66,24 @@ class SlowHardwareTest {
     }
   }
 
+  /** As when the work of a new term is too much for the cores that any of them gets. */
+  @Test
+  void managersThatStallWheneverTheyLeadSoonKeepOne() {
+    try (Story story = new Story(1)) {
+      Seen elected = Seen.decided(Event.Kind.MANAGER_ELECTED);
+      for (int stall = 0; stall < 12; stall++) {
+        story.await(() -> story.cluster.managerLeader() >= 0);
+        Machine leader = story.managers().get(story.cluster.managerLeader());
+        leader.pause();
+        story.run(ofMillis(1700));
+        leader.resume();
+        story.run(ofMillis(300));
+      }
+
+      assertTrue(story.count(elected) <= 6, story.count(elected) + " elections");
+    }
+  }
+
   @Test
   void theOnlyMemberLeadsOnItsReturnThoughItsLastBootOwedAnAnswer() {
     try (Story story = new Story(1)) {
@@ -112,7 +130,9 @@ class SlowHardwareTest {
   }
 
   @Test
-  @ExpectedToFail(value = "each store syncs on its own", with = ONLY_LONG_WAITS)
+  @ExpectedToFail(
+      value = "with the write that was under way, it takes 15 syncs in a row",
+      with = ONLY_LONG_WAITS)
   void nodesWithFiveDiskStoresRestartInTime() {
     run(
         SLOW_DISKS.formatted(12, "disk", "2KB")
@@ -121,7 +141,9 @@ class SlowHardwareTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the 8 s begin after the start", with = ONLY_LONG_WAITS)
+  @ExpectedToFail(
+      value = "seven syncs come on top of the 8 s without a commit",
+      with = ONLY_LONG_WAITS)
   void theLastMachineRestartsAndGoesOnAloneInTime() {
     run(
         SLOW_DISKS.formatted(1, "memory", "1MB")
@@ -131,7 +153,9 @@ class SlowHardwareTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it is told apart late", with = ONLY_LONG_WAITS)
+  @ExpectedToFail(
+      value = "seven syncs come on top of the 8 s without a commit",
+      with = ONLY_LONG_WAITS)
   void aHungDiskAmongSlowOnesIsLeftInTimeForTheLastMachineToGoOn() {
     run(
         SLOW_DISKS.formatted(1, "memory", "1MB")
@@ -158,9 +182,6 @@ class SlowHardwareTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the first slow write moves the leadership, which ends the dry run",
-      with = "has changed since the dry run")
   void aRecoveryIsCarriedOutWhileTheManagersAreSlowToo() {
     for (long seed = 1; seed <= 40; seed++) {
       recover(seed, SlowHardwareTest::slowDown);

@@ -8,7 +8,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -190,7 +189,6 @@ class SlowLinksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it looks as if all were slow", with = "^open ==>")
   void aPrimaryBehindTheOnlySlowLinkGivesWay() {
     try (Story story = new Story(1)) {
       story.node(story.primary()).limitNetwork(4);

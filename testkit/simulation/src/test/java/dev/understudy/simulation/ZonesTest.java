@@ -11,6 +11,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -159,6 +160,20 @@ class ZonesTest {
 
       assertEquals(0, story.count(decided(Event.Kind.NODE_STALLED)));
       assertEquals(96, new StoryOperator(story).status().serving());
+    }
+  }
+
+  @Test
+  void norAreNodesThatAreSlowToAnswerTheManagersCalledSilent() {
+    try (Story story = inThreeZones(1)) {
+      story.managers().forEach(manager -> manager.degradeNetwork(0, Duration.ofMillis(30)));
+      story.run(ofSeconds(2));
+      for (int zone = 0; zone < 3; zone++) {
+        story.world.cut(zone(story, zone).subList(0, 6), zone(story, (zone + 1) % 3).subList(0, 6));
+      }
+      story.run(ofSeconds(6));
+
+      assertEquals(0, story.count(decided(Event.Kind.NODE_SILENT, Event.Kind.NODE_STALLED)));
     }
   }
 

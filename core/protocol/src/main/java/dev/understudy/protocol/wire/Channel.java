@@ -15,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 /** A connection that carries messages of one family. A turn's messages share a frame. */
 public final class Channel<M> {
   /** A frame this long goes out without waiting for the end of the turn. */
-  static final int FULL_BYTES = 64 << 10;
+  public static final int FULL_BYTES = 64 << 10;
+
+  /** Of a long frame. A tenth of a second where sixteen connections share 20 Mbit/s. */
+  public static final int PIECE_BYTES = 16 << 10;
 
   /** A frame that is merely full of small messages stays below this, and travels whole. */
   private static final int LONG_BYTES = 2 * FULL_BYTES;

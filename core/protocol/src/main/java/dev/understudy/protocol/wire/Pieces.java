@@ -9,9 +9,7 @@ import org.jspecify.annotations.Nullable;
  * with a byte that is no message's tag.
  */
 final class Pieces {
-  /** A tenth of a second where sixteen connections share 20 Mbit/s. */
-  static final int BYTES = 16 << 10;
-
+  private static final int BYTES = Channel.PIECE_BYTES;
   private static final byte MORE = -1;
   private static final byte LAST = -2;
 

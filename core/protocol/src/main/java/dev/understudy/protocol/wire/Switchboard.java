@@ -24,10 +24,10 @@ public final class Switchboard {
   private static final long WARNING_GAP_NANOS = 1_000_000_000;
 
   /**
-   * More than an Ethernet packet holds, so that a path which loses full packets is a cut from the
-   * start. It would otherwise pass for healed with every new connection.
+   * As much as any packet holds, so that a path which loses full packets is a cut from the start.
+   * It would otherwise pass for healed with every new connection.
    */
-  private static final int PEER_GREETING_BYTES = 2000;
+  private static final int PEER_GREETING_BYTES = Connection.LARGEST_SEGMENT_BYTES;
 
   final Environment env;
   private final Map<Hello.Purpose, Consumer<Incoming>> acceptors = new TreeMap<>();

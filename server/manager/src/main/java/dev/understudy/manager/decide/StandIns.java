@@ -5,6 +5,7 @@ import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.health.Surveys;
 import dev.understudy.manager.health.Suspicions;
 import dev.understudy.manager.state.Health;
+import dev.understudy.protocol.AloneWait;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
@@ -93,7 +94,7 @@ final class StandIns {
 
   /** A machine that the primary cannot reach counts as absent. */
   private boolean isLastMachine(Draft draft) {
-    long outSinceNanos = 0;
+    long absentAtNanos = 0;
     for (NodeView view : fleet.views()) {
       ReportMessage.Report report = view.report();
       if (!isElsewhere(view.node(), draft)
@@ -105,9 +106,19 @@ final class StandIns {
       } else if (view.health().isAlive() && !leavesFirst(view, draft)) {
         return false;
       }
-      outSinceNanos = Math.max(outSinceNanos, view.changedNanos());
+      absentAtNanos = Math.max(absentAtNanos, absentAtNanos(view, draft));
     }
-    return outSinceNanos == 0 || facts.hasPassed(outSinceNanos + OUT_NANOS, draft);
+    return absentAtNanos == 0 || facts.hasPassed(absentAtNanos, draft);
+  }
+
+  /** On slow disks the verdict itself comes late, so a silence counts from its start. */
+  private long absentAtNanos(NodeView out, Draft draft) {
+    ReportMessage.Report own = facts.view(draft.primary()).report();
+    long hurriedNanos = out.changedNanos() + AloneWait.nanos(own == null ? 0 : own.syncNanos());
+    ReportMessage.Report last = out.report();
+    long silentNanos =
+        last != null && last.diskStopped() ? 0 : fleet.silentSinceNanos(out) + OUT_NANOS;
+    return Math.min(out.changedNanos() + OUT_NANOS, Math.max(hurriedNanos, silentNanos));
   }
 
   /** A connection that is in use may go on working where no new one can be made. */

@@ -271,6 +271,11 @@ public final class Fleet {
     return Math.max(electedNanos, view.changedNanos);
   }
 
+  /** When this leader last heard it, or began to listen. */
+  public long silentSinceNanos(NodeView view) {
+    return Math.max(electedNanos, view.heardNanos);
+  }
+
   /** Marks a node that holds versions unknown here. Nothing is built on it until they are known. */
   public void setAhead(NodeView view, boolean ahead) {
     view.ahead = ahead;

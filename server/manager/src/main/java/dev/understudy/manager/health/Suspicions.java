@@ -194,7 +194,7 @@ public final class Suspicions {
       fleet.judge(suspect, Health.DOWN, Event.Kind.DISK_STOPPED, "has a stopped disk" + count);
       return true;
     }
-    if (suspect.heardNanos < since) {
+    if (suspect.heardNanos < since && !showCutBetweenZones(suspect, open)) {
       fleet.probe(suspect);
       boolean dead = says(open, Suspicion.Reason.DEAD);
       // The peers of a node that is just back may all be waiting for their next dial.
@@ -224,6 +224,17 @@ public final class Suspicions {
       return true;
     }
     return recordCuts(suspect, open);
+  }
+
+  /** A node that is busy with such a cut may take long to answer a probe. */
+  private boolean showCutBetweenZones(NodeView suspect, List<Complaint> complaints) {
+    int zone = suspect.record.rack().zone();
+    return !says(complaints, Suspicion.Reason.DEAD)
+        && complaints.stream().allMatch(each -> each.accuser.record.rack().zone() != zone)
+        && complaints.stream()
+            .anyMatch(
+                each ->
+                    accuses(suspect.node(), each.accuser) || isCutOffItself(each.accuser, suspect));
   }
 
   private boolean outvote(List<Complaint> complaints, NodeView suspect) {
@@ -276,7 +287,9 @@ public final class Suspicions {
     boolean closed = true;
     for (Complaint complaint : open) {
       NodeView culprit = racks.culprit(complaint.accuser, suspect, agenda.now());
-      if (culprit != null && !isJustBack(culprit)) {
+      if (culprit != null
+          && !isJustBack(culprit)
+          && !isCutOffItself(culprit == suspect ? complaint.accuser : suspect, culprit)) {
         agenda.reached("manager: a cut is blamed on a rack");
         losses.blame(culprit, "is losing its links");
         losses.onLost(culprit);

@@ -18,6 +18,8 @@ final class DiskWatch {
    */
   private static final int BETTER_FACTOR = 3;
 
+  private static final int PROBE_GAPS = 3;
+
   // These are in disk stalls.
   private static final int STORE_STALLS = 3;
   private static final int RECOVERY_STALLS = 4;
@@ -130,7 +132,9 @@ final class DiskWatch {
       onSynced();
     }
     // An idle disk must show what it can do, or a peer whose disk hangs could not tell.
-    if (timedFromNanos == 0 && (tookNanos >= earliestNanos / 2 || isAnyInDoubt(peers))) {
+    // A change that comes during a probe waits for two syncs, so a slow disk rests between them.
+    boolean isDue = tookNanos >= earliestNanos / 2 && awake - timedFromAt >= PROBE_GAPS * tookNanos;
+    if (timedFromNanos == 0 && (isDue || isAnyInDoubt(peers))) {
       log.probe();
     }
     long pendingNanos = log.stalledNanos();
@@ -171,7 +175,9 @@ final class DiskWatch {
             .filter(peer -> peer.news.hasSyncedSince(awake - waitNanos / 2))
             .filter(peer -> BETTER_FACTOR * peer.news.disk().lagNanos() <= waitNanos)
             .count();
-    boolean aloneOrOutdone = peers.isEmpty() || better > 0;
+    // With no peer to go by, as after a start, the disk's own syncs show what to expect.
+    boolean aloneOrOutdone =
+        peers.isEmpty() ? waitNanos >= 2 * BETTER_FACTOR * log.syncNanos() : better > 0;
     return 2 * better > peers.size() || (waitNanos >= limitNanos && aloneOrOutdone);
   }
 

@@ -24,6 +24,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
   private final Environment env;
   private final int peer;
   private final PortCheck port;
+  private final NarrowPeer narrow;
   private final Heartbeats heartbeats;
   private Member remote = Member.NOBODY;
   private Leases leases = new Leases();
@@ -42,6 +43,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     this.peer = peer;
     heartbeats = new Heartbeats(links, this);
     port = new PortCheck(links, this);
+    narrow = new NarrowPeer(links, this);
     congestion = new Congestion(links.timing);
     dialler = new Dialler(links, this);
     watch = new PeerWatch(links, this);
@@ -245,18 +247,24 @@ public final class Link implements Channel.Handler<PeerMessage> {
       fate.onSeal(remote, seal.value());
     } else if (message instanceof PeerMessage.OfManagers errand) {
       links.goBetween.onMessage(this, errand);
-    } else {
+    } else if (message instanceof PeerMessage.ToReplica toReplica) {
       heartbeats.onDataReceived();
-      if (message instanceof PeerMessage.Prepare && lagNanos() > links.timing.setbackNanos()) {
+      if (message instanceof PeerMessage.Prepare prepare
+          && lagNanos() > links.timing.setbackNanos()) {
         // A backlog of small writes holds heartbeats up just as a long frame does.
-        onPiece();
+        onBacklogArrived(Math.min(Channel.FULL_BYTES, prepare.entries().weightBytes()));
       }
-      links.listener.onMessage(this, (PeerMessage.ToReplica) message);
+      links.listener.onMessage(this, toReplica);
     }
   }
 
   @Override
   public void onPiece() {
+    onBacklogArrived(Channel.PIECE_BYTES);
+  }
+
+  private void onBacklogArrived(long bytes) {
+    narrow.onArrived(bytes);
     watch.onSpoke();
     congestion.onPiece();
     onPiecesMoved();
@@ -281,6 +289,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     Timing timing = links.timing;
     long awake = links.clock.awakeNanos();
     watch.onTick(nowNanos, awake);
+    narrow.onTick(awake);
     if (users == 0 && awake - usedAt > 8 * timing.setbackNanos()) {
       dialler.close();
       return false;

@@ -215,6 +215,7 @@ public final class Links {
     health = next;
     if (stops) {
       byPeer.values().forEach(Link::requestRound);
+      managers.reportSoon();
     }
   }
 

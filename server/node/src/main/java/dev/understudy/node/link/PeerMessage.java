@@ -92,6 +92,14 @@ public sealed interface PeerMessage {
   /** How the sender's process will be named in its obituary. It is sent once on each connection. */
   record Seal(long value) implements PeerMessage {}
 
+  /** Bytes that only show how quick the link is. It needs the second feature level. */
+  record Filler(byte[] bytes) implements PeerMessage {
+    @Override
+    public String toString() {
+      return "Filler[" + bytes.length + " bytes]";
+    }
+  }
+
   /** Between a node that reaches no leader and a peer that does. See {@link GoBetween}. */
   sealed interface OfManagers extends PeerMessage {}
 
@@ -248,6 +256,7 @@ public sealed interface PeerMessage {
           .with(14, Cleared.class)
           .with(15, Replaced.class)
           .with(80, Seal.class)
+          .with(85, Filler.class)
           .with(90, Lacks.class, RoleCodecs::encodeLacks, RoleCodecs::decodeLacks)
           .with(91, Missed.class, EntryCodecs::encodeMissed, EntryCodecs::decodeMissed);
 

@@ -182,7 +182,8 @@ final class PeerWatch {
 
   /** What the next heartbeat says of this node. */
   Health ownHealth() {
-    boolean silent = spokeNanos == 0 && links.clock.awakeNanos() - heardAt >= silenceNanos();
+    long limitNanos = link.isCongested() ? patienceNanos() : silenceNanos();
+    boolean silent = spokeNanos == 0 && links.clock.awakeNanos() - heardAt >= limitNanos;
     return silent && isSettled() && links.patience.doubtsItself() ? Health.DEAF : links.health;
   }
 

@@ -71,7 +71,7 @@ final class Backup implements Role {
     } else if (message instanceof Prepare prepare) {
       onPrepare(prepare);
     } else if (message instanceof PeerMessage.Commit commit && stage == Stage.ALIGNED) {
-      replica.commit(Math.min(commit.commitIndex(), log.lastIndex()));
+      replica.commitNew(Math.min(commit.commitIndex(), log.lastIndex()));
       acknowledge();
     } else if (message instanceof Align align) {
       onAlign(align);
@@ -93,7 +93,7 @@ final class Backup implements Role {
       return;
     }
     log.append(entries);
-    replica.commit(Math.min(prepare.commitIndex(), entries.lastIndex()));
+    replica.commitNew(Math.min(prepare.commitIndex(), entries.lastIndex()));
     acknowledge();
   }
 

@@ -24,6 +24,7 @@ final class CommitWait {
   private long askedNanos;
 
   private long openedNanos;
+  private long movedNanos;
 
   /** Whether a timer, a message or a refused write has waited since the last commit. */
   private boolean isUnloggedCallWaiting;
@@ -71,6 +72,15 @@ final class CommitWait {
       return primary.isLeading() && !primary.isHistorySettled();
     }
     return writes.isReadBehindSystemWrite();
+  }
+
+  /** When a standstill last ended, with leave to commit or with the first commit. */
+  long movedNanos() {
+    return movedNanos;
+  }
+
+  void onMoved() {
+    movedNanos = parts.clock().turnNanos();
   }
 
   void noteCaller() {
@@ -122,6 +132,7 @@ final class CommitWait {
   /** Comes before the writes through that index are answered. */
   void onCommit(long index) {
     if (owesFirstCommit) {
+      onMoved();
       owesFirstCommit = false;
       parts.noteStep(Span.Step.FIRST_COMMIT);
     }

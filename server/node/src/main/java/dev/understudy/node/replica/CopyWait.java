@@ -1,15 +1,11 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.node.link.NodeParts;
+import dev.understudy.protocol.AloneWait;
 import dev.understudy.protocol.Config;
 
 /** Decides when a partition has waited long enough for a second machine with the state (rule 1). */
 final class CopyWait {
-  /**
-   * Outlasts a staggered restart, and leaves time within P4's limit for the failure to be found.
-   */
-  private static final long LIMIT_NANOS = 8_000_000_000L;
-
   /** A stand-in gives its backlog up so long before the limit, to be logging new writes by then. */
   private static final long SKIP_NANOS = 2_000_000_000L;
 
@@ -39,7 +35,17 @@ final class CopyWait {
 
   /** Whether the partition may go on with one copy, whatever other machines there are. */
   boolean hasAWriteWaited() {
-    return primary.commitWait.nanos() >= LIMIT_NANOS;
+    return primary.commitWait.nanos() >= AloneWait.USUAL_NANOS;
+  }
+
+  /**
+   * Whether it may do so if there is no other machine. On slow disks, most of the wait has passed
+   * before a write gets here.
+   */
+  boolean mayGoOnAlone() {
+    return hasAWriteWaited()
+        || (primary.commitWait.nanos() > AloneWait.nanos(parts.log().syncNanos())
+            && primary.replica.standstillNanos() >= AloneWait.USUAL_NANOS);
   }
 
   /**
@@ -60,6 +66,6 @@ final class CopyWait {
     }
     long waitedNanos =
         Math.max(parts.clock().awakeNanos() - wantedSince, primary.commitWait.nanos());
-    return LIMIT_NANOS - SYNCS_OF_A_FAILOVER * parts.log().syncNanos() - waitedNanos;
+    return AloneWait.USUAL_NANOS - SYNCS_OF_A_FAILOVER * parts.log().syncNanos() - waitedNanos;
   }
 }

@@ -226,6 +226,9 @@ final class Primary implements Role {
     Config config = replica.config();
     proposer.onConfigured();
     replica.state.awaitPeer();
+    if (!allowedToCommit && config.allowsCommits()) {
+      commitWait.onMoved();
+    }
     allowedToCommit = config.allowsCommits();
     noteLeavers(config);
     members = config.members();
@@ -257,6 +260,7 @@ final class Primary implements Role {
     // A member joins only after the configuration that names it as a learner has been synced.
     isDropUnsynced |= staying < members.size() && staying == config.members().size();
     if (failed && replica.commitIndex() < replica.log.lastIndex()) {
+      commitWait.onMoved();
       commitWait.onReconfigured();
       replica.node.arrears.addCommits(this);
     }
@@ -339,9 +343,14 @@ final class Primary implements Role {
     advance();
   }
 
-  /** Whether only vouchers are left to see to, while other partitions have yet to change. */
+  /**
+   * Whether only vouchers are left to see to, while other partitions have yet to change, or while
+   * commits wait for the latest configuration to be synced, and so would for the next one too.
+   */
   private boolean mayRaiseFloorLater() {
-    return hasItsMembers && followers.areSettled() && !replica.node.pushedConfigs.isEmpty();
+    return hasItsMembers
+        && followers.areSettled()
+        && (isDropUnsynced || !replica.node.pushedConfigs.isEmpty());
   }
 
   private boolean isSettled() {
@@ -390,6 +399,10 @@ final class Primary implements Role {
 
   /** Commits what this node and every required follower has synced (P1). */
   private void commit() {
+    if (replica.config().solo() == Config.Solo.OFFERED) {
+      // The first seal takes several syncs, which can pass while the managers decide.
+      replica.log.sealedIndex();
+    }
     // No other log would show that this one's last batch was damaged, and not torn.
     long ownIndex =
         replica.config().alone() ? replica.log.sealedIndex() : replica.log.durableIndex();
@@ -417,7 +430,7 @@ final class Primary implements Role {
     }
     parts.observer().onCommitted(replica.config(), index, term);
     commitWait.onCommit(index);
-    replica.commit(index);
+    replica.commitNew(index);
     followers.onCommitted();
 
     needsTick &= !writes.isEmpty() || replica.state.stop() != null || waitsForSomething();

@@ -179,7 +179,7 @@ final class Proposer {
     if (chosen.stream().noneMatch(Follower::isOnAnotherMachine)) {
       Follower standIn = mayAdd ? standIn() : null;
       if (standIn == null) {
-        boolean hasWaited = primary.copyWait.hasAWriteWaited();
+        boolean hasWaited = primary.copyWait.mayGoOnAlone();
         return config.alone() || (config.solo() == Config.Solo.OFFERED && hasWaited)
             ? chosen
             : null;

@@ -50,6 +50,7 @@ final class Replica extends Warmable {
   private Config config;
   private Role role = Role.Idle.IDLE;
   private long commitIndex;
+  private long committedAfterBootNanos;
   private long followedTerm;
   private Member followedPrimary = Member.NOBODY;
   private long resignedTerm;
@@ -383,6 +384,19 @@ final class Replica extends Warmable {
       }
       applyCommitted();
     }
+  }
+
+  /** As {@link #commit}, for what a primary has only just committed. */
+  void commitNew(long index) {
+    if (index > commitIndex) {
+      committedAfterBootNanos = node.parts.clock().turnNanos() - node.bootNanos;
+      commit(index);
+    }
+  }
+
+  /** For how long this boot has heard of no new commit. */
+  long standstillNanos() {
+    return node.parts.clock().turnNanos() - node.bootNanos - committedAfterBootNanos;
   }
 
   /** The log and the state go on from that committed position. */

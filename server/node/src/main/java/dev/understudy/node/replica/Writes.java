@@ -122,7 +122,9 @@ final class Writes {
     long waitedNanos = open.isEmpty() ? 0 : now - open.oldest().takenNanos;
     Id id = waitedNanos >= SLOW_NANOS ? Id.of(request.write()) : null;
     Taken original = id == null ? null : takenWhileSlow.get(id);
-    boolean stuck = waitedNanos > STUCK_PATIENCES * replica.node.links.patienceNanos();
+    boolean stuck =
+        Math.min(waitedNanos, now - primary.commitWait.movedNanos())
+            > STUCK_PATIENCES * replica.node.links.patienceNanos();
     LargeResults results = replica.node.largeResults;
     int method = Glance.methodOf(command);
     int expectedBytes = original == null ? results.sizes.expectedBytes(method) : 0;

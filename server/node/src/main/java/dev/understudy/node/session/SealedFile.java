@@ -47,7 +47,7 @@ final class SealedFile {
     }
     fileBytes = Math.toIntExact(length);
     Twice.read(
-        env.disk().open(name, Disk.Lane.BULK),
+        env.disk().open(name, Disk.Lane.READ),
         fileBytes,
         (found, failure) -> {
           byte[] first = intactAt(0, found);

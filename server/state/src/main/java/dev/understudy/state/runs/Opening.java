@@ -37,13 +37,13 @@ final class Opening {
               if (RunFile.numberOf(name) > 0) {
                 catalog.found(RunFile.numberOf(name)).length = length;
               } else if (isStrayParity(name)) {
-                disk.delete(name, Lane.BULK, unused -> {});
+                disk.delete(name, Lane.MANIFEST, unused -> {});
               }
             });
     Long length = disk.filesAtStart().get(Manifest.NAME);
     if (length != null) {
       // A killed process may have left its name unsynced, and it must not count until that is.
-      disk.syncDirectory(Lane.BULK, orFail(() -> read(Math.toIntExact(length)), this::stop));
+      disk.syncDirectory(Lane.MANIFEST, orFail(() -> read(Math.toIntExact(length)), this::stop));
     } else if (catalog.files().isEmpty()) {
       env.atEndOfTurn(() -> then.accept(null));
     } else {
@@ -60,7 +60,7 @@ final class Opening {
   private void read(int length) {
     List<String> names = catalog.files().stream().map(file -> file.name).toList();
     Twice.read(
-        disk.open(Manifest.NAME, Lane.BULK),
+        disk.open(Manifest.NAME, Lane.MANIFEST),
         length,
         (bytes, failure) -> {
           Manifest manifest = Manifest.decode(bytes, catalog::found);
@@ -71,7 +71,10 @@ final class Opening {
           } else {
             Runnable others = () -> setAside(names, "damaged");
             disk.rename(
-                Manifest.NAME, SET_ASIDE + Manifest.NAME, Lane.BULK, orFail(others, this::stop));
+                Manifest.NAME,
+                SET_ASIDE + Manifest.NAME,
+                Lane.MANIFEST,
+                orFail(others, this::stop));
           }
         });
   }
@@ -86,7 +89,7 @@ final class Opening {
       return;
     }
     Runnable goOn = () -> findKeptFiles(next.getKey(), done);
-    DiskFile file = disk.open(next.getKey(), Lane.BULK);
+    DiskFile file = disk.open(next.getKey(), Lane.MANIFEST);
     file.read(
         0,
         Math.toIntExact(next.getValue()),
@@ -108,8 +111,8 @@ final class Opening {
             .formatted(how, SET_ASIDE));
     catalog.disownFiles();
     Completion checked = orFail(() -> {}, this::stop);
-    names.forEach(name -> disk.rename(name, SET_ASIDE + name, Lane.BULK, checked));
-    disk.syncDirectory(Lane.BULK, orFail(() -> then.accept(null), this::stop));
+    names.forEach(name -> disk.rename(name, SET_ASIDE + name, Lane.MANIFEST, checked));
+    disk.syncDirectory(Lane.MANIFEST, orFail(() -> then.accept(null), this::stop));
   }
 
   private void stop(@Nullable IOException failure) {

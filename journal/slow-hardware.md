@@ -1,0 +1,40 @@
+# What slow hardware cannot do in 15 s
+
+This page has the arithmetic behind the known issues on slow disks and bad links. All figures are emulated.
+
+## Syncs of a second
+
+The longest write wait in `SlowHardwareTest`, before and after [these fixes](bugs/syncs-in-a-row-before-going-on-alone.md). It includes up to 2 s that a write had waited when the failure came. A step that finds a sync under way takes two.
+
+| Case | Before, seed 1 | Now, seeds 1 to 8 | What is left, in seconds |
+|---|---|---|---|
+| All nodes lose power | 18.1 s | 15.0 to 15.5 s | The earlier wait 2, the log 3, the store 1, registering 2, the appointment 1, the fence 2, the opening 2, the write 2 |
+| The last machine restarts | 27.5 s | 15.3 to 17.9 s | The earlier wait 2, the 8 without a commit, the managers 1, storing that 1 to 2, the write and its seal 2 to 3 |
+| A disk hangs, and a machine dies | 22.4 s | Up to 16.3 s | The same |
+
+Counted from the failure, 21 of those 24 runs kept the 15 s. In the other three, a client's backlog took further rounds.
+
+Each step rests on the one before. A node may follow nobody until its boot is registered, a fence is worth nothing until it is synced, and a write may not run on entries that could still be cut. We have not proved that no protocol needs fewer. A damaged log adds a repair, and a `recover` with further crashes repeats these steps.
+
+## Lost packets
+
+TCP carries about 1.22 segments a round trip, divided by the square root of the loss (Mathis). With 80 ms and 4% that is 110 KB/s, and with 20% it is 49 KB/s, less its time-outs. The emulator carried 230 to 550 KB/s at 4%, and [15 KB/s](serial-syncs.md) at 20%.
+
+| Work | Bytes | Time on such a link |
+|---|---|---|
+| 250 requests/s with bodies of up to 3,000 bytes | 170 KB/s | Never ends at 20% |
+| The backlog of that load after an outage of 20 s | 3.4 MB | 31 s at 4% |
+| One write of 2 MB | 2 MB | 18 s at 4%, 41 s at 20% |
+| A second copy under `min_copies = 2` | 30 MB | 270 s at 4% |
+
+A pair of nodes has one connection for its writes. Many would carry more, but only by defeating the congestion control, which takes loss for a full link.
+
+The strict case `OpenScenariosTest.aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks` is the second row. On 8430bd27, 4 of 200 other seeds failed it, so any change of timing fails its 40 about every second time. In the three whose flow we counted, the link was busy throughout, and moved 3.3 MB or more of commands at 200 to 300 KB/s.
+
+## A stall of a second
+
+For its first half second, a disk that stalls for one second does just what a disk does that never answers again. A node must act alike in both. Giving up its roles then is what the [architecture](../docs/architecture.md#detecting-failures) promises, and `disk_stall` moves that limit.
+
+## A time-out shorter than a sync
+
+A read runs on top of the writes before it, so its answer waits for their commit. The partition serves all the while, and a client that waits for two syncs gets every answer. So P4 holds. Answering from the committed rows would need a second instance of the service, since the first may have cached what is not committed.
