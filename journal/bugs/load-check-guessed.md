@@ -23,6 +23,6 @@ The spare is walked once, in step with a twin, and whatever both lead to is left
 
 **What no check can tell.** Each of these is the same program as a right one, and passes. A `save` that writes the present over a stored time is one that notes the time. A version that loads a queue into a hash table, a tree, an array with free slots or nodes linked by hand is one that has such a table. Which values count as times is still a list of forms (`Times`). A note in another form is refused, which `@Migrates` mends, and a field that holds a time in another form, such as days since 1970, is not set back.
 
-**Test.** `LoadProbesTest`, of whose first 13 cases 9 failed before. My first version refused two right services, which are cases too: one that adds an item with a time, and one that holds `Instant.MIN`. A tester found a third, whose `save` caches its list of a hash table (`checks/bugs/upgrades/cached-list-of-a-hash-table-drops-writes`). So a verdict now needs a spare that has never saved. Two cases of `StateGuardsTest` stood in for a clock with a field, which is the mistake that is now caught. They use a method.
+**Test.** `LoadProbesTest`, of whose first 13 cases 9 failed before. My first version refused two right services, which are cases too: one that adds an item with a time, and one that holds `Instant.MIN`. A tester found a third, whose `save` caches its list of a hash table (`checks/bugs/upgrades/cached-list-of-a-hash-table-drops-writes`). So a verdict now needs a spare that has never saved. That tester also sorted an `int[]` unnoticed, because a repeated number passed for a free slot (`sorting-load-passes-an-array-with-a-repeat`). An array that is as long as the saved list has none. Two cases of `StateGuardsTest` stood in for a clock with a field, which is the mistake that is now caught. They use a method.
 
 **Cost.** A state that comes back in another order takes one walk, a save for each depth of its lists, and sometimes a load, where it took up to four walks. A version that notes a time in its constructor, and not in `save`, needs `@Migrates`.

@@ -89,6 +89,20 @@ public final class StateChange {
     return !reordered.isEmpty();
   }
 
+  /** How many items the collections have in the fields whose order has changed. */
+  public BitSet reorderedSizes() {
+    BitSet sizes = new BitSet();
+    for (FieldValues field : reordered.stream().mapToObj(after::get).toList()) {
+      for (int end = field.count(), start = end - 1; start >= 0; start--) {
+        if (field.isFirst(start)) {
+          sizes.set(end - start);
+          end = start;
+        }
+      }
+    }
+    return sizes;
+  }
+
   /**
    * One in which two items have changed places, and have their new order from a list of the
    * instance.

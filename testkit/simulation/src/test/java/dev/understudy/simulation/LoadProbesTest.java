@@ -23,6 +23,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -142,6 +143,44 @@ class LoadProbesTest {
     Stream<Job> listed() {
       return Stream.of(array);
     }
+  }
+
+  static class Lengths implements Notes, KeyState<List<Integer>> {
+    int[] lengths = {};
+
+    @Override
+    public void add(String key, String note) {
+      lengths = IntStream.concat(IntStream.of(lengths), IntStream.of(note.length())).toArray();
+    }
+
+    @Override
+    public List<String> all(String key) {
+      return save().stream().map(String::valueOf).toList();
+    }
+
+    @Override
+    public List<Integer> save() {
+      return IntStream.of(lengths).boxed().toList();
+    }
+
+    @Override
+    public void load(List<Integer> saved) {
+      lengths = saved.stream().mapToInt(each -> each).toArray();
+    }
+  }
+
+  static final class SortedLengths extends Lengths {
+    @Override
+    public void load(List<Integer> saved) {
+      super.load(saved.stream().sorted().toList());
+    }
+  }
+
+  @Test
+  void aRepeatedNumberInAnArrayIsNoFreeSlot() {
+    String answers = afterUpgrade(Lengths.class, SortedLengths.class, "pear", "fig", "plum");
+
+    assertTrue(answers.contains("load and save lose stored values"), answers);
   }
 
   static final class SortingAndAdding extends Sorting {

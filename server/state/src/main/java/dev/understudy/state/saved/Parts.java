@@ -12,6 +12,7 @@ import java.time.Clock;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -118,16 +119,20 @@ final class Parts {
 
   /**
    * Whether it keeps its items where they are put. An array with free slots may be a hash table
-   * that was written by hand.
+   * that was written by hand. A null or a repeated number may mark those, unless every slot is
+   * saved.
    */
-  static boolean isSequence(Object value) {
+  static boolean isSequence(Object value, BitSet savedSizes) {
     if (value instanceof Object[] array) {
-      return array.length > 1 && Arrays.stream(array).allMatch(Objects::nonNull);
+      return array.length > 1
+          && (savedSizes.get(array.length) || Arrays.stream(array).allMatch(Objects::nonNull));
     } else if (value.getClass().isArray()) {
       int length = Array.getLength(value);
       int[] codes =
           IntStream.range(0, length).map(i -> Array.get(value, i).hashCode()).sorted().toArray();
-      return length > 1 && IntStream.range(1, length).allMatch(i -> codes[i] != codes[i - 1]);
+      return length > 1
+          && (savedSizes.get(length)
+              || IntStream.range(1, length).allMatch(i -> codes[i] != codes[i - 1]));
     }
     Object items = value instanceof Map<?, ?> map ? map.keySet() : value;
     return items instanceof Collection<?> all

@@ -37,7 +37,7 @@ final class RoundTrip {
       lost = heldOrder(change, result, next);
     }
     return lost == null && change.changesTimes()
-        ? change.heldTimes(newSpare().savedBackdated(), Saving.save(load.apply(again)))
+        ? change.heldTimes(newSpare(change).savedBackdated(), Saving.save(load.apply(again)))
         : lost;
   }
 
@@ -55,8 +55,8 @@ final class RoundTrip {
     return first.check().change(given, result, again, nextOfFirst);
   }
 
-  private Spare newSpare() {
-    return new Spare(load.apply(again), instance);
+  private Spare newSpare(StateChange change) {
+    return new Spare(load.apply(again), instance, change.reorderedSizes());
   }
 
   private @Nullable String heldOrder(StateChange seen, byte[] result, byte[] nextOfFirst) {
@@ -64,9 +64,11 @@ final class RoundTrip {
     StateMachine alike = isFirstAlike ? first : load.apply(again);
     // A table of objects that hash by their identity has another order in each instance.
     StateChange change = isFirstAlike ? seen : changeTo(Saving.save(alike), nextOfFirst);
-    Spare saved = new Spare(alike, instance);
+    Spare saved = new Spare(alike, instance, change.reorderedSizes());
     // That one's list may be a cache that save has left, so instances that never saved must agree.
-    return heldOrder(change, () -> saved) == null ? null : heldOrder(change, this::newSpare);
+    return heldOrder(change, () -> saved) == null
+        ? null
+        : heldOrder(change, () -> newSpare(change));
   }
 
   private static @Nullable String heldOrder(StateChange change, Supplier<Spare> spares) {

@@ -3,6 +3,7 @@ package dev.understudy.state.saved;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Times;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -40,12 +41,12 @@ final class Spare {
     /** The position of the instance's field that leads to it. */
     final int field;
 
-    Held(Object value, int depth, int field) {
+    Held(Object value, int depth, int field, BitSet savedSizes) {
       this.value = value;
       this.depth = depth;
       this.field = field;
       parts = Parts.of(value);
-      isSequence = Parts.isSequence(value);
+      isSequence = Parts.isSequence(value, savedSizes);
     }
 
     int depthOfParts() {
@@ -58,14 +59,16 @@ final class Spare {
   /**
    * Leaves alone whatever a twin with the same state leads to as well, such as a static field's
    * list, which other partitions may be using.
+   *
+   * @param savedSizes of the saved collections that are in question
    */
-  Spare(StateMachine machine, StateMachine twin) {
+  Spare(StateMachine machine, StateMachine twin, BitSet savedSizes) {
     this.machine = machine;
     Set<Object> own = Collections.newSetFromMap(new IdentityHashMap<>());
     Set<Object> ofTwin = Collections.newSetFromMap(new IdentityHashMap<>());
     List<Object> twinLevel = List.of(twin.check().instance);
     ofTwin.addAll(twinLevel);
-    objects.add(new Held(machine.check().instance, 0, 0));
+    objects.add(new Held(machine.check().instance, 0, 0, savedSizes));
     own.add(objects.get(0).value);
     // The two are walked in step, so that neither walk enters what they share.
     for (int next = 0; next < objects.size(); ) {
@@ -75,7 +78,8 @@ final class Spare {
         for (int i = 0; i < holder.parts.length; i++) {
           Object part = holder.parts[i];
           if (part != null && Parts.mayHaveAny(part) && own.add(part) && !ofTwin.contains(part)) {
-            objects.add(new Held(part, holder.depthOfParts(), next == 0 ? i : holder.field));
+            objects.add(
+                new Held(part, holder.depthOfParts(), next == 0 ? i : holder.field, savedSizes));
           }
         }
       }
