@@ -18,6 +18,8 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
   /** A run ends with the entry that takes it past this size. */
   public static final int FULL_BYTES = 32 << 10;
 
+  private static final int UNCOPIED_BYTES = 512 << 10;
+
   public static Entries of(Entry entry) {
     return of(List.of(entry)).get(0);
   }
@@ -47,8 +49,15 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
       Entries first = parts.get(next);
       int start = next;
       int length = 0;
-      while (next < parts.size() && parts.get(next).term == first.term && length < FULL_BYTES) {
+      while (next < parts.size()
+          && parts.get(next).term == first.term
+          && length < FULL_BYTES
+          && (length == 0 || parts.get(next).bytes.length < UNCOPIED_BYTES)) {
         length += parts.get(next++).bytes.length;
+      }
+      if (next - start == 1) {
+        runs.add(first);
+        continue;
       }
       ByteBuffer all = ByteBuffer.allocate(length);
       parts.subList(start, next).forEach(part -> all.put(part.bytes));

@@ -27,6 +27,7 @@ final class BatchWriter {
 
   private static final int HINTED_PARTITIONS = 64;
   private static final int KEPT_BUFFER_BYTES = 4 << 20;
+  private static final int SPARE_BYTES = 64 << 10;
 
   final CommitPoints commitPoints;
   private final SharedLog log;
@@ -68,6 +69,7 @@ final class BatchWriter {
     boolean movesPosition;
     boolean endsLog;
     long bytes;
+    long largestBytes;
 
     /** When the first change came, or 0 if there is none. */
     long sinceNanos;
@@ -105,6 +107,7 @@ final class BatchWriter {
 
   void onChange(Partition partition, long bytes) {
     waiting.bytes += bytes;
+    waiting.largestBytes = Math.max(waiting.largestBytes, bytes);
     if (!partition.queued) {
       partition.queued = true;
       waiting.partitions.add(partition);
@@ -164,10 +167,15 @@ final class BatchWriter {
         && (changes.manifest || whenStopped != null || !log.segments.isNewestOverlong())) {
       writing = changes;
       waiting = new Changes();
-      encode(changes, expectedBytes);
+      makeRoomFor(changes);
+      encode(changes);
       lastStartNanos = env.nanos();
       log.segments.append(out, salt, failure -> onWritten(changes, failure));
     }
+  }
+
+  int heldBytes() {
+    return out.array().length;
   }
 
   boolean isFull() {
@@ -206,15 +214,20 @@ final class BatchWriter {
     flush();
   }
 
-  private void encode(Changes changes, long expectedBytes) {
+  /** Growing by doubling would need up to three times the batch at once. */
+  private void makeRoomFor(Changes changes) {
     long carriedBytes = 0;
     for (Carry carry : changes.carries) {
       carriedBytes += carry.entries.stream().mapToLong(Entry::weightBytes).sum();
     }
-    if (expectedBytes + carriedBytes > KEPT_BUFFER_BYTES) {
-      // Growing by doubling would need up to three times the batch at once.
-      out = new Encoder(Math.toIntExact(expectedBytes + carriedBytes + KEPT_BUFFER_BYTES));
+    long entryBytes = Math.min(changes.bytes, log.bufferBytes() + changes.largestBytes);
+    long bytes = entryBytes + carriedBytes + 2 * manifestBytes + SPARE_BYTES;
+    if (bytes > Math.max(heldBytes(), KEPT_BUFFER_BYTES / 4)) {
+      out = new Encoder(Math.toIntExact(bytes));
     }
+  }
+
+  private void encode(Changes changes) {
     Segment segment = log.segments.newest();
     address = segment.start + segment.usedBytes;
     // A manifest with news is repeated at once, so that no one batch holds the only copy.
@@ -304,7 +317,7 @@ final class BatchWriter {
 
   private void onWritten(Changes changes, @Nullable IOException failure) {
     writing = null;
-    if (out.length() > KEPT_BUFFER_BYTES) {
+    if (heldBytes() > KEPT_BUFFER_BYTES) {
       out = new Encoder(256);
     }
     if (failure != null) {

@@ -55,11 +55,13 @@ final class Excerpt {
     return firstIndexes[section + 1] - 1;
   }
 
-  /** Takes a section from what was read at an address. One that the file cuts short stays blank. */
+  /** Takes its part of what was read at an address. What the file cuts short stays blank. */
   void fill(int section, byte[] read, long readAddress) {
     int at = (int) (addresses[section] - readAddress);
-    if (at + length(section) <= read.length) {
-      System.arraycopy(read, at, bytes, offsets[section], length(section));
+    int from = Math.max(0, at);
+    int count = Math.min(read.length, at + length(section)) - from;
+    if (count > 0) {
+      System.arraycopy(read, from, bytes, offsets[section] + from - at, count);
     }
   }
 

@@ -18,6 +18,9 @@ final class Gather {
   /** The collector would give a much larger array regions of its own. */
   private static final int MAX_READ_BYTES = 384 << 10;
 
+  /** With the section that takes it past that. A longer one is read in parts. */
+  private static final int LONGEST_READ_BYTES = 500 << 10;
+
   private final SharedLog log;
   private final Completion done;
 
@@ -67,7 +70,9 @@ final class Gather {
       DiskFile file = log.env.disk().open(segment.name(), Disk.Lane.READ);
       while (next < order.length && address(next) < segment.end()) {
         int end = endOfSpan(next, segment);
-        read(file, segment, next, end);
+        for (long start = address(next); start < end(end - 1); start += LONGEST_READ_BYTES) {
+          read(file, segment, start, next, end);
+        }
         next = end;
       }
       file.close();
@@ -106,12 +111,11 @@ final class Gather {
     return to;
   }
 
-  private void read(DiskFile file, Segment segment, int from, int to) {
-    long start = address(from);
+  private void read(DiskFile file, Segment segment, long start, int from, int to) {
     openReads++;
     file.read(
         start - segment.start,
-        (int) (end(to - 1) - start),
+        (int) Math.min(LONGEST_READ_BYTES, end(to - 1) - start),
         bytes -> {
           segment.mend(bytes, start - segment.start);
           for (int at = from; at < to; at++) {

@@ -29,6 +29,18 @@ class BulkLoadTest {
   private final Host host = new Host(1, LogSettings.DEFAULTS).open();
 
   @Test
+  void aBatchTakesLittleMoreHeapThanItsEntries() {
+    host.settle();
+    for (int entries : List.of(3, 5)) {
+      IntStream.range(0, entries).forEach(partition -> appendLarge(partition, MIB));
+      host.world.runFor(Duration.ofMillis(1));
+      int heldBytes = ((SharedLog) host.log()).writer.heldBytes();
+      assertEquals(entries, (double) heldBytes / MIB, 0.1);
+      host.sync();
+    }
+  }
+
+  @Test
   void aSegmentStaysNearItsSizeThoughSyncsAreSlow() {
     host.drive.slow(Duration.ofMillis(300));
     for (int batch = 0; batch < 30; batch++) {

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public final class Encoder {
   private static final int LARGE_BYTES = 1 << 20;
 
+  /** The most changes of a write, with the fields around them. */
+  private static final int USUAL_MOST_BYTES = (16 << 20) + (256 << 10);
+
   static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   static final VarHandle INT =
@@ -150,7 +153,9 @@ public final class Encoder {
       // After an exact fit, the next small field would double a buffer of megabytes.
       int room =
           Math.max(bytes.length * 2, Math.addExact(needed, count < LARGE_BYTES ? 0 : count / 64));
-      bytes = Arrays.copyOf(bytes, room);
+      bytes =
+          Arrays.copyOf(
+              bytes, needed <= USUAL_MOST_BYTES ? Math.min(room, USUAL_MOST_BYTES) : room);
     }
   }
 }

@@ -2,6 +2,10 @@ package dev.understudy.protocol.wire;
 
 import dev.understudy.env.Connection;
 import dev.understudy.env.Network;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,7 +17,10 @@ final class Pieces {
   private static final byte MORE = -1;
   private static final byte LAST = -2;
 
-  private @Nullable Encoder gathered;
+  /** A buffer that doubled would leave the heap gaps that are too short for the frame. */
+  private final List<byte[]> gathered = new ArrayList<>(0);
+
+  private int gatheredBytes;
 
   static void send(Connection connection, byte[] frame, int length) {
     byte[] piece = new byte[1 + BYTES];
@@ -31,12 +38,19 @@ final class Pieces {
 
   /** Gives the whole frame, if this piece is its last. */
   @Nullable Decoder add(byte[] bytes, int offset, int length) {
-    Encoder frame = gathered == null ? new Encoder(Channel.FULL_BYTES + BYTES) : gathered;
-    if (frame.length() + length - 1 > Network.MAX_FRAME_BYTES) {
+    gatheredBytes += length - 1;
+    if (gatheredBytes > Network.MAX_FRAME_BYTES
+        || gathered.size() > Network.MAX_FRAME_BYTES / BYTES) {
       throw new MalformedException("the pieces of a frame are too long");
     }
-    frame.putRaw(bytes, offset + 1, length - 1);
-    gathered = bytes[offset] == MORE ? frame : null;
-    return gathered == null ? new Decoder(frame.array(), 0, frame.length()) : null;
+    gathered.add(Arrays.copyOfRange(bytes, offset + 1, offset + length));
+    if (bytes[offset] == MORE) {
+      return null;
+    }
+    ByteBuffer frame = ByteBuffer.allocate(gatheredBytes);
+    gathered.forEach(frame::put);
+    gathered.clear();
+    gatheredBytes = 0;
+    return new Decoder(frame.array());
   }
 }

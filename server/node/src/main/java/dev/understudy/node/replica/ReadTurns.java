@@ -81,7 +81,7 @@ final class ReadTurns {
   /**
    * Starts with no readers.
    *
-   * @param leastBatches so many of a few may read at once, however large their batches are
+   * @param leastBatches so many of a few may read at once, unless their batches exceed a stretch
    * @param mostBytes the longest stretch. No further one begins while as much has yet to leave for
    *     the consumer.
    */
@@ -182,7 +182,8 @@ final class ReadTurns {
   }
 
   private void grantBatches() {
-    long batches = Math.max(leastBatches, LEAST_BYTES / usualBytes);
+    long batches =
+        Math.min(1 + mostBytes / usualBytes, Math.max(leastBatches, LEAST_BYTES / usualBytes));
     Set<Reader> others = waiting.size() < CROWD ? waiting.keySet() : Set.of();
     while (reading.size() < batches && !(awaited.isEmpty() && others.isEmpty())) {
       start((awaited.isEmpty() ? others : awaited).iterator().next(), BATCH_BYTES, null);

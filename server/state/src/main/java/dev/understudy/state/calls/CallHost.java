@@ -113,9 +113,12 @@ public final class CallHost {
     return uncommittedBytes.get() + othersChangingBytes < limits.uncommittedBytes();
   }
 
-  /** Idle instances may still point to the seat of a call that ran aside, and would keep it all. */
+  /**
+   * Idle instances may still point to the seat of a call that ran aside or was large, and would
+   * keep it all.
+   */
   void vacate(Instance.Seat taken, RowCall ended) {
-    if (taken != seat && taken.call == ended) {
+    if ((taken != seat || ended.changedBytes > SMALL_WRITE_BYTES) && taken.call == ended) {
       taken.call = null;
     }
   }

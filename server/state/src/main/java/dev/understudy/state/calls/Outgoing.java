@@ -41,6 +41,10 @@ final class Outgoing {
     messages.add(message);
   }
 
+  int bytes() {
+    return bytes;
+  }
+
   void putInto(SystemRows store, Request sender, CallHost shared) {
     if (messages.isEmpty()) {
       return;

@@ -137,6 +137,7 @@ abstract class RowCall extends Invocation {
   void send(byte[] to, byte[] call) {
     try {
       instance.outgoing.add(new Parcel.Message(key(), to, call));
+      chargeChanges();
     } catch (Error error) {
       throw failWith(error);
     }

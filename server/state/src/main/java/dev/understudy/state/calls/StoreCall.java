@@ -106,11 +106,12 @@ final class StoreCall extends RowCall {
 
   @Override
   void chargeChanges() {
-    long uncharged = changedBytes - chargedChangeBytes;
+    long bytes = Math.max(changedBytes, instance.outgoing.bytes());
+    long uncharged = bytes - chargedChangeBytes;
     if (uncharged > CallHost.SMALL_WRITE_BYTES) {
       long ofAllCalls = runner.shared.changingBytes.addAndGet(uncharged);
-      chargedChangeBytes = changedBytes;
-      if (!runner.shared.hasRoomForLarge(ofAllCalls - changedBytes)) {
+      chargedChangeBytes = bytes;
+      if (!runner.shared.hasRoomForLarge(ofAllCalls - bytes)) {
         throw new Crowded();
       }
     }

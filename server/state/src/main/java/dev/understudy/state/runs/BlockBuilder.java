@@ -5,6 +5,8 @@ import java.util.Arrays;
 
 /** Gathers the items of a {@link Block}. */
 final class BlockBuilder {
+  private static final int KEPT_BYTES = 256 << 10;
+
   private byte[] bytes = new byte[256];
   private int[] starts = new int[16];
   private int length;
@@ -95,6 +97,7 @@ final class BlockBuilder {
     length = 0;
     count = 0;
     bytesBelow = 0;
+    bytes = bytes.length > KEPT_BYTES ? new byte[256] : bytes;
   }
 
   private void makeRoom(int more) {

@@ -60,6 +60,11 @@ class Item {
     }
   }
 
+  final void forgetBytes() {
+    bytes = NOTHING;
+    high.set(low.set(NOTHING, 0, 0, false));
+  }
+
   /** Only as much as a search needs. */
   final void readLow(byte[] array, int at) {
     if (bytes != array) {

@@ -71,6 +71,8 @@ final class Rewrite {
       builder.abandonRun();
     }
     walk = null;
+    // These point into blocks, and many rewrites wait for the last of their file.
+    itemsEnd.set(groupsEnd.set(Walk.START));
     return true;
   }
 

@@ -242,6 +242,7 @@ final class RunBuilder {
       }
       probe.readLow(block.bytes(), 0);
       parent.add(Item.CHILD, probe.low, pointerBody.array(), 0, pointerBody.length());
+      probe.forgetBytes();
       parent.bytesBelow += total;
       block.dropFirst(items);
     }

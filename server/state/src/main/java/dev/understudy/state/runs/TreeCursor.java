@@ -6,6 +6,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Walks a block and those of its children that are opened. */
 final class TreeCursor extends LayerCursor {
+  private static final int LARGE_BLOCK_BYTES = 256 << 10;
+
   private final Run run;
   private final BlockSource source;
   private Block block;
@@ -108,6 +110,9 @@ final class TreeCursor extends LayerCursor {
     valid = index >= 0 && index < count;
     if (valid) {
       read(block.bytes(), block.startOf(index, count));
+    } else if (bytes.length > LARGE_BLOCK_BYTES) {
+      // A merge would otherwise keep the last large row of each of its runs.
+      forgetBytes();
     }
   }
 }
