@@ -30,6 +30,7 @@ final class RestoredRows {
   private final int atOnce;
   private boolean needsTriedVersions = true;
   private boolean trustsCodecs;
+  private boolean keepsTermEnds = true;
 
   /** Without a time, it is all that is archived. So many partitions are read at once. */
   RestoredRows(
@@ -48,6 +49,11 @@ final class RestoredRows {
 
   void doWithoutTriedVersions() {
     needsTriedVersions = false;
+  }
+
+  /** A cluster below level 2 would refuse them. */
+  void leaveOutTermEnds() {
+    keepsTermEnds = false;
   }
 
   void trustCodecs() {
@@ -120,7 +126,7 @@ final class RestoredRows {
         new Division(
             portion,
             (group, key, value) -> {
-              if (!Marks.meansNothingOnceRestored(group, value)) {
+              if (keepsTermEnds || !Marks.areTermEnds(group, value)) {
                 taker.accept(group, key, value);
               }
             });

@@ -1,6 +1,7 @@
 package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Admissions;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
@@ -44,7 +45,13 @@ public final class Restorer {
     this.source = source;
     backup = source.manifest;
     requestIds = new RestoredIds(partitions, forgetsIds);
-    id = forgetsIds ? -source.id(time) : source.id(time);
+    boolean hasTermEnds = partitions.featureLevel >= Levels.SECOND && partitions.schema.hasOutbox();
+    if (!hasTermEnds) {
+      rows.leaveOutTermEnds();
+    }
+    // Steps are resumed by number, so other rows make it another restore.
+    long ofRows = source.id(time) ^ (hasTermEnds ? 2 : 0);
+    id = forgetsIds ? -ofRows : ofRows;
     sweep = new Sweep(partitions.count);
   }
 

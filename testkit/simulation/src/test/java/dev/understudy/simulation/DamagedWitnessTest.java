@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -58,6 +59,26 @@ class DamagedWitnessTest {
       story.leaveTheModel();
       new StoryOperator(story).recover();
       assertEquals(List.of("first"), story.client.bodies());
+    }
+  }
+
+  /** Nobody can tell that write from a saved one which the others, being images, lack. */
+  @Test
+  void oneThatHadAnUnsavedWriteMoreLeavesItToAnOperator() {
+    try (Story story = new Story(1)) {
+      SAVED.forEach(story.client::append);
+      int primary = story.primary();
+      story.world.cut(List.of(story.node(primary)), story.nodes());
+      story.client.send("markRead", Story.USER, 0L);
+      story.run(Duration.ofMillis(30));
+      story.cluster.nodes.forEach(host -> host.hold(Machine::powerLoss));
+      story.damage(primary, "first");
+      story.world.heal();
+      story.cluster.nodes.forEach(Host::release);
+      story.assertWaits(ofSeconds(20));
+
+      new StoryOperator(story).recover();
+      assertEquals(SAVED, story.client.bodies());
     }
   }
 

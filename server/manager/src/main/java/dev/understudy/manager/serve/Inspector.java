@@ -77,7 +77,11 @@ final class Inspector {
   }
 
   private void await(Map<Integer, Interview> interviews, Runnable then) {
-    interviews.values().forEach(Interview::ask);
+    for (Interview interview : interviews.values()) {
+      if (!agenda.rarely("manager: a node is inspected late")) {
+        interview.ask();
+      }
+    }
     agenda.after(
         CHECK_NANOS,
         () -> {

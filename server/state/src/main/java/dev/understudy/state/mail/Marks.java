@@ -119,13 +119,12 @@ public final class Marks {
     if (!isGroup(group)) {
       return value;
     }
-    return meansNothingOnceRestored(group, value)
+    return areTermEnds(group, value)
         ? TermEnds.decode(value).restored().encode()
         : encode(decode(value).restored());
   }
 
-  /** A restore leaves such a row out, since a cluster below level 2 would refuse it. */
-  public static boolean meansNothingOnceRestored(byte[] group, byte[] value) {
+  public static boolean areTermEnds(byte[] group, byte[] value) {
     return isGroup(group) && value.length > 0 && value[0] == TermEnds.FORMAT;
   }
 

@@ -41,6 +41,10 @@ final class Copies {
       }
     }
 
+    boolean endsBeforeFurthestOf(Copy other) {
+      return term != other.furthestTerm ? term < other.furthestTerm : index < other.furthestIndex;
+    }
+
     void onReset(EntryId base, int harmsSoFar) {
       note(harmsSoFar);
       countedOn = false;

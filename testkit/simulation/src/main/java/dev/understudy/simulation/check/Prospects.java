@@ -92,7 +92,20 @@ public final class Prospects {
     return hasLog
         && (hearsSure
             || voters(config).stream()
-                .allMatch(voter -> !voter.isLost() && reached.test(voter.node())));
+                .allMatch(
+                    voter ->
+                        !voter.isLost()
+                            && reached.test(voter.node())
+                            && !hasLostTheBestEnd(voter, config)));
+  }
+
+  /** Whether damage has cut a log that went further than any other witness's. */
+  private boolean hasLostTheBestEnd(Member voter, Config config) {
+    Copies.Copy cut = copies.of(config.partition(), voter.node());
+    return disks.isDamaged(voter.node())
+        && config.filling().contains(voter.node())
+        && voters(config).stream()
+            .allMatch(each -> copies.of(config.partition(), each.node()).endsBeforeFurthestOf(cut));
   }
 
   /** Whether all that the primary reaches on other machines are learners without the state. */
