@@ -234,6 +234,24 @@ class WriteOrderTest {
   }
 
   @Test
+  void norOneWhoseLeadShowsOnlyAtTheEndOfItsBacklog() {
+    try (GatewayStory the = new GatewayStory()) {
+      long began = the.story.client.client.clusterMillis();
+      Conversation again = the.connect();
+      the.story.run(Duration.ofMillis(50));
+      Runnable mend = the.story.world.cut(the.story.nodes(), List.of(the.machine));
+      the.story.world.after(Duration.ofMillis(50), mend);
+      assertEquals(
+          "1 LATE 2",
+          the.ask(
+              again,
+              append("a-2-" + (began + 40)),
+              append("a-1-" + (began + 30)),
+              append("a-3-" + (began + 800))));
+    }
+  }
+
+  @Test
   void atTheFirstLevelAnExpiredIdClosesItsKeyForEveryLaterPrimary() {
     Object[] settings = {"settings.id_window", "20s"};
     try (GatewayStory the = new GatewayStory(new Story(settings, 1, Levels.FIRST))) {

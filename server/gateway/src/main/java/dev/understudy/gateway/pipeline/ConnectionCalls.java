@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -94,8 +95,8 @@ final class ConnectionCalls {
       exchange.leaveUnsettled(refusal);
       return;
     }
-    boolean overtaken = isOvertaken(invocation);
-    if (overtaken && backend.client.level() < Levels.SECOND) {
+    BooleanSupplier overtaken = isOvertaken(invocation);
+    if (overtaken.getAsBoolean() && backend.client.level() < Levels.SECOND) {
       exchange.reply = PERHAPS_LATE;
       return;
     }
@@ -107,14 +108,14 @@ final class ConnectionCalls {
   }
 
   /** Takes note of a command that has come. One that names its predecessor needs no dates. */
-  private boolean isOvertaken(ServiceCommands.Invocation invocation) {
+  private BooleanSupplier isOvertaken(ServiceCommands.Invocation invocation) {
     RequestId id = invocation.id();
     if (id == null || !invocation.method().write()) {
-      return false;
+      return () -> false;
     }
     order.onArrived(id);
     if (invocation.after() != null) {
-      return false;
+      return () -> false;
     }
     order.onPlaced(invocation.key(), id);
     return order.isOvertaken(invocation.key(), id);
@@ -178,7 +179,7 @@ final class ConnectionCalls {
     private final ServiceCommands.Invocation invocation;
     private final Signature method;
     private final KeyQueue<Call> queue;
-    private final boolean overtaken;
+    private final BooleanSupplier overtaken;
     private long likelyResultBytes;
     private boolean sharesChain;
     private boolean isChainedRead;
@@ -190,7 +191,7 @@ final class ConnectionCalls {
         Exchange exchange,
         ServiceCommands.Invocation invocation,
         KeyQueue<Call> queue,
-        boolean overtaken) {
+        BooleanSupplier overtaken) {
       this.overtaken = overtaken;
       this.exchange = exchange;
       this.invocation = invocation;
@@ -262,7 +263,7 @@ final class ConnectionCalls {
       }
       if (invocation.after() == null) {
         return Condition.byDate(
-            overtaken || order.isBehindExpiry(invocation.key(), id.issuedMillis()),
+            overtaken.getAsBoolean() || order.isBehindExpiry(invocation.key(), id.issuedMillis()),
             order.mayBeResent(id.issuedMillis()));
       }
       RequestId after = invocation.after().id();

@@ -3,6 +3,7 @@ package dev.understudy.gateway.pipeline;
 import dev.understudy.client.RequestId;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /**
@@ -73,17 +74,27 @@ final class WriteOrder {
     return issuedMillis - aheadMillis < beganMillis;
   }
 
-  boolean mayBeResent(long issuedMillis) {
+  private boolean mayBeFromBefore(long issuedMillis) {
     // Resent ids are older than they seem, so they show only a part of a clock's lead.
     long unseenLeadMillis =
         aheadMillis > PLAINLY_AHEAD_MILLIS ? CLOCK_ERROR_MILLIS - aheadMillis : 0;
+    return isFromBefore(issuedMillis - unseenLeadMillis);
+  }
+
+  boolean mayBeResent(long issuedMillis) {
     long ageMillis = clusterMillis.getAsLong() - issuedMillis;
-    return isFromBefore(issuedMillis - unseenLeadMillis)
+    return mayBeFromBefore(issuedMillis)
         || (queueTimesOut && ageMillis >= QUEUE_TIMEOUT_MILLIS - CLOCK_ERROR_MILLIS);
   }
 
-  boolean isOvertaken(String key, RequestId id) {
-    return mayBeResent(id.issuedMillis()) && ranks.isBefore(id, written.get(key));
+  /** For a write that has just come. Until it starts, later ids can tell more of their maker. */
+  BooleanSupplier isOvertaken(String key, RequestId id) {
+    long latest = written.get(key);
+    if (ranks.of(id) >= latest) {
+      return () -> false;
+    }
+    boolean wasSuspect = mayBeResent(id.issuedMillis());
+    return () -> (wasSuspect || mayBeFromBefore(id.issuedMillis())) && ranks.isBefore(id, latest);
   }
 
   /** A write has taken its place, or is sure to if any later one does. */
