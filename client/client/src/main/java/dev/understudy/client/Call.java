@@ -94,7 +94,9 @@ final class Call {
   /** Must come before the callback, which may send a call that confirms this one. */
   void keepResultIfWanted(int bytes) {
     if (id != null && callback.wantsResultKept(bytes)) {
-      callback.onResultKept(id, explicit ? () -> {} : kept.keep(lane.partition, serial));
+      callback.onResultKept(id, explicit ? () -> {} : kept.keep(lane.partition, serial, bytes));
+    } else if (id != null && !explicit) {
+      kept.onSpare(lane.partition, serial, bytes);
     }
   }
 

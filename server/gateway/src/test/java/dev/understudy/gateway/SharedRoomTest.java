@@ -123,6 +123,22 @@ class SharedRoomTest extends GatewayFixture {
   }
 
   @Test
+  void aKeptResultHoldsBackTheConfirmationOfOnlyAFewOthers() throws Exception {
+    warmUp();
+    String mebibyte = "r".repeat(1 << 20);
+    List<StubCluster.Call> unread = start(connect(), "d", 20);
+    unread.subList(1, 20).forEach(call -> call.returns(mebibyte));
+    unread.get(0).returns(mebibyte);
+    cluster.script = call -> call.returns("r".repeat(100_000));
+    RespClient other = connect();
+    for (int i = 0; i < 50; i++) {
+      other.ask("DOCS.PUT other x");
+    }
+
+    assertEquals(1, cluster.unconfirmedResults());
+  }
+
+  @Test
   void connectionsThatFloodAreHeldToAShareAndKeepNobodyOut() throws Exception {
     warmUp();
     connect().sendRaw("DOCS.PUT a x\n".repeat(4095) + "DOCS.PUT last x\n");

@@ -162,6 +162,10 @@ final class StubCluster implements AutoCloseable {
     return gateways.get(gateways.size() - 1);
   }
 
+  int unconfirmedResults() {
+    return env.call(() -> results.values().stream().mapToInt(Map::size).sum()).join();
+  }
+
   private TreeMap<Long, byte[]> resultsOf(long client) {
     return results.computeIfAbsent(client, absent -> new TreeMap<>());
   }
