@@ -23,6 +23,8 @@ One file for each design decision: the problem, the options tried with their num
 - [Leases: one epoch for each connection](leases.md)
 - [Reads under a lease, or confirmed by a round](lease-reads.md)
 - [Remembering request ids](request-ids.md)
+- [Four limits of ids and time-outs](limits-of-ids-and-time-outs.md)
+- [What no gateway can order without `AFTER`](order-without-after.md)
 - [A manager's seat belongs to an incarnation](incarnations.md)
 - [One rule for witnesses](one-rule-for-witnesses.md)
 - [When a process is ready](readiness.md)
