@@ -153,9 +153,7 @@ class ZonesTest {
       List<Machine> paused = story.nodes().subList(0, pausing);
       paused.forEach(Machine::pause);
       story.world.after(ofSeconds(1), () -> paused.forEach(Machine::resume));
-      for (int zone = 0; zone < 3; zone++) {
-        story.world.cut(zone(story, zone).subList(0, 6), zone(story, (zone + 1) % 3).subList(0, 6));
-      }
+      cutApart(story);
       story.run(ofSeconds(pausing == 0 ? 3 : 6));
 
       assertEquals(0, story.count(decided(Event.Kind.NODE_STALLED)));
@@ -168,12 +166,34 @@ class ZonesTest {
     try (Story story = inThreeZones(1)) {
       story.managers().forEach(manager -> manager.degradeNetwork(0, Duration.ofMillis(30)));
       story.run(ofSeconds(2));
-      for (int zone = 0; zone < 3; zone++) {
-        story.world.cut(zone(story, zone).subList(0, 6), zone(story, (zone + 1) % 3).subList(0, 6));
-      }
+      cutApart(story);
       story.run(ofSeconds(6));
 
       assertEquals(0, story.count(decided(Event.Kind.NODE_SILENT, Event.Kind.NODE_STALLED)));
+    }
+  }
+
+  @Test
+  void norDoTheirPrimariesTakeTurnsWhileStandInsCopy() {
+    try (Story story = inThreeZones(1)) {
+      story.nodes().forEach(node -> node.drive().slow(Duration.ofMillis(300)));
+      story.run(ofSeconds(5));
+      cutApart(story);
+      story.run(Duration.ofMillis(2500));
+      List<Long> terms = terms(story);
+      story.run(ofSeconds(10));
+
+      assertEquals(terms, terms(story));
+    }
+  }
+
+  private static List<Long> terms(Story story) {
+    return IntStream.range(0, 200).mapToObj(user -> story.config("u" + user).term()).toList();
+  }
+
+  private static void cutApart(Story story) {
+    for (int zone = 0; zone < 3; zone++) {
+      story.world.cut(zone(story, zone).subList(0, 6), zone(story, (zone + 1) % 3).subList(0, 6));
     }
   }
 

@@ -13,6 +13,9 @@ final class Reviews {
   private static final int MAX_FOLLOW_UPS = 200;
   private static final int MIN_FOLLOW_UPS = 10;
 
+  /** However costly the reviews are, the leader must get to send its heartbeats. */
+  private static final long LONGEST_ROUND_NANOS = 100_000_000L;
+
   final CopySlots slots;
 
   private final Facts facts;
@@ -55,8 +58,9 @@ final class Reviews {
 
   void act(Round round) {
     cohorts.beginRound();
+    long untilNanos = agenda.now() + LONGEST_ROUND_NANOS;
     agenda.takeDue(
-        round::hasRoom,
+        () -> round.hasRoom() && agenda.now() < untilNanos,
         partition -> {
           if (crowd.isAwaitedBy(partition)) {
             agenda.hold(partition);

@@ -10,7 +10,9 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -290,13 +292,14 @@ final class StandIns {
                         : facts.mayFollowAtNanos(draft, view.node()),
                     draft);
     Predicate<NodeView> sound =
-        possible.and(
-            view ->
-                view.record().isAccepting()
-                    && !fleet.strains().isDoubted(view)
-                    && facts.agenda.now() >= facts.mayLearnAtNanos(draft, view)
-                    && !fleet.isMute(view)
-                    && !suspicions.isAccused(view));
+        onceEach(
+            possible.and(
+                view ->
+                    view.record().isAccepting()
+                        && !fleet.strains().isDoubted(view)
+                        && facts.agenda.now() >= facts.mayLearnAtNanos(draft, view)
+                        && !fleet.isMute(view)
+                        && !suspicions.isAccused(view)));
     Predicate<NodeView> untried = sound.and(view -> !hasFailed(view.node(), draft));
     for (Predicate<NodeView> test :
         List.of(
@@ -304,7 +307,7 @@ final class StandIns {
             untried.and(view -> isLate(view, draft)),
             untried.and(view -> !facts.isMissed(draft, view)),
             sound)) {
-      NodeView best = best(draft, test);
+      NodeView best = best(draft, onceEach(test));
       if (best != null) {
         return best;
       }
@@ -313,6 +316,12 @@ final class StandIns {
         .filter(possible)
         .min(Comparator.comparing(view -> fleet.isMute(view) || suspicions.isAccused(view)))
         .orElse(null);
+  }
+
+  /** A search asks about a node many times, and across a cut thousands of partitions search. */
+  private static Predicate<NodeView> onceEach(Predicate<NodeView> test) {
+    Map<Integer, Boolean> answers = new HashMap<>();
+    return view -> answers.computeIfAbsent(view.node(), node -> test.test(view));
   }
 
   private @Nullable NodeView best(Draft draft, Predicate<NodeView> test) {
@@ -324,6 +333,9 @@ final class StandIns {
       if ((draft.isIntactFormer(former.node()) || draft.isRecovering()) && test.test(former)) {
         return former;
       }
+    }
+    if (fleet.views().stream().noneMatch(test)) {
+      return null;
     }
     int[] staying = {draft.primary().node()};
     int placed =

@@ -200,7 +200,7 @@ final class Succession {
    */
   private boolean isBlamedForCuts(Draft draft) {
     int primary = draft.primary().node();
-    if (facts.cuts.count(primary) == 0) {
+    if (facts.cuts.count(primary) == 0 || isAsWellOffAsAny(draft)) {
       return false;
     }
     List<Member> cutOff =
@@ -211,6 +211,32 @@ final class Succession {
         && (cutOff.size() > 1
             || (isWithoutStandIn(draft) && mayDoBetter(facts.view(cutOff.get(0)), draft))
             || facts.cuts.count(primary) > 2 * facts.cuts.count(cutOff.get(0).node()));
+  }
+
+  /**
+   * When the zones of all members are cut apart, each needs a stand-in from its own. Taking turns
+   * would only start that copy anew.
+   */
+  private boolean isAsWellOffAsAny(Draft draft) {
+    List<Member> members = draft.members();
+    for (Member one : members) {
+      if (Facts.any(
+          members, each -> !each.equals(one) && !facts.cuts.areZonesCut(one.node(), each.node()))) {
+        return false;
+      }
+    }
+    NodeView primary = facts.view(draft.primary());
+    return members.size() > 1
+        && Facts.any(members, each -> each.node() == primary.node() && facts.isSure(each))
+        && draft.base.isComplete(primary.node())
+        && facts.fleet.views().stream().anyMatch(view -> couldStandInNearby(view, primary, draft));
+  }
+
+  private boolean couldStandInNearby(NodeView view, NodeView primary, Draft draft) {
+    return view.record().rack().zone() == primary.record().rack().zone()
+        && NodeIds.machine(view.node()) != NodeIds.machine(primary.node())
+        && view.health().isAlive()
+        && !facts.isOutOfReach(draft, view);
   }
 
   private static boolean isWithoutStandIn(Draft draft) {

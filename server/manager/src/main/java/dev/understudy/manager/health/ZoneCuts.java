@@ -79,7 +79,8 @@ final class ZoneCuts {
 
   /** When to look again whether the two nodes are still separated, or 0 if they are not. */
   long untilNanos(int one, int other) {
-    return separate(one, other) ? agenda.now() + RECHECK_NANOS : 0;
+    // All reviews of a partition name the same time, or each would start a chain of its own.
+    return separate(one, other) ? (agenda.now() / RECHECK_NANOS + 2) * RECHECK_NANOS : 0;
   }
 
   void onSurveyed(NodeView asked, ReportMessage.Surveyed answer) {
