@@ -6,6 +6,8 @@
 
 **Fix.** A timer is put off if it would add to a backlog that stands still and is four times `outbox_backlog`. It is tried again every 3 s, and other timers pass it. The limit is above the callers', since they leave a backlog just at theirs.
 
+**What failed.** A tester showed that 11,700 such timers, all tried every 3 s, made others 18 to 28 s late (`flows/put-off-timers-starve-other-timers`). Tries are now spread over 10 ms for each that is put off, more for large ones, and 10 minutes at most (`thousandsOfSuchTimersAreTriedAgainAtAGentlePaceAndAllFireInTheEnd`).
+
 **Test.** `MessageProgressTest.aTimersMessagesForAPartitionThatIsDownAreBounded`, which was expected to fail.
 
-**Cost.** All that such a timer does is late until the target is back, with an alarm.
+**Cost.** All that such a timer does is late until the target is back, and for up to that span longer, with an alarm.

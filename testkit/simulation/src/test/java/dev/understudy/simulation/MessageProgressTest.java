@@ -12,6 +12,7 @@ import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
+import dev.understudy.env.Work;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Dropped;
@@ -50,6 +51,10 @@ class MessageProgressTest {
 
     @Write
     void remind(@Key String key, int seconds);
+
+    /** Has so many timers send a small message at once. */
+    @Write
+    void schedule(@Key String from, String to, int count);
 
     /** Sends a large message now, and again from a timer ten times a second. */
     @Write
@@ -99,6 +104,13 @@ class MessageProgressTest {
     @Override
     public void remind(String key, int seconds) {
       timers.set("once", clock.instant().plusSeconds(seconds), relay -> relay.take(key, ""));
+    }
+
+    @Override
+    public void schedule(String from, String to, int count) {
+      for (int i = 0; i < count; i++) {
+        timers.set("t" + i, clock.instant(), relay -> relay.send(from, List.of(to), 1));
+      }
     }
 
     @Override
@@ -249,6 +261,49 @@ class MessageProgressTest {
       rig.start(down, RELAY);
       rig.run(14);
       assertTrue((Long) rig.call("taken", keys.get(2)) > waiting + 30, "the timer has not gone on");
+    }
+  }
+
+  @Test
+  void thousandsOfSuchTimersAreTriedAgainAtAGentlePaceAndAllFireInTheEnd() {
+    List<String> keys = keys(3);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
+      int down = rig.primaryOf(2);
+      rig.nodes.get(down).kill();
+      rig.call("publish", keys.get(1), keys.get(0), 100, List.of(keys.get(2)));
+      rig.run(10);
+      rig.call("schedule", keys.get(0), keys.get(2), 3000);
+      rig.run(10);
+      Machine sender = rig.nodes.get(rig.primaryOf(0));
+      long before = sender.count(Work.CALL);
+      rig.run(10);
+      long tries = sender.count(Work.CALL) - before;
+      assertTrue(tries > 0 && tries < 3000, tries + " tries");
+
+      rig.start(down, RELAY);
+      rig.run(45);
+      assertEquals(3100L, rig.call("taken", keys.get(2)));
+    }
+  }
+
+  @Test
+  void hundredsOfHeldKeysLeaveTheirNeighbourAlone() {
+    List<String> keys = keys(3);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
+      rig.nodes.get(rig.primaryOf(2)).kill();
+      Drive between = rig.nodes.get(rig.primaryOf(1)).drive();
+      between.holdBallast(500_000_000L);
+      between.resize(1_000_000_000L);
+      List<String> to = List.of(keys.get(2));
+      rig.call("publish", keys.get(0), keys.get(1), 30, to);
+      rig.run(10);
+      IntStream.range(0, 300)
+          .forEach(i -> rig.call("pass", keys.get(0), keyIn(1, 3, i + "-"), to, ""));
+      rig.run(1);
+
+      String answer = String.valueOf(rig.call("pass", keys.get(0), keyIn(1, 3, "299-"), to, ""));
+      assertTrue(answer.contains("is not taking messages"), answer);
+      assertEquals(null, rig.call("send", keys.get(0), List.of(keyIn(1, 3, "other")), 10));
     }
   }
 

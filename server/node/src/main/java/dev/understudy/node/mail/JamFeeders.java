@@ -24,8 +24,8 @@ final class JamFeeders implements OutboxTable.Watcher {
   /** Only the jam itself starts this anew, so holds that go round a cycle end with it. */
   private static final long HOLD_NANOS = 10 * PERIOD_NANOS;
 
-  /** With more, all of a partition's count. */
-  private static final int MOST_KEYS = 256;
+  /** For each other partition. Further keys are not held, so only a full disk stops them. */
+  private static final int MOST_KEYS = 4096;
 
   private final PostOffice office;
   private final int partition;
@@ -101,7 +101,7 @@ final class JamFeeders implements OutboxTable.Watcher {
 
   private static boolean add(Map<Integer, Set<Integer>> keys, int of, int keyHash) {
     Set<Integer> known = keys.computeIfAbsent(of, unused -> new TreeSet<>());
-    return known.add(known.size() < MOST_KEYS || known.contains(keyHash) ? keyHash : Jams.ALL_KEYS);
+    return known.size() < MOST_KEYS && known.add(keyHash);
   }
 
   private void tellAll() {

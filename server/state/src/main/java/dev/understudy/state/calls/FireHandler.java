@@ -1,8 +1,10 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.service.Setbacks;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.Glance;
 import dev.understudy.service.KeyedStore;
+import dev.understudy.service.SystemRows;
 import dev.understudy.service.TimerTable;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.PartitionMachine;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 /** Runs a timer. */
 record FireHandler(Fire fire) implements SystemHandler {
   static final long RETRY_MILLIS = 3000;
+  private static final long SPREAD_MILLIS_EACH = 10;
+  private static final long SPREAD_BYTES_A_MILLI = 256;
+  private static final long LONGEST_SPREAD_MILLIS = 600_000;
 
   /** The clock may have gone back since the timer was found due. */
   @Override
@@ -36,11 +41,19 @@ record FireHandler(Fire fire) implements SystemHandler {
         by,
         machine,
         rows -> {
+          long retryMillis =
+              retryOf(request) + (dropped.equals(Runner.HELD) ? spreadMillis(rows, request) : 0);
           new TimerTable(rows, fire.group())
-              .setBack(
-                  fire.name(), fire.atMillis(), fire.call(), failureIn(dropped), retryOf(request));
+              .setBack(fire.name(), fire.atMillis(), fire.call(), failureIn(dropped), retryMillis);
           return dropped.result();
         });
+  }
+
+  /** Thousands that all came again at once would keep the partition's other timers waiting. */
+  private long spreadMillis(SystemRows rows, Request request) {
+    long eachMillis = SPREAD_MILLIS_EACH + fire.call().length / SPREAD_BYTES_A_MILLI;
+    long spanMillis = Math.min(LONGEST_SPREAD_MILLIS, Setbacks.in(rows).putOff() * eachMillis);
+    return Math.floorMod(PartitionMachine.seedOf(request.entry(), request.write()), spanMillis + 1);
   }
 
   /** Empty if the call is not to blame. */

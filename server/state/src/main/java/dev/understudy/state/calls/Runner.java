@@ -32,6 +32,9 @@ final class Runner {
   /** See {@link SystemHandler#afterDrop}. */
   static final Effect BLAMELESS = new Effect(Effect.Kind.RAN, new byte[0]);
 
+  /** The same for a timer that would send towards a partition that is down. */
+  static final Effect HELD = new Effect(Effect.Kind.RAN, new byte[0]);
+
   final CallHost shared;
   final int partition;
 
@@ -233,7 +236,7 @@ final class Runner {
       return NO_ROOM;
     } else if (failure instanceof Outgoing.Stuck) {
       return request.handler() != null
-          ? BLAMELESS
+          ? HELD
           : new Effect(
               Effect.Kind.RAN, Dropped.forBacklog(detailOf(request, Invocation.causeOf(failure))));
     }

@@ -10,9 +10,6 @@ import java.util.function.BooleanSupplier;
  * backlog that stands still, on a disk that is short of space. Only the loop changes it.
  */
 public final class Jams {
-  /** In place of a key's hash, for all keys of a partition. */
-  public static final int ALL_KEYS = 0;
-
   private final long limitBytes;
   private final BooleanSupplier isShortOfSpace;
   private final Map<Long, Long> untilNanos = new ConcurrentSkipListMap<>();
@@ -23,7 +20,7 @@ public final class Jams {
   }
 
   public static int hashOf(byte[] key) {
-    return Checksums.of(key, 0, key.length) | 1;
+    return Checksums.of(key, 0, key.length);
   }
 
   public boolean mayFormHere() {
@@ -44,9 +41,7 @@ public final class Jams {
 
   /** 0 unless the key is held. */
   public long heldUntilNanos(int partition, int keyHash) {
-    return Math.max(
-        untilNanos.getOrDefault(idOf(partition, keyHash), 0L),
-        untilNanos.getOrDefault(idOf(partition, ALL_KEYS), 0L));
+    return untilNanos.getOrDefault(idOf(partition, keyHash), 0L);
   }
 
   public void expire(long nowNanos) {
