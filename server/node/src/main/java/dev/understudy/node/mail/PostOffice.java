@@ -27,9 +27,6 @@ public final class PostOffice {
   /** A pause, or the patience with a node that may have died long ago. */
   private static final long BRIEF_NANOS = 30_000_000;
 
-  /** Parcels beyond this wait in the store. */
-  private static final long MOST_HELD_BYTES = 32 << 20;
-
   private static final int PARCEL_OVERHEAD_BYTES = 128;
 
   final Environment env;
@@ -178,12 +175,13 @@ public final class PostOffice {
     heldBytes += bytes;
   }
 
+  /** Further parcels wait in the store. */
   boolean hasRoom() {
-    return heldBytes < MOST_HELD_BYTES;
+    return heldBytes < replicas.budget.shareBytes();
   }
 
   boolean isHalfFull() {
-    return heldBytes > MOST_HELD_BYTES / 2;
+    return heldBytes > replicas.budget.shareBytes() / 2;
   }
 
   /** One term of a partition that is led here. */

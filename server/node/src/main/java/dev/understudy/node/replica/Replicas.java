@@ -40,7 +40,7 @@ public final class Replicas {
   final PushedConfigs pushedConfigs;
   final Arrears arrears;
   final Divergences divergences = new Divergences(this);
-  final Budget budget;
+  public final Budget budget;
   final Admission admission;
   final LaterTurns laterTurns;
   final LargeResults largeResults;

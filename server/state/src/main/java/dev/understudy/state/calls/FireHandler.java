@@ -1,9 +1,9 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.service.Setbacks;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.Glance;
 import dev.understudy.service.KeyedStore;
+import dev.understudy.service.Setbacks;
 import dev.understudy.service.SystemRows;
 import dev.understudy.service.TimerTable;
 import dev.understudy.state.machine.Fire;
