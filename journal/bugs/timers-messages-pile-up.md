@@ -10,4 +10,4 @@
 
 **Test.** `MessageProgressTest.aTimersMessagesForAPartitionThatIsDownAreBounded`, which was expected to fail.
 
-**Cost.** All that such a timer does is late until the target is back, and for up to that span longer, with an alarm.
+**Cost.** All that such a timer does is late until the target is back, and for up to that span longer, with an alarm. A tester's 11,700 timers of 2 KB kept their nodes writing 8 MB/s during the outage.

@@ -30,7 +30,7 @@ final class LaterCallCommands {
 
     @Option(
         names = "--put-off",
-        description = "Take the calls that wait for another version or for space instead.")
+        description = "Take the calls that wait for a version, space or a partition instead.")
     private boolean putOff;
 
     @Option(names = "--json", description = "End with a count, as JSON.")

@@ -24,7 +24,7 @@ public record LaterCalls(long waitingMessages, long putOff, long failed, int pau
     if (putOff > 0) {
       warnings.add(
           putOff
-              + " timers or messages wait for a version of the service that can run them, or for space. `failed --put-off` lists them");
+              + " timers or messages wait for a version of the service that can run them, for space, or for a partition that is down. `failed --put-off` lists them");
     }
     if (pausedPartitions > 0) {
       warnings.add(
