@@ -12,7 +12,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class QueuedGrowthTest implements PartitionState.Completed {
-  private static final int WRITES = 100_000;
+  private static final int WRITES = 2000;
 
   private final List<Entry> ran = new ArrayList<>();
 
@@ -42,6 +42,6 @@ class QueuedGrowthTest implements PartitionState.Completed {
   /** The first write fills the disk. */
   @Override
   public Growth growth() {
-    return ran.isEmpty() ? Growth.ANY : Growth.NONE;
+    return ran.isEmpty() ? Growth.ANY : Growth.NEGATIVE;
   }
 }

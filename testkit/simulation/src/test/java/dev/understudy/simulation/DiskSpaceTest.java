@@ -113,6 +113,25 @@ class DiskSpaceTest {
   }
 
   @Test
+  void droppedWritesThatCannotCommitDoNotUseUpTheReserve() {
+    try (Story story = withData()) {
+      story.client.append("first");
+      int primary = story.primary();
+      leave(story, primary, 0.3);
+      long before = space(story, primary).usedBytes();
+
+      story.backups().forEach(backup -> story.node(backup).drive().stall(true));
+      for (int write = 0; write < 100; write++) {
+        story.client.send("append", USER, "x".repeat(50_000));
+        story.run(Duration.ofMillis(10));
+      }
+      long taken = space(story, primary).usedBytes() - before;
+      story.nodes().forEach(node -> node.drive().stall(false));
+      assertTrue(taken < 2_000_000, taken + " bytes");
+    }
+  }
+
+  @Test
   void oneDiskThatSomethingElseHasFilledStopsNoWrite() {
     try (Story story = withData()) {
       story.client.append("first");

@@ -41,6 +41,9 @@ final class Writes {
   /** Sooner than a client sends a write again. */
   private static final long SLOW_NANOS = 50_000_000L;
 
+  /** Enough for a usual delete. */
+  private static final int SMALL_COMMAND_BYTES = 1 << 10;
+
   private final Primary primary;
   private final Replica replica;
   private long lastNumberedMillis;
@@ -124,7 +127,8 @@ final class Writes {
     Taken original = id == null ? null : takenWhileSlow.get(id);
     boolean stuck =
         Math.min(waitedNanos, now - primary.commitWait.movedNanos())
-            > STUCK_PATIENCES * replica.node.links.patienceNanos();
+                > STUCK_PATIENCES * replica.node.links.patienceNanos()
+            || wouldFillReserve(command, waitedNanos);
     LargeResults results = replica.node.largeResults;
     int method = Glance.methodOf(command);
     int expectedBytes = original == null ? results.sizes.expectedBytes(method) : 0;
@@ -161,6 +165,14 @@ final class Writes {
       unnumbered.add(taken);
       runWaiting();
     }
+  }
+
+  /**
+   * Even a write that is dropped for lack of space is logged, and no entry can leave the log before
+   * it commits. So on nearly full disks, large commands do not pile up behind a late commit.
+   */
+  private boolean wouldFillReserve(byte[] command, long waitedNanos) {
+    return waitedNanos >= SLOW_NANOS && command.length > SMALL_COMMAND_BYTES && !mayGrow();
   }
 
   private boolean isPrompt() {

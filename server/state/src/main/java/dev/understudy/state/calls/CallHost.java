@@ -20,6 +20,7 @@ public final class CallHost {
   /** A write up to this size is not refused for what other partitions have yet to commit. */
   static final int SMALL_WRITE_BYTES = 64 << 10;
 
+  private static final long GROWTH_GAP_NANOS = 50_000_000L;
   private static final long ALARM_GAP_NANOS = 60_000_000_000L;
 
   public final Host host;
@@ -60,6 +61,7 @@ public final class CallHost {
   private Instance.Seat seat = new Instance.Seat();
   private long alarmedNanos;
   private long warnedNanos;
+  private long reviewGrowthAtNanos;
   private int unwarned;
 
   public CallHost(Host host, WorkQueue queue, long tableSeed) {
@@ -86,6 +88,15 @@ public final class CallHost {
           .log(
               Environment.Level.ALARM,
               "The heap is " + percent + "% full. The service may be keeping too much." + remedy);
+    }
+  }
+
+  /** The writes that have run may have filled a disk for those still queued. It is for the loop. */
+  void reviewGrowth() {
+    long now = host.env().nanos();
+    if (now >= reviewGrowthAtNanos) {
+      reviewGrowthAtNanos = now + GROWTH_GAP_NANOS;
+      running.forEach(StoreCalls::reviewGrowth);
     }
   }
 

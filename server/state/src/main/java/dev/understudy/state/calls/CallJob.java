@@ -17,7 +17,7 @@ abstract class CallJob extends StoreJob {
   private static final int MOST_MISSES = 4;
 
   final Runner by;
-  final Request request;
+  Request request;
   private final long deadlineNanos;
 
   private final long enabledVersion = calls.shared.host.enabledVersion();
@@ -111,6 +111,9 @@ abstract class CallJob extends StoreJob {
   }
 
   private @Nullable Invocation prepare(PartitionMachine machine) {
+    if (request.isWrite()) {
+      request = request.within(calls.growth());
+    }
     SystemHandler handler = request.handler();
     if (!late && handler != null && handler.onlyUsesRows()) {
       runOnRows(machine);

@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.Growth;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.machine.PartitionMachine;
 import java.util.Objects;
@@ -44,10 +45,15 @@ final class CallToWrite extends CallJob {
             + super.warmOutcome();
   }
 
+  Growth growth() {
+    return then.growth();
+  }
+
   @Override
   void deliver() {
     if (ran != null && !by.isAbandoned()) {
       then.accept(ran);
     }
+    calls.onRan(this);
   }
 }

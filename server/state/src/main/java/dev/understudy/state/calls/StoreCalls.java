@@ -8,6 +8,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.Growth;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.ids.Mode;
@@ -47,6 +48,11 @@ public final class StoreCalls {
   private long appliedIndex;
   private Mode mode = Mode.OPEN;
   private volatile boolean closed;
+
+  /** The newest of the writes that wait to run alone, and what all of those may add. */
+  private @Nullable CallToWrite lastQueued;
+
+  private volatile Growth growth = Growth.ANY;
 
   /** The one that the worker used last. */
   private @Nullable PartitionMachine machine;
@@ -201,10 +207,31 @@ public final class StoreCalls {
     if (write == null) {
       shared.queue.add(track, () -> draft, then);
     } else {
-      shared.queue.add(
-          new CallToWrite(
-              this, runner(), Request.toWrite(draft, write).within(then.growth()), verdict, then));
+      CallToWrite call =
+          new CallToWrite(this, runner(), Request.toWrite(draft, write), verdict, then);
+      lastQueued = call;
+      reviewGrowth();
+      shared.queue.add(call);
     }
+  }
+
+  void onRan(CallToWrite call) {
+    if (call == lastQueued) {
+      lastQueued = null;
+    }
+    shared.reviewGrowth();
+  }
+
+  void reviewGrowth() {
+    Growth allowed = lastQueued == null ? growth : lastQueued.growth();
+    if (allowed != growth) {
+      growth = allowed;
+    }
+  }
+
+  /** Any thread may ask. */
+  Growth growth() {
+    return growth;
   }
 
   public void read(byte[] command, Answer answer) {
@@ -277,6 +304,7 @@ public final class StoreCalls {
       shared.running.remove(this);
     }
     runnerTerm = 0;
+    lastQueued = null;
   }
 
   private void afterApplying(Entry entry, @Nullable Runner ranBy) {
