@@ -56,6 +56,13 @@ class MessageProgressTest {
     @Write
     void schedule(@Key String from, String to, int count);
 
+    /** Stores a large row, which a timer deletes in half a minute, with a notice. */
+    @Write
+    void lend(@Key String key, String told);
+
+    @Write
+    void expire(@Key String key, String told);
+
     /** Sends a large message now, and again from a timer ten times a second. */
     @Write
     void keepSending(@Key String from, String to);
@@ -111,6 +118,19 @@ class MessageProgressTest {
       for (int i = 0; i < count; i++) {
         timers.set("t" + i, clock.instant(), relay -> relay.send(from, List.of(to), 1));
       }
+    }
+
+    @Override
+    public void lend(String key, String told) {
+      store.own("lent").put(new byte[0], new byte[LARGE]);
+      timers.set("end", clock.instant().plusSeconds(30), relay -> relay.expire(key, told));
+    }
+
+    @Override
+    public void expire(String key, String told) {
+      store.own("lent").delete(new byte[0]);
+      take(key, "");
+      send(key, List.of(told), 1);
     }
 
     @Override
@@ -283,6 +303,23 @@ class MessageProgressTest {
       rig.start(down, RELAY);
       rig.run(45);
       assertEquals(3100L, rig.call("taken", keys.get(2)));
+    }
+  }
+
+  @Test
+  void aTimerThatFreesRoomOnANearlyFullDiskIsNotHeld() {
+    List<String> keys = keys(3);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, 3, 1)) {
+      rig.nodes.get(rig.primaryOf(2)).kill();
+      rig.call("lend", keys.get(0), keys.get(2));
+      rig.call("publish", keys.get(1), keys.get(0), 100, List.of(keys.get(2)));
+      rig.run(10);
+      Drive drive = rig.nodes.get(rig.primaryOf(0)).drive();
+      drive.holdBallast(2_000_000_000L);
+      drive.resize(2_250_000_000L);
+      rig.run(25);
+
+      assertEquals(1L, rig.call("taken", keys.get(0)));
     }
   }
 

@@ -93,19 +93,24 @@ final class Outgoing {
       return !isStuck(backlog, sender)
           && !message.deliver().isOverdue()
           && backlog.bytes() - message.deliver().backlogBytes() >= limitBytes;
-    } else if (isTimer(sender)) {
+    } else if (isTimerThatMayWait(sender)) {
       return isStuck(backlog, sender) && backlog.bytes() / TIMERS_FACTOR >= limitBytes;
     }
     return sender.handler() == null && backlog.bytes() >= limitBytes;
   }
 
-  private static boolean isTimer(Request sender) {
-    return sender.handler() instanceof FireHandler due && KeptMessage.of(due.fire().name()) == null;
+  /**
+   * On a nearly full disk a timer adds nothing, and may free the room that the target waits for.
+   */
+  private static boolean isTimerThatMayWait(Request sender) {
+    return sender.mayGrow()
+        && sender.handler() instanceof FireHandler due
+        && KeptMessage.of(due.fire().name()) == null;
   }
 
   /** A message must not wait for a partition that is down, as others would wait behind it. */
   private static boolean mayBeHeld(Request sender) {
-    return sender.handler() == null || isTimer(sender);
+    return sender.handler() == null || isTimerThatMayWait(sender);
   }
 
   private static boolean isStuck(Backlog backlog, Request sender) {
