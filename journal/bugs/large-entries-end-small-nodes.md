@@ -15,6 +15,6 @@
 
 **Tests.** `BulkLoadTest.aBatchTakesLittleMoreHeapThanItsEntries`, `EncoderTest` and the two scripts.
 
-**Not fixed.** Writes that change close to 16 MiB still end such a node. It can hold its own entry twice, one from each peer, one in the batch, one being sent, two being read back and two in memtables: 160 MiB with every queue at its bound of one entry. Shenandoah, which does move large arrays, failed too. One run with 320 MB held. A fix needs entries that travel and are applied in parts.
+**Not fixed.** Writes that change close to 16 MiB still end such a node. It can hold its own entry twice, one from each peer, one in the batch, one being sent, two being read back and two in memtables: 160 MiB with every queue at its bound of one entry. Shenandoah, which does move large arrays, failed too. One run with 320 MB held. Results of 4 MiB ended a node in one run of two, with 81 MB in arrays, as a client's remembered results share one. A fix needs entries that travel and are applied in parts.
 
 **Cost.** Catch-ups of entries of over a quarter of a stretch read fewer at once.

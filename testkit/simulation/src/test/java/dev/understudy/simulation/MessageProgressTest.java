@@ -314,9 +314,10 @@ class MessageProgressTest {
       rig.call("lend", keys.get(0), keys.get(2));
       rig.call("publish", keys.get(1), keys.get(0), 100, List.of(keys.get(2)));
       rig.run(10);
-      Drive drive = rig.nodes.get(rig.primaryOf(0)).drive();
-      drive.holdBallast(2_000_000_000L);
-      drive.resize(2_250_000_000L);
+      for (Machine node : rig.nodes) {
+        node.drive().holdBallast(2_000_000_000L);
+        node.drive().resize(2_250_000_000L);
+      }
       rig.run(25);
 
       assertEquals(1L, rig.call("taken", keys.get(0)));
