@@ -318,10 +318,17 @@ public final class Replicas {
 
   /** A buffer to use and leave within one call. */
   Encoder scratch() {
+    return scratch;
+  }
+
+  /** Empties that buffer, which must not stay as large as one entry may make it. */
+  byte[] takeScratch() {
+    byte[] taken = scratch.toBytes();
+    scratch.clear();
     if (scratch.array().length > 4 * Entries.FULL_BYTES) {
       scratch = new Encoder(256);
     }
-    return scratch;
+    return taken;
   }
 
   long nextTicket() {

@@ -350,13 +350,12 @@ final class Writes {
             "entry " + first + " cannot follow " + replica.log.lastIndex());
       }
       Encoder out = replica.node.scratch();
-      out.clear();
       int count = 0;
       for (; next < entries.size() && out.length() < Entries.FULL_BYTES; count++) {
         entries.get(next++).encode(out);
       }
       lastLoggedIndex = first + count - 1;
-      primary.append(new Entries(primary.term, first, count, out.toBytes()));
+      primary.append(new Entries(primary.term, first, count, replica.node.takeScratch()));
     }
     if (timedIndex != 0 && timedIndex <= lastLoggedIndex) {
       timedIndex = 0;
