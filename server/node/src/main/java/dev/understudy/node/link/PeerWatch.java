@@ -182,8 +182,7 @@ final class PeerWatch {
 
   /** What the next heartbeat says of this node. */
   Health ownHealth() {
-    long limitNanos = link.isCongested() ? patienceNanos() : silenceNanos();
-    boolean silent = spokeNanos == 0 && links.clock.awakeNanos() - heardAt >= limitNanos;
+    boolean silent = spokeNanos == 0 && links.clock.awakeNanos() - heardAt >= silenceNanos();
     return silent && isSettled() && links.patience.doubtsItself() ? Health.DEAF : links.health;
   }
 
