@@ -37,7 +37,7 @@ final class Ailments {
     long roundTripNanos = 2 * (latencyNanos + 2 * fault.delayNanos());
     return switch (fault.kind()) {
       case BAD_NETWORK ->
-          (long) (2 * fault.loss() * (double) bytes / SEGMENT_BYTES) * roundTripNanos;
+          ((long) (2 * fault.loss() * (double) bytes / SEGMENT_BYTES)) * roundTripNanos;
       case SLOW_DISK -> bytes / Snapshots.BLOCK_BYTES * fault.syncNanos();
       default -> 0;
     };
