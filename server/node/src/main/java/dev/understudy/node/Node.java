@@ -508,6 +508,9 @@ public final class Node {
       if (mail != null) {
         mail.onTick();
       }
+      if (due != null) {
+        due.onTick();
+      }
       Objects.requireNonNull(mirrors).onTick(parts.clock().turnNanos());
       Objects.requireNonNull(duties).onTick(parts.clock().turnNanos());
       if (state.modeChanges() != modeChanges) {

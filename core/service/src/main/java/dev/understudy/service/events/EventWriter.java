@@ -21,6 +21,8 @@ public final class EventWriter {
   /** Callers' writes wait behind so many removals. */
   private static final int MOST_EXPIRED = 512;
 
+  private static final int ENOUGH_EXPIRED_KEY_BYTES = 64 << 10;
+
   /** Events outstay their time by up to this, so that one write removes many. */
   private static final long LONGEST_GRACE_MILLIS = 10_000;
 
@@ -117,12 +119,16 @@ public final class EventWriter {
     record Old(byte[] name, byte[] key) {}
     List<Old> old = new ArrayList<>();
     long[] dueMillis = {DueIndex.NEVER};
+    int[] keyBytes = {0};
     feed.ascend(
         EventRows.nameAfter(head.expired()),
         EventRows.END,
         (name, key) -> {
           long emittedMillis = Doubt.latestMillis(doubts, EventRows.cursorIn(name));
-          if (old.size() < MOST_EXPIRED && emittedMillis + head.keepMillis() < nowMillis) {
+          if (old.size() < MOST_EXPIRED
+              && keyBytes[0] < ENOUGH_EXPIRED_KEY_BYTES
+              && emittedMillis + head.keepMillis() < nowMillis) {
+            keyBytes[0] += key.length;
             return old.add(new Old(name, key));
           }
           dueMillis[0] = dueMillisOf(emittedMillis, head.keepMillis());

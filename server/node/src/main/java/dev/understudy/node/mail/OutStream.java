@@ -165,7 +165,8 @@ final class OutStream {
     office.countHeld(-BATCH_BYTES);
     if (state == State.CLOSED) {
       return;
-    } else if (status != Status.OK) {
+    } else if (status != Status.OK || !office.hasRoom()) {
+      // Other streams may have loaded far more than they had reserved.
       await(State.PAUSED);
       return;
     }

@@ -43,6 +43,11 @@ public record Budget(long shareBytes) {
     return Math.min(MOST_REQUEST_BYTES, shareBytes);
   }
 
+  /** For each of the three parts of {@link DueRoom}. */
+  long dueBytes() {
+    return requestBytes() / 2;
+  }
+
   /** For old entries that one consumer has yet to take: a peer, or this node's store. */
   int readBackBytes() {
     return (int) Math.min(LONGEST_STRETCH_BYTES, shareBytes);

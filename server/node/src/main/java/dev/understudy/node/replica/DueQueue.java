@@ -32,6 +32,8 @@ public final class DueQueue {
 
   private static final long ALARM_GAP_NANOS = 60_000_000_000L;
 
+  final DueRoom room;
+
   private final Environment env;
   private final NodeClock clock;
   // Thousands of partitions may each have one timer due, and a few of them thousands.
@@ -68,10 +70,15 @@ public final class DueQueue {
     }
   }
 
-  DueQueue(NodeParts parts) {
+  DueQueue(NodeParts parts, Budget budget) {
+    room = new DueRoom(budget);
     env = parts.env();
     clock = parts.clock();
     restsUntilNanos = env.nanos();
+  }
+
+  public void onTick() {
+    room.onTick(clock.turnNanos());
   }
 
   /** Its time and its line must not change until it has been removed or started. */

@@ -35,6 +35,10 @@ final class DueWork implements SystemWork {
   private final Replica replica;
   private final DueQueue queue;
   private final NodeClock clock;
+  private final DueRoom.Part room;
+
+  /** The size of a listing that found no room, or 0. It is not read again until there is. */
+  private int wantedBytes;
 
   /**
    * No item of the index needs a look before then. A new primary knows of none, and looks at once.
@@ -71,6 +75,7 @@ final class DueWork implements SystemWork {
     this.queue = queue;
     lead = new Lead(primary);
     replica = primary.replica;
+    room = queue.room.new Part(primary::canCommit);
     clock = replica.node.parts.clock();
   }
 
@@ -97,12 +102,12 @@ final class DueWork implements SystemWork {
 
   private void list(int mostCommands) {
     dueMillis = DueIndex.NEVER;
-    if (canRun()) {
+    if (canRun() && room.tryHoldListing(wantedBytes)) {
       ListDue asked = new ListDue(floorMillis, clock.steadyMillis(), mostCommands);
       floorMillis = DueIndex.NEVER;
       lead.read(
           held == null ? asked : forMessages(asked, held),
-          (status, result) -> lead.resumeTurn(() -> onListed(asked, status, result)));
+          (status, result) -> onRead(asked, status, result));
     } else {
       onRefused();
     }
@@ -133,10 +138,28 @@ final class DueWork implements SystemWork {
         && (clock.cluster.hasHeardAPeer() || replica.config().members().size() == 1);
   }
 
-  private void onListed(ListDue asked, Status status, byte[] result) {
-    if (status != Status.OK || !canRun()) {
-      floorMillis = Math.min(floorMillis, asked.fromMillis());
-      onRefused();
+  /** Until now the worker has counted the listing among its open results. */
+  private void onRead(ListDue asked, Status status, byte[] result) {
+    room.dropListing();
+    if (status != Status.OK) {
+      forget(asked);
+    } else if (room.tryHoldListing(result.length)) {
+      wantedBytes = 0;
+      lead.resumeTurn(() -> onListed(asked, result));
+    } else {
+      wantedBytes = result.length;
+      forget(asked);
+    }
+  }
+
+  private void forget(ListDue asked) {
+    floorMillis = Math.min(floorMillis, asked.fromMillis());
+    onRefused();
+  }
+
+  private void onListed(ListDue asked, byte[] result) {
+    if (!canRun()) {
+      forget(asked);
       return;
     }
     ListDue.Found found = take(result);
@@ -153,6 +176,8 @@ final class DueWork implements SystemWork {
     isBehind = nextMillis <= asked.throughMillis();
     if (logged == 0) {
       endRound();
+    } else {
+      room.onLogged(roundIndex);
     }
   }
 
@@ -202,6 +227,7 @@ final class DueWork implements SystemWork {
 
   @Override
   public void onApplied(long index) {
+    room.releaseThrough(index);
     if (isInRound && hasRoundRun && index >= roundIndex - MOST_AHEAD) {
       endRound();
     }
@@ -209,6 +235,7 @@ final class DueWork implements SystemWork {
 
   /** A partition with a backlog goes behind the others that are due, however old that is. */
   private void endRound() {
+    room.dropListing();
     if (primary.isServing()) {
       long nowMillis = clock.steadyMillis();
       // Most refusals are over at once, as when two clocks differ by a millisecond.
@@ -233,6 +260,8 @@ final class DueWork implements SystemWork {
 
   @Override
   public void abandon() {
+    room.dropListing();
+    room.releaseThrough(Long.MAX_VALUE);
     queue.onListed(replica.partition, Setbacks.NONE, false);
     queue.remove(this);
     isInRound = true;

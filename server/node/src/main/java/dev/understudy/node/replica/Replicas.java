@@ -138,7 +138,7 @@ public final class Replicas {
 
   /** Has each primary look for due work. */
   public DueQueue expectDueWork() {
-    DueQueue queue = new DueQueue(parts);
+    DueQueue queue = new DueQueue(parts, budget);
     add(primary -> new DueWork(primary, queue));
     return queue;
   }

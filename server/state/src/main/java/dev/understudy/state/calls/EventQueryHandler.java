@@ -12,9 +12,6 @@ import java.util.function.Predicate;
 record EventQueryHandler(EventQuery query) implements RowsHandler {
   @Override
   public Effect run(Runner by, PartitionMachine machine, Request request) {
-    if (!by.hasRoomForResult()) {
-      return Runner.NO_ROOM;
-    }
     int partitions = by.shared.host.events().partitions();
     Predicate<String> isOwnKey = key -> Partitioning.partitionOf(key, partitions) == by.partition;
     return Reading.of(

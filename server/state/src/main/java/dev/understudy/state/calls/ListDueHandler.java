@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param held null unless it is for a {@link ListDueMessages}
  */
 record ListDueHandler(ListDue asked, byte @Nullable [] held) implements RowsHandler {
-  private static final int ENOUGH_BYTES = 256 << 10;
+  private static final int ENOUGH_BYTES = 64 << 10;
 
   @Override
   public Effect run(Runner by, PartitionMachine machine, Request request) {

@@ -9,7 +9,10 @@ interface RowsHandler extends SystemHandler {
 
   @Override
   default Effect screen(Runner by, PartitionMachine machine, Request request) {
-    return by.isClosedByRestore(machine) ? by.refusalOf(machine) : run(by, machine, request);
+    if (by.isClosedByRestore(machine)) {
+      return by.refusalOf(machine);
+    }
+    return request.isWrite() || by.hasRoomForResult() ? run(by, machine, request) : Runner.NO_ROOM;
   }
 
   @Override

@@ -145,7 +145,7 @@ final class Runner {
     return screenForRoom(request);
   }
 
-  private @Nullable Effect screenForRoom(Request request) {
+  @Nullable Effect screenForRoom(Request request) {
     if (request.isWrite() && !shared.hasRoomToWrite(uncommittedBytes)) {
       return NO_ROOM;
     }

@@ -85,7 +85,7 @@ interface SystemHandler {
     } else if (command instanceof ListDueMessages list) {
       return new ListDueHandler(list.limits(), list.held());
     } else if (command instanceof ExpireEvents expire) {
-      return onRowsAt(expire::runOn);
+      return ifThereIsRoom(onRowsAt(expire::runOn));
     } else if (command instanceof Fire fire) {
       return new FireHandler(fire);
     } else if (command instanceof Deliver deliver) {
@@ -137,6 +137,14 @@ interface SystemHandler {
               : new FireHandler(putOff.fire()).afterDrop(by, machine, request, Runner.BLAMELESS);
     }
     throw new IllegalArgumentException(command + " is not run as a request");
+  }
+
+  /** For a write that is small and may change much, in all partitions at once. */
+  private static RowsHandler ifThereIsRoom(RowsHandler write) {
+    return (by, machine, request) -> {
+      Effect refusal = by.screenForRoom(request);
+      return refusal != null ? refusal : write.run(by, machine, request);
+    };
   }
 
   /** For a write that needs its logged time. */
