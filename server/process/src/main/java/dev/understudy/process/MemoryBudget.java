@@ -30,6 +30,9 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
 
   private static final long LEAST_STORE_BYTES = 32 * MIB;
 
+  /** A loop's buffers for peers and files, and what the connections' allocator wastes. */
+  private static final long LOOP_BUFFER_BYTES = 68 * MIB;
+
   // As divisors of a loop's heap.
   private static final int ID_SHARE = 8;
   private static final int LOG_CACHE_SHARE = 16;
@@ -104,14 +107,22 @@ record MemoryBudget(long limitBytes, long heapBytes, int loops, int workers) {
         log.ageNanos());
   }
 
-  /** The JVM allows as much outside the heap as in it, and connections may need half of that. */
+  /**
+   * The JVM allows as much outside the heap as in it. Clients' unfinished frames may take a quarter
+   * of that, and their unread answers an eighth.
+   */
+  private long cacheBytes() {
+    long leftBytes = heapBytes - heapBytes / 4 - heapBytes / 8 - loops * LOOP_BUFFER_BYTES;
+    return Math.min(storeBytes(), Math.min(heapBytes / 2, leftBytes) / loops / workers);
+  }
+
   StateSettings fit(StateSettings state) {
     long workerHeapBytes = heapBytes / loops / workers;
     boolean isUsual = state.writeBackBytes() == StateSettings.DEFAULTS.writeBackBytes();
     long wantedBytes = isUsual ? MAX_WRITE_BACK_BYTES : state.writeBackBytes();
     return state
         .withWriteBackBytes(Math.min(wantedBytes, workerHeapBytes / WRITE_BACK_SHARE))
-        .withCacheBytes(Math.min(storeBytes(), workerHeapBytes / 2))
+        .withCacheBytes(cacheBytes())
         .withCalls(state.calls().within(workerHeapBytes))
         .withIdBytes(heapBytes / loops / ID_SHARE);
   }

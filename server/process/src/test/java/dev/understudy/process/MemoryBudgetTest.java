@@ -31,6 +31,14 @@ class MemoryBudgetTest {
     assertTrue(loops * loopBytes < heapMib * MIB / 2, loopBytes + " bytes");
   }
 
+  @ParameterizedTest
+  @CsvSource({"160,1,1,32", "256,1,1,92", "320,2,1,32", "2048,2,2,256"})
+  void theCachesLeaveConnectionsTheirDirectMemory(
+      long heapMib, int loops, int workers, long cacheMib) {
+    MemoryBudget budget = new MemoryBudget(65_536 * MIB, heapMib * MIB, loops, workers);
+    assertEquals(cacheMib * MIB, budget.fit(StateSettings.DEFAULTS).cacheBytes());
+  }
+
   @Test
   void theLogKeepsItsAge() {
     LogSettings brief = new LogSettings(1 << 20, MIB, MIB, MIB, MIB, 1);
