@@ -95,7 +95,7 @@ class DueTogetherTest {
       rig.nodes.forEach(node -> node.drive().slow(Duration.ofMillis(100)));
       rig.await(() -> POSTED_BYTES.containsKey("together"));
       rig.world.runFor(Duration.ofMillis(50));
-      long megabytes = POSTED_BYTES.getOrDefault("together", 0L) / rig.nodes.size() >> 20;
+      long megabytes = POSTED_BYTES.getOrDefault("together", 0L) / rig.nodes.size() / (1 << 20);
       assertTrue(megabytes <= 5, megabytes + " MiB of timers were under way on each node");
 
       rig.run(3);
