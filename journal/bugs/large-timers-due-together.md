@@ -17,8 +17,10 @@
 | An expiry removed 512 events however long their keys were, and was never refused for room. | It stops at 64 KiB of keys, and is screened like any write. |
 | Arriving messages and the calls of `for-each` | Unchanged: they pass `Admission`. |
 
+**Messages on real processes.** In a variant of the script, small timers each sent a message of 250 KB. It ended two nodes before the fix, and none in three runs after it. But the first two runs were slow: 85 s, and over 120 s with roles moving, on a very busy machine. A stream whose receipt took over 200 ms let its parcels go to make room, and then could not use the receipt. It now keeps their stamps, and the third run took 43 s. One run does not show that this was the whole cause, and the heap was still up to 83% full in the second.
+
 **Not chosen.** To reserve the largest listing beforehand would let eight partitions with a slow call stop all timers. To share the callers' room would let either side keep the other out.
 
-**Tests.** `DueTogetherTest#largeTimersStartOnlyAsOthersAreCommitted` and `LongKeysExpiryTest` fail without the fix. The first two twins have no test of their own.
+**Tests.** `DueTogetherTest#largeTimersStartOnlyAsOthersAreCommitted`, `#aLateReceiptCountsThoughItsMessageHasMadeRoom` and `LongKeysExpiryTest` fail without their fixes. The first two twins have no test of their own.
 
 **Costs.** Large timers that are due together fire later, and may be read twice. Heaps under 512 MB keep fewer parcels in memory. Speed was not measured.

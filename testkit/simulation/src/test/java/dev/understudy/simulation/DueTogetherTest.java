@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Key;
+import dev.understudy.api.Outbox;
 import dev.understudy.api.Read;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
@@ -38,6 +39,9 @@ class DueTogetherTest {
     @Write
     void post(@Key String key, String topic, byte[] body);
 
+    @Write
+    void send(@Key String key, List<String> to);
+
     @Read
     long posts(@Key String key);
 
@@ -45,7 +49,13 @@ class DueTogetherTest {
     long now(@Key String key);
   }
 
-  record Planner(Store store, Timers<Posts> timers, Clock clock) implements Posts {
+  record Planner(Store store, Timers<Posts> timers, Outbox<Posts> outbox, Clock clock)
+      implements Posts {
+    @Override
+    public void send(String key, List<String> to) {
+      to.forEach(each -> outbox.send(posts -> posts.post(each, "sent", new byte[LARGE])));
+    }
+
     @Override
     public void plan(String key, String topic, long atMillis) {
       timers.set(
@@ -100,6 +110,22 @@ class DueTogetherTest {
 
       rig.run(3);
       keys.forEach(key -> assertEquals(1L, rig.call("posts", key)));
+    }
+  }
+
+  @Test
+  void aLateReceiptCountsThoughItsMessageHasMadeRoom() {
+    try (HeapRig rig = withTheLeastHeap(1)) {
+      rig.nodes.forEach(node -> node.drive().slow(Duration.ofMillis(450)));
+      for (int from = 0; from < PARTITIONS; from++) {
+        List<String> to =
+            IntStream.range(from + 1, from + 4).mapToObj(at -> keyIn(at % PARTITIONS)).toList();
+        var unused = rig.send("send", keyIn(from), to);
+      }
+      rig.run(18);
+
+      assertEquals(0, rig.waitingMessages());
+      assertEquals(3L, rig.call("posts", keyIn(0)));
     }
   }
 

@@ -129,8 +129,8 @@ final class MailSender implements OutboxTable.Watcher {
     }
   }
 
-  void onTaken(int target, Parcel parcel, long targetIndex) {
-    settleSoon(new Taken(target, parcel.stamp(), targetIndex, parcel.value().length));
+  void onTaken(int target, Stamp parcel, int bytes, long targetIndex) {
+    settleSoon(new Taken(target, parcel, targetIndex, bytes));
   }
 
   private void settleSoon(Taken taken) {

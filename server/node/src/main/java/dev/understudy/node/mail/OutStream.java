@@ -16,6 +16,7 @@ import java.util.List;
 final class OutStream {
   private static final int BATCH_BYTES = 64 << 10;
   private static final int MOST_HELD_BYTES = 4 * BATCH_BYTES;
+  private static final int MOST_UNLOADED = 16;
 
   /** A primary that answers probes and yet no batch gets it again after at most so many waits. */
   private static final int MOST_WAITS = 16;
@@ -46,6 +47,9 @@ final class OutStream {
   /** The oldest parcels. While it is behind, the store has more. */
   private final ArrayDeque<Held> held = new ArrayDeque<>(2);
 
+  /** The oldest of those that have made room, whose receipt may yet come. Nothing is held then. */
+  private final ArrayDeque<Unloaded> unloaded = new ArrayDeque<>(0);
+
   private int heldBytes;
   private boolean isBehind;
   private boolean isLoading;
@@ -62,6 +66,8 @@ final class OutStream {
 
   /** It may be sent once that entry is committed. */
   private record Held(Parcel parcel, long index) {}
+
+  private record Unloaded(Stamp stamp, int bytes) {}
 
   private enum State {
     IDLE,
@@ -171,7 +177,11 @@ final class OutStream {
       return;
     }
     ListParcels.Found found = ListParcels.Found.CODEC.fromBytes(result);
-    found.parcels().forEach(parcel -> hold(parcel, 0));
+    unloaded.clear();
+    // A receipt may have come meanwhile.
+    found.parcels().stream()
+        .filter(parcel -> parcel.stamp().isAfter(taken))
+        .forEach(parcel -> hold(parcel, 0));
     isBehind =
         found.hasMore() || newest.isAfter(held.isEmpty() ? taken : held.getLast().parcel.stamp());
     advance();
@@ -183,12 +193,11 @@ final class OutStream {
     while (!held.isEmpty() && !held.element().parcel.stamp().isAfter(receipt.through())) {
       Parcel parcel = held.remove().parcel;
       count(-PostOffice.weightOf(parcel));
-      taken = parcel.stamp();
-      waits = 0;
-      refusedNanos = 0;
-      pausedUntilNanos = 0;
-      takenOfOldest = 0;
-      sender.onTaken(target, parcel, receipt.targetIndex());
+      onTaken(parcel.stamp(), parcel.value().length, receipt);
+    }
+    while (!unloaded.isEmpty() && !unloaded.element().stamp.isAfter(receipt.through())) {
+      Unloaded parcel = unloaded.remove();
+      onTaken(parcel.stamp, parcel.bytes, receipt);
     }
     if (receipt.outcome() == MailMessage.Outcome.TAKEN && taken.isAfter(before)) {
       goOn();
@@ -198,6 +207,15 @@ final class OutStream {
       waits = 0;
       search();
     }
+  }
+
+  private void onTaken(Stamp parcel, int bytes, MailMessage.Receipt receipt) {
+    taken = parcel;
+    waits = 0;
+    refusedNanos = 0;
+    pausedUntilNanos = 0;
+    takenOfOldest = 0;
+    sender.onTaken(target, parcel, bytes, receipt.targetIndex());
   }
 
   private void onRefused(int takenOfParcel) {
@@ -229,6 +247,10 @@ final class OutStream {
   /** A target that takes nothing must not keep the memory that others need. */
   private void makeRoom() {
     if (office.isHalfFull()) {
+      held.stream()
+          .limit(MOST_UNLOADED)
+          .map(Held::parcel)
+          .forEach(parcel -> unloaded.add(new Unloaded(parcel.stamp(), parcel.value().length)));
       letGo();
       isBehind = true;
     }
