@@ -6,6 +6,6 @@
 
 **Fix.** A recovering partition tries its formers first, and waits for a second copy like any other.
 
-**Cost.** Where no other node has the state and a copy is slow, the first write after `recover` waits up to 8 s.
+**Cost.** Where no other node has the state and a copy is slow, the first write after `recover` waits up to 8 s. Many partitions also come back later, as each first catches a second copy up.
 
 **Test.** `RecoverySourcesTest.recoveredPartitionsWaitForTheSecondCopiesThatAreUp`. With three nodes it passed before the fix, as every choice was a former. `RecoverTest.aStandInCopiesNoStateOfTheHistoryThatWasGivenUp` needs a stand-in without the state, so its copy now outlasts the 8 s.
