@@ -24,6 +24,12 @@ class OpenScenariosTest {
   }
 
   @Test
+  void anOfferToGoOnAloneOutlastsTheCutsPenalty() {
+    // Every second seed showed it.
+    assertHolds("cut-off-beside-an-endless-start", 5_520_056, 10);
+  }
+
+  @Test
   void twoNodesCutApartBesideAHungDiskGoOnInTime() {
     assertHolds("cut-pair-beside-hung-disk", 940018930);
   }

@@ -64,6 +64,8 @@ final class Dismissals {
         draft.dismissed.contains(node)
             && !draft.hasNewTerm()
             && (StandIns.isNamed(draft)
+                || (draft.solo == Config.Solo.OFFERED
+                    && facts.isOutOfReach(draft, facts.view(member)))
                 || (facts.hasJustFailedToFollow(draft, node)
                     && !facts.hasPassed(facts.mayFollowAtNanos(draft, node), draft)));
     return beingReplaced
