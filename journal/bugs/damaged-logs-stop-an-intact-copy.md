@@ -19,6 +19,8 @@ With its load cut to 18 s, the scenario failed on 10 of seeds 1 to 12 before, an
 
 **What failed.** A missing mark alone was first taken for a torn write. `OldDamageTest` showed that this passes a batch whose head is destroyed.
 
+The story of the image first damaged two batches in a row, and so never reached the new rule. Its planted bug showed that. Damage to the last batch alone passes for a torn write, before this change as after it. Beside an image, all three disks have then lost that write, and the partition goes on without it.
+
 **Cost.** Eight more bytes in each write of the log. One more field in `Register`, and in `Opened` from feature level 2.
 
 **Tests.** `DamagedWitnessTest.theThirdCopyRestoresTwoDamagedOnes` and `RecoveryTest.oneWhoseWriteNeverReachedItsEndIsTornWhateverElseIsDamaged` failed before. The other stories there show that an image is still not served.

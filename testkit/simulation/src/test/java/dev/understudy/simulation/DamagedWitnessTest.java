@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,9 +36,9 @@ class DamagedWitnessTest {
     }
   }
 
-  /** With its last write damaged, a log no longer shows its end. */
+  /** With these pairs of writes damaged, a log no longer shows its end. */
   @ParameterizedTest
-  @ValueSource(strings = {"second", "third"})
+  @ValueSource(strings = {"first", "second", "first second", "first third"})
   void anImageIsNotServedBesideThem(String damaged) {
     try (Story story = new Story(1)) {
       int restored = story.backups().get(0);
@@ -49,8 +50,8 @@ class DamagedWitnessTest {
       story.rollBack(restored, image);
       for (int node : List.of((restored + 1) % 3, (restored + 2) % 3)) {
         story.stop(node, Machine::powerLoss);
-        story.damage(node, "first");
-        story.damage(node, damaged);
+
+        Arrays.stream(damaged.split(" ", -1)).forEach(text -> story.damage(node, text));
       }
       story.world.heal();
       story.cluster.nodes.forEach(Host::release);
