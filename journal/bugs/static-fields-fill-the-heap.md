@@ -8,7 +8,9 @@
 
 **Fix.** Once the heap is 40% full, the node estimates from samples what the service's static fields hold (`Hoard`). If they have grown by a tenth of the heap when it is 65% full, it loads the classes anew. Instances keep their classes, so at three quarters idle workers now replace theirs too.
 
-**Not covered.** Classes with native methods are not loaded twice. Nothing frees what a thread of the service, or a class of the JDK, holds for it. The estimate sees into the JDK's collections, texts and buffers, but not its other objects.
+A tester showed that my first version harmed healthy services (`checks/bugs/upgrades/reloaded-classes-double-a-bounded-cache`). A timer's thread kept the old classes, so a bounded cache was filled twice, and the node ended. Classes are now left alone if any that is loaded can start a thread, or leave something with one or with the process, or if the fields that do not grow would not easily fit twice.
+
+**Still open** for those services (`HarmfulCallTest.norDoesThatOfAServiceWithThreads`). The test's service starts its thread from a class of its own, so that the first test does not load it. The estimate sees into the JDK's collections, texts and buffers, but not its other objects.
 
 **Test.** `HarmfulCallTest.aCacheInAStaticFieldDoesNotFillTheHeap`, which was expected to fail.
 

@@ -2,6 +2,7 @@ package dev.understudy.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import dev.understudy.marks.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,9 +27,14 @@ class HarmfulCallTest {
         public int act(String how) throws Exception {
           switch (how) {
             case "thread" -> {
-              Thread helper = new Thread(() -> Integer.parseInt("twelve"));
-              helper.start();
-              helper.join();
+              class Failing {
+                static void run() throws Exception {
+                  Thread helper = new Thread(() -> Integer.parseInt("twelve"));
+                  helper.start();
+                  helper.join();
+                }
+              }
+              Failing.run();
             }
             case "reference" -> ((IntConsumer) System::exit).accept(3);
             case "bound" -> ((IntConsumer) Runtime.getRuntime()::exit).accept(3);
@@ -101,6 +107,15 @@ class HarmfulCallTest {
     for (int megabytes = 0; megabytes < 600; megabytes += 30) {
       act("hoard").exits(0);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Classes that may start a thread are not loaded anew",
+      with = "OutOfMemoryError|was filling the heap")
+  void norDoesThatOfAServiceWithThreads() throws Exception {
+    act("thread").exits(0);
+    aCacheInAStaticFieldDoesNotFillTheHeap();
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.understudy.process.code;
 
 import dev.understudy.runtime.Heap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 
 /** Notices when it is the static fields of one loader's classes that are filling the heap. */
@@ -13,8 +15,8 @@ final class Hoard {
   /** Below the share at which a node replaces its instances, which keep their classes. */
   private static final double HIGH_SHARE = 0.65;
 
-  /** A large table that does not grow would only be made again. */
-  private static final long GROWTH_BYTES = Runtime.getRuntime().maxMemory() / 10;
+  private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+  private static final long GROWTH_BYTES = HEAP_BYTES / 10;
 
   private static final long LOOK_NANOS = 10_000_000;
 
@@ -23,7 +25,8 @@ final class Hoard {
 
   private volatile long nextLookNanos = System.nanoTime();
   private double weighedAtShare;
-  private long leastBytes = Long.MAX_VALUE;
+  private final Map<String, Long> lastBytes = new HashMap<>();
+  private final Map<String, Long> leastBytes = new HashMap<>();
 
   Hoard(LeashedLoader loader) {
     this.loader = loader;
@@ -31,7 +34,7 @@ final class Hoard {
 
   /** Cheap enough for every call, on any thread. */
   boolean isFillingTheHeap() {
-    if (System.nanoTime() - nextLookNanos < 0 || loader.hasNativeCode() || !weighing.tryLock()) {
+    if (System.nanoTime() - nextLookNanos < 0 || loader.isTiedToProcess() || !weighing.tryLock()) {
       return false;
     }
     try {
@@ -42,9 +45,22 @@ final class Hoard {
         return false;
       }
       weighedAtShare = share;
-      long bytes = StaticFields.bytesIn(loader);
-      leastBytes = Math.min(leastBytes, bytes);
-      return share >= HIGH_SHARE && bytes - leastBytes >= GROWTH_BYTES;
+      long grownBytes = 0;
+      long fixedBytes = 0;
+      for (Map.Entry<String, Long> field : StaticFields.bytesIn(loader).entrySet()) {
+        long bytes = field.getValue();
+        Long before = lastBytes.put(field.getKey(), bytes);
+        long least = leastBytes.merge(field.getKey(), bytes, Math::min);
+        if (before != null && bytes > before) {
+          grownBytes += bytes - least;
+        } else {
+          fixedBytes += bytes;
+        }
+      }
+      // New classes make what has stopped growing a second time, before the old ones can go.
+      return share >= HIGH_SHARE
+          && grownBytes >= GROWTH_BYTES
+          && fixedBytes < (1 - share) * HEAP_BYTES / 4;
     } finally {
       weighing.unlock();
     }

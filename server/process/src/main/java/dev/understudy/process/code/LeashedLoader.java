@@ -41,12 +41,23 @@ public final class LeashedLoader extends URLClassLoader {
   private static final Pattern SHARED =
       Pattern.compile("(dev/understudy|org/jspecify|org/slf4j)/.*");
 
+  /** Calls that start a thread, or leave something with one or with the process. */
+  private static final Pattern TYING =
+      Pattern.compile(
+          String.join(
+              "|",
+              "java/lang/Thread\\.(<init>|start.*|of.*|set.*)",
+              "java/lang/(\\w*ThreadLocal\\.|Runtime\\.addShutdownHook|ref/Cleaner|management/).*",
+              "java/util/(Timer\\.|concurrent/\\w*(Executor|Pool)|logging/Logger\\.(add|set)).*",
+              "java/(net/(\\w*Socket|http/)|nio/channels/|sql/DriverManager|security/Security\\.).*",
+              "(javax/management|com/sun)/.*"));
+
   private final boolean followsManifests;
 
   /** The classes whose static fields can be read without running their initialisers. */
   private final Queue<Class<?>> readable = new ConcurrentLinkedQueue<>();
 
-  private volatile boolean hasNativeCode;
+  private volatile boolean isTiedToProcess;
 
   public LeashedLoader(List<Path> classpath) {
     this(urlsOf(classpath), true);
@@ -67,9 +78,9 @@ public final class LeashedLoader extends URLClassLoader {
     return new LeashedLoader(getURLs(), followsManifests);
   }
 
-  /** The JVM gives a native library to only one loader. */
-  boolean hasNativeCode() {
-    return hasNativeCode;
+  /** Whether something may keep its classes for good, or refuse a second copy of them. */
+  boolean isTiedToProcess() {
+    return isTiedToProcess;
   }
 
   List<Class<?>> withStaticFields() {
@@ -148,9 +159,9 @@ public final class LeashedLoader extends URLClassLoader {
       byte[] leashed = leashIfItFits(plain);
       Class<?> type = defineClass(name, leashed, 0, leashed.length);
       Outline outline = new Outline();
-      new ClassReader(plain).accept(outline, ClassReader.SKIP_CODE);
-      if (outline.hasNativeMethod) {
-        hasNativeCode = true;
+      new ClassReader(plain).accept(outline, ClassReader.SKIP_DEBUG);
+      if (outline.ties) {
+        isTiedToProcess = true;
       }
       if (!outline.hasInitialiser && type.getSuperclass() == Object.class) {
         readable.add(type);
@@ -192,7 +203,7 @@ public final class LeashedLoader extends URLClassLoader {
 
   private static final class Outline extends ClassVisitor {
     boolean hasInitialiser;
-    boolean hasNativeMethod;
+    boolean ties;
 
     Outline() {
       super(Opcodes.ASM9);
@@ -206,8 +217,14 @@ public final class LeashedLoader extends URLClassLoader {
         @Nullable String signature,
         String @Nullable [] exceptions) {
       hasInitialiser |= name.equals("<clinit>");
-      hasNativeMethod |= (access & Opcodes.ACC_NATIVE) != 0;
-      return null;
+      ties |= (access & Opcodes.ACC_NATIVE) != 0;
+      return new MethodVisitor(Opcodes.ASM9) {
+        @Override
+        public void visitMethodInsn(
+            int opcode, String owner, String method, String shape, boolean isInterface) {
+          ties = ties || TYING.matcher(owner + "." + method).matches();
+        }
+      };
     }
   }
 

@@ -8,6 +8,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.Map;
@@ -32,26 +33,34 @@ final class StaticFields {
   private final Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Queue<Sample> waiting = new ArrayDeque<>();
 
+  /** The static field that has led to the present object. */
+  private String root = "";
+
   /** An object that stands for so many. */
-  private record Sample(Object value, double count) {}
+  private record Sample(Object value, double count, String root) {}
 
   private StaticFields(LeashedLoader loader) {
     this.loader = loader;
   }
 
-  static long bytesIn(LeashedLoader loader) {
+  /** By the name of the field. */
+  static Map<String, Long> bytesIn(LeashedLoader loader) {
     StaticFields walk = new StaticFields(loader);
     loader.withStaticFields().forEach(type -> walk.addFields(type, null, 1));
-    double bytes = 0;
+    Map<String, Long> bytes = new HashMap<>();
     for (Sample next = walk.waiting.poll(); next != null; next = walk.waiting.poll()) {
-      bytes += next.count * (OBJECT_BYTES + walk.open(next.value, next.count));
+      walk.root = next.root;
+      bytes.merge(
+          next.root,
+          (long) (next.count * (OBJECT_BYTES + walk.open(next.value, next.count))),
+          Long::sum);
     }
-    return (long) bytes;
+    return bytes;
   }
 
   private void add(@Nullable Object value, double count) {
     if (value != null && seen.size() < MOST_OBJECTS && seen.add(value)) {
-      waiting.add(new Sample(value, count));
+      waiting.add(new Sample(value, count, root));
     }
   }
 
@@ -103,6 +112,7 @@ final class StaticFields {
         if (Modifier.isStatic(field.getModifiers()) == (owner == null)) {
           bytes += bytesOf(field.getType());
           if (!field.getType().isPrimitive() && field.trySetAccessible()) {
+            root = owner == null ? field.toString() : root;
             add(field.get(owner), count);
           }
         }

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a call that is dropped leaves of the classes that it was the first to use. */
@@ -223,6 +224,23 @@ public class LeashedLoaderTest {
       })
   void aSplitFailsInTheWordsOfTheJdk(String expression) throws Exception {
     assertEndsAsWithoutALeash(expression);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "new java.util.Timer(true), true",
+    "java.lang.management.ManagementFactory.getPlatformMBeanServer(), true",
+    "new ThreadLocal<Call>(), true",
+    "Thread.currentThread().getName(), false"
+  })
+  void classesThatMayOutliveTheirCallsAreNotToBeLoadedTwice(String expression, boolean isTied)
+      throws Exception {
+    Callable<?> call =
+        load(
+            "public class Call implements java.util.concurrent.Callable<Object> { public Object call() { return %s; } }"
+                .formatted(expression));
+
+    assertEquals(isTied, ((LeashedLoader) call.getClass().getClassLoader()).isTiedToProcess());
   }
 
   interface Shelves {
