@@ -537,3 +537,28 @@ Judged by reading, up to b67fd571. Nothing was run.
 | Marks are gone from `OpenFindsTest`, `OpenSeedsTest`, `ArchiveTest`, `DiskSpaceTest` and `RebuildMemoryTest` | **Stricter.** Limits and seeds stay. `aRecoveredPartitionGoesOnBesideItsPausedPrimary` passes as its copy ends sooner, and the [checker's mistake](bugs/only-whole-copy-deposed-for-its-cuts.md) behind it remains. |
 | 18 scripts left `checks/bugs/open`, and 14 joined | **Stricter** for the 18, whose own files did not change. The 14 are open bugs. |
 | All other changes | **Stricter.** They add cases, faults, draws or a model. About a quarter of the seeds draw another scenario. |
+
+## Since 8430bd27
+
+Judged by reading, up to 552e81ba. Nothing was run.
+
+| Change | Verdict |
+|---|---|
+| `aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks` accepts a wait of over 15 s if 4 MB were saved meanwhile (read as a patch) | **Against the rule.** Its 40 seeds passed on 8430bd27, and misses among 200 others have since gone from 4 to 8. The 4 MB sit just under the failing runs, at two thirds of [what the link carries](slow-hardware.md#lost-packets). Bytes are counted for the whole cluster, and an excused wait has no limit. |
+| `UpgradeTableTest` was overwritten by a new test of that name | **Looser, and not declared.** No node starts with a refused change any more, and three calls replace a steady load. It gains three refused changes. |
+| P4 is not owed beside a damaged log that went further than any other | **A new excuse, added after seed 5510243 failed.** The [wait is old](bugs/damaged-logs-stop-an-intact-copy.md), and was excused while such a voter counted as lost. A story demands it. But it goes by any damage on the node, and not by a cut in that log. |
+| P4 with `min_copies = 2` allows a copy more time under loss or slow syncs | **Looser, after two seeds failed.** The [old allowance](bugs/copies-blamed-for-their-links.md) asked more than TCP gives, and the wait is by design. But it takes the worst fault on any node, even one with no part in the copy. Seed 9900004886's scenario still fails, and no test names it. |
+| `recover` owes nothing of a node whose connection to the leader is backing off | **Looser, after a seed failed, and right.** Such a node is named as silent. It also excuses one that another connection could reach. |
+| `Salvage` distrusts an unsynced reset, and builds on no state that applied given-up writes | **Looser, and right.** It demanded states that no disk had. |
+| Two rebuild stories wipe two of four managers, not of three | **Looser: the workload was changed to pass,** as a [recorded cost](bugs/rebuild-revives-a-history-beside-a-cut-member.md). The old runs now need `recover`, and neither was kept to show that it brings their data back. |
+| The emulator caps segments at 2,000 bytes, and the marked story of jumbo frames passes | **The story proves nothing now,** as its fault can drop no packet. The model follows the runtime, and only the script `fleet/path-drops-jumbo-frames` guards the fix. |
+| `FeedOffersTest` replaces `HandoutTest` | **Stricter on timings, looser on the contract.** It checks the events got in 2,187 stories for ten ways to wait. For three other ways it expects the feed to fail. |
+| A user's history check calls more keys undecided, and some right by guessed deliveries | **Looser, and right,** as marked tests asked. But any read of a clock inside the JDK now leaves a wrong key undecided, even if it leaves no trace. |
+| `ReplayRulesTest` lets three classes look into a service's objects | **Looser.** A new rule limits their use of `Date` and `IdentityHashMap`, but not of atomics. |
+| `ArchiveCheck` notes the first entry after a copy | **No effect.** Nothing reads the note, so the [mistake](bugs/archive-check-ignores-a-gap.md) remains. The excuse that was meant would be right. |
+| Ballast meets the disk in blocks of 512 KB, and six classes get slower disks | **A kinder model, and right,** as real state does so. The better waits are the model's doing. The stories are as strict. |
+| `RecoverTest`'s stand-in has 3 GB, not 700 MB, and 45 s more | **As strict** on the data. The copy must outlast the new wait. |
+| A held-up rebuild repeats its own order; `FailedReadsTest` grants leave; `MeaningTest` vouches; the gateway's stub remembers results | **As strict.** Marked tests pass with another set-up, but the fixes need it, and the first three assert more. An upgrade with unrecorded codecs now takes an operator's word. |
+| `StateGuardsTest`'s clock is a method; `KeyQueueTest`'s bound is left to `ChainedReadsTest`; seeds run side by side; planted bugs follow moved code | **As strict.** Values, limits and seeds stay. |
+| A given-up entry no longer counts towards a copy's state | **Right.** It mends a [known mistake](bugs/only-whole-copy-deposed-for-its-cuts.md), with no test of its own. |
+| All other changes | **Stricter.** They remove marks, or add cases and an alarm that nothing excuses. One alarm may now be explained by the harm of the node that it names, which is right. |
