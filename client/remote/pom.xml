@@ -14,5 +14,6 @@
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-client</artifactId></dependency>
     <dependency><groupId>dev.understudy</groupId><artifactId>understudy-runtime</artifactId></dependency>
     <dependency><groupId>org.ow2.asm</groupId><artifactId>asm-analysis</artifactId></dependency>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-marks</artifactId><scope>test</scope></dependency>
   </dependencies>
 </project>

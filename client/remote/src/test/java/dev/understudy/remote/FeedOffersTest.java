@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Named.named;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.client.FeedCursor;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.remote.Feed.Batch;
 import java.util.ArrayList;
 import java.util.List;
@@ -198,6 +199,22 @@ class FeedOffersTest {
 
     var told = assertThrows(ExecutionException.class, () -> feed.next().get(0, MILLISECONDS));
     assertTrue(told.toString().endsWith("after " + cursor(0)), told::toString);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "anyOf tells its sources nothing of a wait that was given up",
+      with = "expected: <\\[1, 2]> but was: <\\[2]>")
+  void soIsOneThatNeverHasAQuietTimeOut() throws Exception {
+    Way way = waysThatMayDrop().get(0);
+    numbers.await(way);
+    numbers.emit();
+    numbers.emit();
+    numbers.await(way);
+
+    if (!feed.next().isCompletedExceptionally()) {
+      assertEquals(List.of(1, 2), numbers.read());
+    }
   }
 
   @Test
