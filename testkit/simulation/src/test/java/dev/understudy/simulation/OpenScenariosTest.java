@@ -57,6 +57,8 @@ class OpenScenariosTest {
       with = "BROKEN: P4")
   void aSlowStandInServesInTimeJustAfterARecovery() {
     assertEquals(List.of(), longWaits("slow-stand-in-after-a-recovery", 1, 60).toList());
+    // One seed in 70 shows it, so the search goes on until one does.
+    assertHolds("slow-stand-in-after-a-recovery", 61, 940);
   }
 
   @Test
