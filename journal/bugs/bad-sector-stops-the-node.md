@@ -24,4 +24,4 @@ again, and a node stops itself once a place in the log that it still needs can b
 
 A tester also ran `resume` on such a partition. That logged a heap service's note in a store's log, so `resume` now does nothing where it cannot help.
 
-**Tests.** `BadSectorTest`, `FailedReadsTest` and `UnreadCheckpointsTest`. The log's end [came later](unreadable-end-of-the-log.md).
+**Tests.** `BadSectorTest`, `FailedReadsTest` and `UnreadCheckpointsTest`. The log's end [is still open](unreadable-end-of-the-log.md).

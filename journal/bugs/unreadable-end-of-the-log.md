@@ -1,11 +1,11 @@
-# A bad sector at the log's end stopped a node at every start
+# A bad sector at the log's end stops a node at every start (open)
 
 **Found by** the tests of unreadable sectors, as what [earlier fixes](bad-sector-in-a-small-file-stops-the-node.md) had left.
 
-**Cause.** Without its end, a node cannot know what it has acknowledged. It can go on only as a new disk, and a passing error that all replicas share must not cost them all their logs.
+**Cause.** Without its end, a node cannot know what it has acknowledged. It can go on only as a new disk.
 
-**Fix.** The node raises an alarm, changes nothing, and waits. It reads the place every 2 s, and starts as usual once that works. Meanwhile it asks the managers whether it is spare. They say so if each partition that names it has dropped it, has committed in its present term, and has two whole members on different machines that have been heard since the question. The node then takes the place for damage, gets a new disk id, and is filled again.
+**A fix that was undone.** The node waited, and gave its log up once the managers had found two copies of each of its partitions elsewhere. That [lost writes](passing-read-error-erases-a-sound-disk.md). A pause of a peer also kept it waiting for good, with a `/health` of 200.
 
-**Tests.** `FailedReadsTest.aNodeStartsThoughItsNewestSegmentCannotBeRead` was expected to fail. It now grants that leave, since its neighbour rightly demands that nothing is cut without. `BadSectorTest` has stories for one, two and three such nodes.
+**Now.** The node says which file it cannot read, stops, and changes nothing. A supervisor's restart brings it back once the error has passed. Otherwise an operator empties its directory.
 
-**Cost.** With fewer than two copies elsewhere, or before feature level 2, the node waits for an operator to empty its directory. It still stops if `identity` is lost too.
+**Tests.** `FailedReadsTest.aNodeStartsThoughItsNewestSegmentCannotBeRead` and `store/unreadable-end-of-the-log-stops-a-node` are expected to fail.

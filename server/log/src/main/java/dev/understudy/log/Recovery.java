@@ -7,17 +7,13 @@ import dev.understudy.protocol.NodeIds;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.TreeMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a directory at start-up, and refuses one that is not this node's. It writes nothing. */
 final class Recovery {
 
-  private static final long PAUSE_NANOS = 2_000_000_000L;
-
   private final Environment env;
-  private final @Nullable UnreadEnd unreadEnd;
   private final int node;
   private final Consumer<Outcome> then;
   private final TreeMap<String, Long> files;
@@ -42,8 +38,7 @@ final class Recovery {
       boolean hasIdentity,
       boolean isSealSound) {}
 
-  Recovery(Environment env, int node, @Nullable UnreadEnd unreadEnd, Consumer<Outcome> then) {
-    this.unreadEnd = unreadEnd;
+  Recovery(Environment env, int node, Consumer<Outcome> then) {
     this.env = env;
     this.node = node;
     this.then = then;
@@ -129,6 +124,7 @@ final class Recovery {
               .formatted(IdentityFile.FILE));
       return;
     }
+    int promised = identity == null ? 0 : identity.newestSegment();
     // The identity file follows the first batch, so without either nothing was ever stored.
     boolean formatted = files.containsKey(IdentityFile.FILE) || scan.lastSegment > 0;
     // On a disk that has just damaged something else, a bad tail may well have been synced.
@@ -136,8 +132,7 @@ final class Recovery {
         scan.sawNewDamage() || (identity == null && files.containsKey(IdentityFile.FILE));
     boolean reachesSeal =
         seal.isReachedBy(manifest == null ? 0 : manifest.self().disk(), scan.position);
-    boolean lostEnd =
-        scan.lastSegment < promised() || !reachesSeal || (damaged && scan.wholeBadTail);
+    boolean lostEnd = scan.lastSegment < promised || !reachesSeal || (damaged && scan.wholeBadTail);
     boolean lostUnknown = formatted && (scan.lostTrack || lostEnd);
     // A failed read shows nothing about what is stored, so it must not count as a loss.
     IOException sealFailure = seal.unknownFor();
@@ -151,7 +146,7 @@ final class Recovery {
     }
     for (SegmentLoad.Unread place : scan.failedReads) {
       if (identity == null || lostUnknown || !isDispensable(place, scan)) {
-        onEndUnread(place, () -> finishWithoutEnd(scan, seal));
+        halt(place.file(), place.cause());
         return;
       }
     }
@@ -164,44 +159,6 @@ final class Recovery {
     if (identityFailure != null) {
       env.log(Environment.Level.WARN, "cannot read the identity file; restoring it from the log");
     }
-    conclude(scan, lostUnknown, !seal.exists || (!lostUnknown && reachesSeal && seal.isWhole()));
-  }
-
-  private void onEndUnread(SegmentLoad.Unread place, Runnable giveUp) {
-    if (unreadEnd == null || identity == null) {
-      halt(place.file(), place.cause());
-      return;
-    }
-    env.log(
-        Environment.Level.ALARM,
-        ("the log's end cannot be read, in '%s' (%s). The node waits until it can, or until the"
-                + " managers say that every partition has two copies elsewhere")
-            .formatted(place.file(), place.cause().getMessage()));
-    long cluster = identity.cluster();
-    await(place, () -> unreadEnd.mayBeGivenUp(cluster), giveUp);
-  }
-
-  private void await(SegmentLoad.Unread place, BooleanSupplier mayGiveUp, Runnable giveUp) {
-    if (mayGiveUp.getAsBoolean()) {
-      giveUp.run();
-      return;
-    }
-    env.schedule(
-        PAUSE_NANOS,
-        () ->
-            place.readAgain(
-                env,
-                () -> new Recovery(env, node, unreadEnd, then).start(),
-                () -> await(place, mayGiveUp, giveUp)));
-  }
-
-  private void finishWithoutEnd(Scan scan, Seal.Found seal) {
-    scan.failedReads.clear();
-    conclude(scan, true, !seal.exists);
-  }
-
-  private void conclude(Scan scan, boolean lostUnknown, boolean isSealSound) {
-    Manifest manifest = scan.manifest;
     long cluster = manifest == null ? 0 : manifest.cluster();
     if (cluster == 0 && identity != null) {
       cluster = identity.cluster();
@@ -214,13 +171,9 @@ final class Recovery {
             cluster,
             epoch,
             lostUnknown,
-            Math.max(promised(), lastFile),
+            Math.max(promised, lastFile),
             identity != null,
-            isSealSound));
-  }
-
-  private int promised() {
-    return identity == null ? 0 : identity.newestSegment();
+            !seal.exists || (!lostUnknown && reachesSeal && seal.isWhole())));
   }
 
   private boolean isOurs(int owner) {

@@ -32,13 +32,7 @@ final class SegmentLoad {
   private long start;
 
   /** The first place in a segment that could not be read, and where the last one ends. */
-  record Unread(String file, long offset, long end, IOException cause) {
-    void readAgain(Environment env, Runnable ifRead, Runnable ifNot) {
-      DiskFile opened = env.disk().open(file, Disk.Lane.READ);
-      opened.read(offset, BLOCK_BYTES, bytes -> ifRead.run(), failure -> ifNot.run());
-      opened.close();
-    }
-  }
+  record Unread(String file, long offset, long end, IOException cause) {}
 
   SegmentLoad(Environment env, String name, long length) {
     this.env = env;

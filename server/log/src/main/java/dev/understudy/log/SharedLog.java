@@ -73,21 +73,9 @@ public final class SharedLog implements NodeLog {
    */
   public static void open(
       Environment env, int node, LogSettings settings, Observer observer, Consumer<NodeLog> ready) {
-    open(env, node, settings, observer, null, ready);
-  }
-
-  /** The same, but it halts at an end that cannot be read only if there is nobody to ask. */
-  public static void open(
-      Environment env,
-      int node,
-      LogSettings settings,
-      Observer observer,
-      @Nullable UnreadEnd unreadEnd,
-      Consumer<NodeLog> ready) {
     new Recovery(
             env,
             node,
-            unreadEnd,
             found -> new SharedLog(env, node, settings, observer, found).boot(found, ready))
         .start();
   }

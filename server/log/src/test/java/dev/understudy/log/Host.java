@@ -32,7 +32,6 @@ final class Host implements NodeLog.Listener, Observer {
   final List<Integer> damaged = new ArrayList<>();
   final Map<Integer, Long> logged = new TreeMap<>();
   private final LogSettings settings;
-  @Nullable UnreadEnd unreadEnd;
   private @Nullable NodeLog log;
 
   Host(long seed, LogSettings settings) {
@@ -67,7 +66,6 @@ final class Host implements NodeLog.Listener, Observer {
                 node,
                 settings,
                 this,
-                unreadEnd,
                 opened -> {
                   log = opened;
                   opened.listen(this);

@@ -245,8 +245,6 @@ final class Leadership implements NodeLinks.Listener {
       ClusterPlan.decode(create.plan()).ifPresent(planner.orders()::create);
     } else if (message instanceof ReportMessage.Register form) {
       planner.register(link, form);
-    } else if (message instanceof ReportMessage.AskIfSpare question) {
-      planner.ifSpare(question.node(), () -> link.send(new ReportMessage.Spare()));
     } else if (message instanceof ReportMessage.Starting starting) {
       planner.onStarting(starting.node());
     } else if (message instanceof ReportMessage.Ping) {

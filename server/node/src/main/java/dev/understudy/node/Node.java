@@ -88,20 +88,17 @@ public final class Node {
       @Nullable DiskStore diskStore,
       Observer observer) {
     Node node = new Node(env, options, service, observer);
-    StartNotice notice =
-        new StartNotice(env, options.node(), options.managers(), () -> node.hasArrived);
-    notice.schedule();
-    node.level.read(() -> node.open(diskStore, notice));
+    new StartNotice(env, options.node(), options.managers(), () -> node.hasArrived).schedule();
+    node.level.read(() -> node.open(diskStore));
     return node;
   }
 
-  private void open(@Nullable DiskStore diskStore, StartNotice notice) {
+  private void open(@Nullable DiskStore diskStore) {
     SharedLog.open(
         env,
         options.node(),
         options.log(),
         observer,
-        cluster -> level.isAtLeast(Levels.SECOND) && notice.mayBeGivenUp(cluster),
         log -> {
           openLog = log;
           Switchboard switchboard = new Switchboard(env, log.cluster(), log.self());

@@ -177,30 +177,15 @@ class BadSectorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aNodeGivesUpAnEndThatItCannotReadOnceItsPartitionsGoOnWithoutIt(boolean led) {
-    try (Story story = new Story(1, "fleet.partitions", 12)) {
-      story.client.append("the last");
-      int node = led ? story.primary() : story.backups().get(0);
-      restartWithAnUnreadEnd(story, List.of(node));
-
-      story.awaitEvent(logged(Level.ALARM, SharedLog.NEW_DISK_ALARM));
-      story.awaitWhole(3);
-      NODES.stream()
-          .filter(other -> other != node)
-          .forEach(other -> story.stop(other, Machine::kill));
-      assertEquals(List.of("the last"), story.client.bodies());
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void butNotWhileFewerThanTwoCopiesAreLeft(int failing) {
+  @ValueSource(ints = {1, 2, 3})
+  void aNodeGivesNothingUpForAnEndThatItCannotRead(int failing) {
     try (Story story = new Story(1)) {
       story.client.append("the last");
-      restartWithAnUnreadEnd(story, NODES.subList(0, failing));
+      List<Integer> nodes = NODES.subList(0, failing);
+      restartWithAnUnreadEnd(story, nodes);
       story.run(ofSeconds(60));
       NODES.forEach(node -> story.node(node).drive().heal());
+      nodes.stream().filter(node -> !story.node(node).isRunning()).forEach(story::start);
 
       assertEquals(List.of("the last"), story.client.bodies());
       story.awaitWhole(3);

@@ -2,7 +2,6 @@ package dev.understudy.node.session;
 
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
-import dev.understudy.log.UnreadEnd;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
@@ -13,23 +12,17 @@ import java.util.function.BooleanSupplier;
 
 /**
  * Tells the managers of a node that is slow to open its disk, so that no partition goes on alone
- * just before it could have had this machine. If its log cannot be read, it asks them instead
- * whether that may be given up.
+ * just before it could have had this machine.
  */
-public final class StartNotice implements Channel.Handler<ReportMessage>, UnreadEnd {
+public final class StartNotice implements Channel.Handler<ReportMessage> {
   private static final long PERIOD_NANOS = ReportMessage.Starting.LAPSE_NANOS * 2 / 3;
-  private static final long FRESH_NANOS = 2 * PERIOD_NANOS;
-
-  /** A disk may take long to fail each read. */
-  private static final long WANTED_NANOS = 30 * PERIOD_NANOS;
 
   private final Environment env;
   private final Switchboard switchboard;
   private final int node;
   private final List<Address> managers;
   private final BooleanSupplier isOpen;
-  private long wantedUntilNanos;
-  private long spareUntilNanos;
+  private List<Channel<ReportMessage>> channels = List.of();
 
   public StartNotice(Environment env, int node, List<Address> managers, BooleanSupplier isOpen) {
     this.env = env;
@@ -45,31 +38,22 @@ public final class StartNotice implements Channel.Handler<ReportMessage>, Unread
   }
 
   private void give() {
+    channels.forEach(Channel::close);
     if (!isOpen.getAsBoolean()) {
-      boolean asks = env.nanos() < wantedUntilNanos;
-      for (Address manager : managers) {
-        Channel<ReportMessage> channel =
-            switchboard.connect(manager, Hello.Purpose.REPORTS, ReportMessage.CODEC, this);
-        channel.send(asks ? new ReportMessage.AskIfSpare(node) : new ReportMessage.Starting(node));
-        env.schedule(asks ? FRESH_NANOS : PERIOD_NANOS, channel::close);
-      }
+      channels =
+          managers.stream()
+              .map(
+                  manager ->
+                      switchboard.connect(
+                          manager, Hello.Purpose.REPORTS, ReportMessage.CODEC, this))
+              .toList();
+      channels.forEach(channel -> channel.send(new ReportMessage.Starting(node)));
       schedule();
     }
   }
 
   @Override
-  public boolean mayBeGivenUp(long cluster) {
-    switchboard.identify(cluster, new Member(node, 0, 0));
-    wantedUntilNanos = env.nanos() + WANTED_NANOS;
-    return env.nanos() < spareUntilNanos;
-  }
-
-  @Override
-  public void onMessage(Channel<ReportMessage> channel, ReportMessage message) {
-    if (message instanceof ReportMessage.Spare) {
-      spareUntilNanos = env.nanos() + FRESH_NANOS;
-    }
-  }
+  public void onMessage(Channel<ReportMessage> channel, ReportMessage message) {}
 
   @Override
   public void onClosed(Channel<ReportMessage> channel, Channel.Ending ending, String reason) {}

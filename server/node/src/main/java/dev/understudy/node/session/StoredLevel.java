@@ -34,10 +34,6 @@ public final class StoredLevel {
         });
   }
 
-  public boolean isAtLeast(int wanted) {
-    return level >= wanted;
-  }
-
   /** Puts what was read into force. */
   public void applyTo(Switchboard switchboard) {
     switchboard.enableLevel(level);
