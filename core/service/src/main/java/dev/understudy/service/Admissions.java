@@ -182,9 +182,10 @@ public final class Admissions {
 
   /** An enabled schema, with those nodes' schemas in its lineage. */
   public static byte[] noting(byte[] enabledSchema, List<byte[]> nodeSchemas) {
+    List<Schema> nodes = nodeSchemas.stream().map(Schema::decode).toList();
     return extended(
         enabledSchema,
-        own -> nodeSchemas.stream().map(Schema::decode).map(Lineage::of).reduce(own, Lineage::and));
+        own -> nodes.stream().map(Lineage::of).reduce(own.settledBy(nodes), Lineage::and));
   }
 
   /** An enabled schema, with the lineage of another put before its own. */

@@ -1,5 +1,7 @@
 package dev.understudy.service;
 
+import java.util.HashMap;
+import java.util.Map;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.List;
@@ -14,13 +16,49 @@ import java.util.stream.Stream;
  * @param writes those that are not enabled, of each version whose timers or messages may name them
  * @param checked those versions that came under a release which checks their {@code load}. Others
  *     may migrate without a mark.
+ * @param isUnsettled whether an earlier release has written it, and so has left {@code checked} out
  */
 public record Lineage(
     List<Long> versions,
     List<List<StoredType>> codecs,
     List<Signature> writes,
-    List<Long> checked) {
+    List<Long> checked,
+    boolean isUnsettled) {
   public static final Lineage NONE = new Lineage(List.of(), List.of(), List.of(), List.of());
+
+  Lineage(
+      List<Long> versions,
+      List<List<StoredType>> codecs,
+      List<Signature> writes,
+      List<Long> checked) {
+    this(versions, codecs, writes, checked, false);
+  }
+
+  /**
+   * What a node's schema says of a version that the node has never had under an earlier release.
+   * Managers of every release keep a node's schema byte for byte.
+   */
+  static Lineage ofArrival(long version, boolean isChecked) {
+    return isChecked ? new Lineage(List.of(), List.of(), List.of(), List.of(version)) : NONE;
+  }
+
+  /** Where the managers have not said if a version is checked, the first node that had it does. */
+  public Lineage settledBy(List<Schema> nodes) {
+    if (!isUnsettled) {
+      return this;
+    }
+    Map<Long, Boolean> verdicts = new HashMap<>();
+    nodes.forEach(node -> verdicts.putIfAbsent(node.version(), node.hasArrivedChecked()));
+    return new Lineage(
+        versions,
+        codecs,
+        writes,
+        versions.stream().filter(each -> verdicts.getOrDefault(each, false)).toList());
+  }
+
+  boolean namesAnyCode() {
+    return !versions.isEmpty() || !codecs.isEmpty() || !writes.isEmpty();
+  }
 
   /** Whether a later version than that one has run. */
   public boolean isSuperseded(long version) {
@@ -67,7 +105,11 @@ public record Lineage(
   }
 
   boolean hasLastPart() {
-    return !writes.isEmpty() || !checked.isEmpty();
+    return !writes.isEmpty() || !checked.isEmpty() || isKnownToCheckNone();
+  }
+
+  private boolean isKnownToCheckNone() {
+    return !isUnsettled && checked.isEmpty() && !versions.isEmpty();
   }
 
   /** It stands at the schema's end, where e2c9c0e7 passes over it. */
@@ -75,14 +117,19 @@ public record Lineage(
     Signature.encodeAll(writes, out);
     out.putVar(checked.size());
     checked.forEach(out::putLong);
+    if (isKnownToCheckNone()) {
+      // An empty list looks like padding.
+      out.putBoolean(true);
+    }
   }
 
   Lineage withLastPart(Decoder in) {
-    return new Lineage(
-        versions,
-        codecs,
-        in.remaining() > 0 ? Signature.decodeAll(in) : List.of(),
-        Stream.generate(in::getLong).limit(in.remaining() > 0 ? in.getCount() : 0).toList());
+    List<Signature> called = in.remaining() > 0 ? Signature.decodeAll(in) : List.of();
+    List<Long> listed =
+        Stream.generate(in::getLong).limit(in.remaining() > 0 ? in.getCount() : 0).toList();
+    boolean isSettled =
+        versions.isEmpty() || !listed.isEmpty() || (in.remaining() > 0 && in.getBoolean());
+    return new Lineage(versions, codecs, called, listed, !isSettled);
   }
 
   /** All but the last part. */

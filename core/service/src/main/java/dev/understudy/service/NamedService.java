@@ -6,8 +6,14 @@ import java.util.List;
 /**
  * A service on a store, with the version of its code. That matters only for the calls in the first
  * release's logs, which every replica must run with the same code.
+ *
+ * @param hasArrivedChecked see {@link Schema#hasArrivedChecked}
  */
-public record NamedService(Service service, long version) implements Service {
+public record NamedService(Service service, long version, boolean hasArrivedChecked) implements Service {
+  public NamedService(Service service, long version) {
+    this(service, version, false);
+  }
+
   public static long versionOf(Service any) {
     return any instanceof NamedService named ? named.version : Versions.UNNAMED;
   }
@@ -39,7 +45,7 @@ public record NamedService(Service service, long version) implements Service {
 
   @Override
   public byte[] schema() {
-    return Schema.decode(service.schema()).withVersions(List.of(version)).encode();
+    return Schema.decode(service.schema()).withVersions(List.of(version)).withLineage(Lineage.ofArrival(version, hasArrivedChecked)).encode();
   }
 
   @Override

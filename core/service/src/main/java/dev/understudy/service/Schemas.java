@@ -32,7 +32,7 @@ public final class Schemas {
     }
     Schema node = Schema.decode(nodeSchema);
     String doubt = doubtOfCodecs(node, Schema.decode(enabledSchema));
-    return doubt == null || !node.lineage().equals(Lineage.NONE)
+    return doubt == null || node.lineage().namesAnyCode()
         ? null
         : "%s. If it is the same, start the node with --set logged_by=%s. Otherwise start it with the jars that the cluster had."
             .formatted(doubt, Versions.name(node.version()));

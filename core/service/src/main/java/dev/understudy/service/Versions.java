@@ -21,6 +21,7 @@ public final class Versions implements Service {
   private final LongFunction<Service> code;
   private final Service own;
   private final Runnable onAdmitted;
+  private final boolean hasArrivedChecked;
 
   /**
    * Takes the versions that a node keeps, its own among them.
@@ -31,6 +32,12 @@ public final class Versions implements Service {
    */
   public Versions(
       List<Long> kept, long ownVersion, LongFunction<Service> code, Runnable onAdmitted) {
+    this(kept, ownVersion, code, onAdmitted, false);
+  }
+
+  /** See {@link Schema#hasArrivedChecked}. */
+  public Versions(List<Long> kept, long ownVersion, LongFunction<Service> code, Runnable onAdmitted, boolean hasArrivedChecked) {
+    this.hasArrivedChecked = hasArrivedChecked;
     this.onAdmitted = onAdmitted;
     this.kept = List.copyOf(kept);
     this.ownVersion = ownVersion;
@@ -113,7 +120,7 @@ public final class Versions implements Service {
     List<Long> ownFirst = new ArrayList<>(kept);
     ownFirst.remove(Long.valueOf(ownVersion));
     ownFirst.add(0, ownVersion);
-    return Schema.decode(own.schema()).withVersions(ownFirst).encode();
+    return Schema.decode(own.schema()).withVersions(ownFirst).withLineage(Lineage.ofArrival(ownVersion, hasArrivedChecked)).encode();
   }
 
   @Override

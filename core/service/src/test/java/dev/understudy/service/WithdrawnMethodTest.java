@@ -124,6 +124,41 @@ class WithdrawnMethodTest {
     assertFalse(restored.isSuperseded(2));
   }
 
+  private static Schema arrivedChecked(int version) {
+    return Schema.decode(withoutNames(version)).withLineage(Lineage.ofArrival(version, true));
+  }
+
+  private static byte[] leftByAnEarlierLeader() {
+    return Schema.decode(withoutNames(1))
+        .withLineage(new Lineage(List.of(1L, 2L, 3L), List.of(), List.of(), List.of(), true))
+        .encode();
+  }
+
+  @Test
+  void underALeaderOfAnEarlierReleaseANodeChecksTheVersionThatIsNewToIt() {
+    Lineage told = Schema.decode(leftByAnEarlierLeader()).lineage();
+
+    assertTrue(told.settledBy(List.of(arrivedChecked(3))).checksLoadsOf(3));
+    assertFalse(told.settledBy(List.of(Schema.decode(withoutNames(3)))).checksLoadsOf(3));
+  }
+
+  @Test
+  void theNextLeaderGoesByTheFirstNodeThatHadEachVersion() {
+    List<byte[]> admitted =
+        List.of(withoutNames(2), arrivedChecked(2).encode(), arrivedChecked(3).encode());
+    Lineage settled = Schema.decode(Admissions.noting(leftByAnEarlierLeader(), admitted)).lineage();
+
+    assertFalse(settled.checksLoadsOf(2));
+    assertTrue(settled.checksLoadsOf(3));
+  }
+
+  @Test
+  void aNewDiskDoesNotChangeWhatIsSettled() {
+    byte[] settled = Admissions.noting(leftByAnEarlierLeader(), List.of(withoutNames(3)));
+
+    assertFalse(Schema.decode(settled).lineage().settledBy(List.of(arrivedChecked(3))).checksLoadsOf(3));
+  }
+
   @Test
   void aVersionThatCameUnderAnEarlierReleaseMayMigrateWithoutAMark() {
     byte[] released =

@@ -67,6 +67,7 @@ public final class NodeStates implements NodeState {
   /** Whether this version of a store service is the one that wrote the first release's logs. */
   final boolean mayRunLoggedCalls;
 
+  private final Schema ownSchema;
   private volatile boolean mayHoldLaterRows;
   private volatile Lineage lineage = Lineage.NONE;
   private long enabledVersion = Versions.UNNAMED;
@@ -121,6 +122,7 @@ public final class NodeStates implements NodeState {
     this.log = log;
     usesStore = service.usesStore();
     ownVersion = NamedService.versionOf(service);
+    ownSchema = service.description();
     mayRunLoggedCalls = settings.wasLoggedBy(ownVersion);
     idWindowMillis = settings.idWindowMillis();
     mostIdBytes = settings.idBytes();
@@ -192,7 +194,7 @@ public final class NodeStates implements NodeState {
   public void onSchema(byte[] enabledSchema) {
     Schema enabled = Schema.decode(enabledSchema);
     mayHoldLaterRows = !enabled.lineage().codecs().isEmpty();
-    lineage = enabled.lineage();
+    lineage = enabled.lineage().settledBy(List.of(ownSchema));
     if (!usesStore && enabledVersion != enabled.version()) {
       enabledVersion = enabled.version();
       holdbacks.onNewVersion();

@@ -338,6 +338,8 @@ final class Registrar {
     if (schemas.stream().allMatch(schema -> Arrays.equals(schema, state.enabledSchema()))) {
       return;
     }
+    // A leader of an earlier release has left the lineage unsettled.
+    enable(withAllAdmitted(round), round);
     byte[] enabled = enabledSchema(round);
     if (enable(Admissions.inheriting(Schemas.toEnable(schemas, enabled), enabled), round)) {
       facts.agenda.note(

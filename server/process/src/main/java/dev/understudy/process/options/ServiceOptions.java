@@ -105,11 +105,11 @@ public final class ServiceOptions {
           "A call that fills the heap within the JDK will end this node, which cannot put its checks there: "
               + impossible);
     }
-    return bound.usesStore()
-        ? new NamedService(
-            new ReloadingService(bound),
-            Classpath.versionOf(bound.implementation(), entries().toList()))
-        : KeptVersions.open(nodeDirectory, bound, entries().toList());
+    if (!bound.usesStore()) {
+      return KeptVersions.open(nodeDirectory, bound, entries().toList());
+    }
+    long version = Classpath.versionOf(bound.implementation(), entries().toList());
+    return new NamedService(new ReloadingService(bound), version, KeptVersions.hasArrivedChecked(nodeDirectory, version));
   }
 
   /** The schema that a node with these options would register with. */
