@@ -83,6 +83,18 @@ class BackupClaimsTest {
   }
 
   @Test
+  void aResumedOneStartsOverIfItsArchiveOrItsDirectoryIsGone() throws Exception {
+    source.run("backup", "--to", backup, "--archive=0").exits(0);
+    Files.move(backup, scratch.resolve("moved"));
+    source.run("backup", "--to", backup, "--archive=0", "--resume").exits(0);
+    source.run("call", "append", "ann", "first").exits(0);
+    Files.delete(file("*.archive"));
+    source.run("backup", "--to", backup, "--archive=0", "--resume").exits(0);
+    other.up().run("restore", "--from", backup).exits(0);
+    assertEquals(List.of("first"), other.inbox("ann"));
+  }
+
+  @Test
   void neitherAStandbyNorAClusterThatHasHandedOverIsSaved() throws Exception {
     try (Run archiving = archive(other.up())) {
       other.run("standby", "--of", source.address()).exits(0);

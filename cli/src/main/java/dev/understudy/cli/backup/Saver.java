@@ -63,12 +63,19 @@ public final class Saver {
       return saveAs(resume, null);
     }
     Duration lasting = Objects.requireNonNullElse(archiving, Duration.ZERO);
-    boolean hasArchive =
-        resume
-            && DurableFiles.exists(directory.finished())
-            && !DurableFiles.exists(directory.unfinished())
-            && Manifest.read(directory.finished()).archived();
-    return hasArchive ? resumeArchive(lasting) : saveAs(false, lasting);
+    return resume && hasArchive() ? resumeArchive(lasting) : saveAs(false, lasting);
+  }
+
+  private boolean hasArchive() throws IOException {
+    if (!DurableFiles.exists(directory.finished()) || DurableFiles.exists(directory.unfinished())) {
+      return false;
+    }
+    Manifest backup = Manifest.read(directory.finished());
+    if (backup.archived() && !DurableFiles.exists(directory.archive(backup))) {
+      System.err.println(directory.archive(backup) + " is missing, so a new backup is made.");
+      return false;
+    }
+    return backup.archived();
   }
 
   private Report resumeArchive(Duration lasting) throws IOException {
