@@ -99,6 +99,12 @@ final class StandbyCommands {
     private boolean giveUp;
 
     @Option(
+        names = "--forget",
+        paramLabel = "ADDRESS",
+        description = "Instead: no longer try to stop that old cluster, which is gone for good.")
+    private @Nullable String gone;
+
+    @Option(
         names = "--without-tried-versions",
         description =
             "Go ahead even if a version that only some nodes ran may have left rows that this one cannot read.")
@@ -125,10 +131,14 @@ final class StandbyCommands {
     public Integer call() {
       if (giveUp && force) {
         throw new IllegalArgumentException("give either --force or --give-up");
+      } else if (gone != null && (giveUp || force)) {
+        throw new IllegalArgumentException("give --forget without --force or --give-up");
       }
       try (Partitions cluster = connect()) {
         Regions regions = new Regions(cluster);
-        if (giveUp) {
+        if (gone != null) {
+          return forget(regions, gone);
+        } else if (giveUp) {
           regions.giveUp();
           System.out.println(
               json ? Json.line(Map.of("done", true)) : "No partition is stopped for a standby.");
@@ -139,6 +149,21 @@ final class StandbyCommands {
         }
         return promote(regions, regions.stakes(), cluster.schema.hasOutbox());
       }
+    }
+
+    private int forget(Regions regions, String old) {
+      regions.requireForgettable(old);
+      PrintStream words = json ? System.err : System.out;
+      words.println(
+          "If " + old + " ever returns, nothing stops it, and both clusters serve the same keys.");
+      if (yes) {
+        regions.forget(old);
+      }
+      words.println(yes ? "Done." : "Nothing was changed. To go ahead, add --yes.");
+      if (json) {
+        System.out.println(Json.line(Map.of("done", yes)));
+      }
+      return 0;
     }
 
     private int promote(Regions regions, Stakes stakes, boolean hasOutbox) {

@@ -131,6 +131,24 @@ class StandbyTest {
   }
 
   @Test
+  void anOldClusterThatIsGoneForGoodCanBeForgotten() throws Exception {
+    String old = source.up().address();
+    standby.up().run("standby", "--of", old).exits(0);
+    standby.run("promote", "--forget", old, "--yes").refuses(1, "is running");
+    source.down();
+    standby.run("promote", "--forget", old, "--yes").refuses(2, "not waiting to stop");
+    standby.run("promote", "--force", "--yes").exits(0);
+    standby.run("promote", "--forget", old).exits(0);
+    assertTrue(standby.run("status").ends().contains("yet to be stopped"));
+
+    standby.run("promote", "--forget", old, "--yes").exits(0);
+    while (standby.run("status").ends().contains("old cluster")) {
+      Waiting.millis(100);
+    }
+    assertEquals("1", standby.run("call", "append", "ann", "hi").exits(0));
+  }
+
+  @Test
   void oneThatDoesNotFitIsRefusedAndOneThatIsGivenUpIsEmpty() throws Exception {
     Path classes = Run.compile(scratch, ForEachTest.counters("", "rows(key)"));
     source.up("--service=Impl", "--classpath", classes).run("call", "add", 5, 1).exits(0);

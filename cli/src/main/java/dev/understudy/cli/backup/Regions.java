@@ -3,6 +3,7 @@ package dev.understudy.cli.backup;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.env.Address;
+import dev.understudy.env.ClusterAddress;
 import dev.understudy.manager.Operator;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Role;
@@ -24,6 +25,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** What an operator does with a standby. Each call blocks until it is done. */
 public final class Regions {
@@ -163,12 +165,39 @@ public final class Regions {
   private void requireNoLiveRival() {
     if (statusAt(cluster.address, cluster.patience) instanceof OperatorMessage.Status own
         && !own.standby().rival().isEmpty()
-        && statusAt(own.standby().rival(), RIVAL_PATIENCE) instanceof OperatorMessage.Status rival
-        && rival.standby().following() < rival.partitions()) {
+        && isRunning(
+            own.standby().rival(), rival -> rival.standby().following() < rival.partitions())) {
       throw new Failure(
           "the source has handed over to %s, which is running. Both would serve the same keys, so stop that first."
               .formatted(own.standby().rival()));
     }
+  }
+
+  /** Another cluster may have taken its machines. */
+  private boolean isRunning(String address, Predicate<OperatorMessage.Status> condition) {
+    return statusAt(address, RIVAL_PATIENCE) instanceof OperatorMessage.Status status
+        && status.cluster() == ClusterAddress.idIn(address)
+        && condition.test(status);
+  }
+
+  /** Refuses a cluster that answers, or that this one has no duty to stop. */
+  public void requireForgettable(String old) {
+    if (isRunning(old, any -> true)) {
+      throw new Failure(old + " is running, and can be forgotten only once it is gone for good");
+    }
+    List<Station> found =
+        cluster.await(
+            (then, failed) -> canvass.once(unused -> new AskStation(false), then, failed));
+    if (!cluster.await(canvass::askRole).mustStop(old)
+        && found.stream().noneMatch(each -> each.mustStop(old))) {
+      throw new IllegalArgumentException(
+          "this cluster is not waiting to stop " + old + ". See `status`");
+    }
+  }
+
+  public void forget(String old) {
+    cluster.await(
+        (then, failed) -> Switchover.forget(canvass, old, () -> then.accept(true), failed));
   }
 
   private OperatorMessage.Reply statusAt(String address, Duration patience) {

@@ -80,6 +80,10 @@ public record Role(
         .orElse(address);
   }
 
+  public boolean mustStop(String address) {
+    return new Elder(address, 0).isAmong(unstopped);
+  }
+
   public Role orIfLater(@Nullable Role other) {
     return other != null && other.version > version ? other : this;
   }
@@ -89,7 +93,7 @@ public record Role(
     return unstopped.stream()
         .map(
             each ->
-                "the old cluster %s has yet to be stopped, and may still serve"
+                "the old cluster %s has yet to be stopped, and may still serve. If it is gone for good, use `promote --forget`"
                     .formatted(each.address))
         .toList();
   }

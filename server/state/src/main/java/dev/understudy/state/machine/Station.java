@@ -27,6 +27,13 @@ public record Station(
         && ClusterAddress.idIn(successor()) == ClusterAddress.idIn(address);
   }
 
+  /** Whether it has been promoted by force, and has yet to tell the cluster at that address. */
+  public boolean mustStop(String address) {
+    return mode() == Mode.SUCCEEDING
+        && mirrored != null
+        && ClusterAddress.idIn(mirrored.source()) == ClusterAddress.idIn(address);
+  }
+
   public boolean isUnpacking() {
     return mode() == Mode.STANDBY && mirrored != null && mirrored.isUnpacking();
   }

@@ -138,6 +138,21 @@ public final class Switchover {
         failed);
   }
 
+  /** Ends the duty to stop an earlier cluster, which the operator knows to be gone. */
+  public static void forget(Canvass promoted, String old, Runnable done, Consumer<String> failed) {
+    RoleChange stopped =
+        new RoleChange(RoleChange.Kind.STOPPED, "", List.of(new Role.Elder(old, 0)));
+    promoted.once(
+        unused -> ASK,
+        found ->
+            promoted.until(
+                partition -> found.get(partition).mustStop(old) ? Transition.Promote.agreed() : ASK,
+                (partition, station) -> !station.mustStop(old),
+                after -> promoted.changeRole(stopped, role -> done.run(), failed),
+                failed),
+        failed);
+  }
+
   private static List<Role.Elder> sourceIn(List<Station> found, Role role) {
     return found.stream()
         .map(Station::mirrored)
