@@ -15,4 +15,4 @@
 
 It showed [two faults of `for-each`](bugs/for-each-believes-partition-0.md) in its first 16 seeds, and confirmed a [loss of messages](bugs/restore-loses-messages-after-an-unseen-recovery.md) in one seed of 100. After those fixes, seeds 1001 to 1150 passed in all three ways. The first 16 seeds find each of the four bugs in `checks/planted/moving/`.
 
-A forced switch may have a twin of that loss. If the source has recovered a partition whose parcels were undelivered, the standby has those parcels, but their targets' marks have passed them. No seed has shown it.
+No seed showed the two ways in which a forced switch lost messages after the source's `recover`: [their marks](bugs/restore-drops-revived-messages.md), and [the full copy](bugs/full-copy-drops-kept-messages.md).

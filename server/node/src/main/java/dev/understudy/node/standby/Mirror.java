@@ -3,6 +3,7 @@ package dev.understudy.node.standby;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage.Status;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Admissions;
 import dev.understudy.state.PartitionState;
@@ -122,6 +123,11 @@ final class Mirror {
 
   void noteRival(String rival) {
     all.onHandedTo(partition, rival);
+  }
+
+  /** An earlier release would count such a parcel twice at a promotion. */
+  boolean mayHoldParcelsTwice() {
+    return all.parts.switchboard().level() >= Levels.SECOND;
   }
 
   /** By the time of its own cluster. */

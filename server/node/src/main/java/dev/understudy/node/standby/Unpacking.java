@@ -84,12 +84,12 @@ final class Unpacking {
     }
   }
 
-  private static SnapshotReader.RowSink eraserFor(Transcript transcript) {
+  private SnapshotReader.RowSink eraserFor(Transcript transcript) {
     return (group, count, bytes) -> {
       List<byte[]> keys = new ArrayList<>(count);
       return (key, value) -> {
         if (keys.add(key) && keys.size() == count) {
-          transcript.erase(group, keys.get(0), key);
+          transcript.erase(group, keys, mirror.mayHoldParcelsTwice());
         }
       };
     };

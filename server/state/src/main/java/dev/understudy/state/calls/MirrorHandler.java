@@ -78,12 +78,14 @@ record MirrorHandler(MirrorStep step) implements SystemHandler {
   /** Returns the next {@link Mirrored#keptSinceMillis}. */
   private long keep(
       @Nullable List<Encoder> settled, Entry mirrored, Mirrored before, SystemRows rows) {
-    if (step.kind() != MirrorStep.Kind.ENTRIES) {
-      return mirrored.wallMillis();
+    boolean isCopy = step.kind() != MirrorStep.Kind.ENTRIES;
+    if (isCopy && before.phase() == Mirrored.Phase.FOLLOWING) {
+      new MirroredOutbox(rows).onCopyBegins(before.mayLose(), before.keptSinceMillis());
     }
+    long sinceMillis = isCopy ? mirrored.wallMillis() : before.keptSinceMillis();
     return step.settles()
-        ? new MirroredOutbox(rows).keep(settled, mirrored, before.keptSinceMillis())
-        : before.keptSinceMillis();
+        ? new MirroredOutbox(rows).keep(settled, mirrored, sinceMillis)
+        : sinceMillis;
   }
 
   private static Effect effectOf(byte[] changes) {

@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
@@ -59,8 +58,11 @@ public final class MirroredOutbox {
             added.put(key, value);
           } else if (Arrays.equals(group, PARCELS) && bytes[0] <= mostBytes) {
             Text recent = added.remove(key);
-            byte[] parcel =
-                recent == null ? Objects.requireNonNull(parcels.get(key)) : recent.toBytes();
+            byte[] parcel = recent == null ? parcels.get(key) : recent.toBytes();
+            if (parcel == null) {
+              // An erasure goes by an export, which may be a step behind.
+              return;
+            }
             if (kept.isEmpty() || kept.get(kept.size() - 1).length() >= ENOUGH_ROW_BYTES) {
               kept.add(new Encoder(256));
             }
@@ -95,6 +97,18 @@ public final class MirroredOutbox {
       settled.deleteRange(FIRST, Rows.key(sinceMillis));
     }
     return sinceMillis;
+  }
+
+  /**
+   * Comes before a full copy replaces the other rows. What is kept outlasts that, unless the writes
+   * that sent it are given up.
+   */
+  public void onCopyBegins(boolean losesWrites, long keptSinceMillis) {
+    settled.deleteRange(
+        FIRST, losesWrites ? LAST : Rows.key(Math.max(0, keptSinceMillis - KEPT_MILLIS)));
+    if (losesWrites) {
+      parcels.deleteRange(FIRST, LAST);
+    }
   }
 
   /**

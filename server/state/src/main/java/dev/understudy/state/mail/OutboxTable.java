@@ -126,6 +126,10 @@ public final class OutboxTable {
       while (end < targets.length && targets[end] == targets[start]) {
         end++;
       }
+      // A standby keeps its parcels through a full copy, which may bring them again.
+      if (parcels.get(keyOf(targets[start], parcel.stamp().plus(start))) != null) {
+        continue;
+      }
       Backlog before =
           Objects.requireNonNullElse(
               backlogOf(targets[start]), new Backlog(targets[start], partitions, 0, 0, wallMillis));

@@ -17,6 +17,7 @@ import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.owners.Portion;
 import dev.understudy.state.rows.Changes;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -96,10 +97,20 @@ public final class Transcript {
     return new Sieve(group);
   }
 
-  /** Deletes a range of the child's own rows. */
-  public void erase(byte[] group, byte[] from, byte[] to) {
-    if (SystemGroups.spaceOf(group) != SystemGroups.Space.MIRRORED) {
-      changes.deleteRange(group, from, to);
+  /**
+   * Deletes a run of the child's own rows.
+   *
+   * @param keepsParcels whether they stay as settled ones, since another child may lack their
+   *     delivery
+   */
+  public void erase(byte[] group, List<byte[]> keys, boolean keepsParcels) {
+    SystemGroups.Space space = SystemGroups.spaceOf(group);
+    if (keepsParcels && space == SystemGroups.Space.MIRRORED_OUTBOX) {
+      settles = true;
+      keys.forEach(key -> changes.delete(group, key));
+    } else if (space != SystemGroups.Space.MIRRORED
+        && !(keepsParcels && space == SystemGroups.Space.MIRRORED_SETTLED)) {
+      changes.deleteRange(group, keys.get(0), keys.get(keys.size() - 1));
     }
   }
 
