@@ -6,8 +6,10 @@
 
 **Fix.** A term ends with its primary's process. A primary whose own code adds nothing to the enabled schema says so in each answer, and that schema then covers its term and all before, whenever their entries are fetched. The archive stores each run's schema. Its format is the same.
 
-**What is left.** If the archive never hears from a term's primary or a later one before the upgrade, that term's writes count as the new version's. The restore is then refused, and works onto the new version. Closing that needs the schema in the log, at some kilobytes for each partition at each failover. The version at which the managers enabled a schema cannot stand in for it, since the terms of a restart begin on both sides of it.
+That left the terms whose primaries the archive never heard. The version at which the managers enable a schema says nothing of them, since the terms of a restart begin on both sides of it. But no term has run code that is admitted after it began. So when the first node comes with more than is enabled, the managers put the schema so far, and their version, into the lineage. A reader takes that as one more cover.
 
-**Cost.** An idle partition's answer carries the schema too.
+**What is left.** Only the latest upgrade is noted. If an archive misses two, or a whole term in the midst of one, those writes count as the later version's.
 
-**Tests.** `BackupHistoryTest.aWriteThatIsArchivedOnlyAfterAnUpgradeIsStillTheEarlierVersions`, and for what is left `soIsOneOfATermThatTheArchiveMissedWhole`.
+**Cost.** An idle partition's answer carries the schema too. After an upgrade that adds to it, the enabled schema is about twice as long.
+
+**Tests.** `BackupHistoryTest.aWriteThatIsArchivedOnlyAfterAnUpgradeIsStillTheEarlierVersions` and `soIsOneOfATermThatTheArchiveMissedWhole`.

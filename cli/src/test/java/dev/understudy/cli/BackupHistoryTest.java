@@ -12,7 +12,6 @@ import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.cli.cluster.LocalCluster;
 import dev.understudy.cli.cluster.LocalProcess;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Partitioning;
 import java.nio.file.Files;
@@ -163,9 +162,6 @@ class BackupHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a term's primary can tell which version it runs",
-      with = "(?s)gild.*has no such method.*expected: <0>")
   void soIsOneOfATermThatTheArchiveMissedWhole() throws Exception {
     assertRestoresAWriteThatWasArchivedLate(true);
   }

@@ -150,7 +150,12 @@ public final class Playback {
       }
       return given.usesStore()
           ? new NamedService(given, recorded.version(), recorded.hasArrivedChecked())
-          : new Versions(recorded.versions(), recorded.version(), version -> given, () -> {}, recorded.hasArrivedChecked());
+          : new Versions(
+              recorded.versions(),
+              recorded.version(),
+              version -> given,
+              () -> {},
+              recorded.hasArrivedChecked());
     }
 
     long now() {

@@ -188,6 +188,30 @@ public final class Admissions {
         own -> nodes.stream().map(Lineage::of).reduce(own.settledBy(nodes), Lineage::and));
   }
 
+  /** Whether a node with that schema can log nothing that the enabled one lacks. */
+  public static boolean isAllEnabled(byte[] nodeSchema, byte[] enabledSchema) {
+    return Schemas.objection(/* nodeSchema= */ enabledSchema, /* enabledSchema= */ nodeSchema)
+        == null;
+  }
+
+  /** An enabled schema that notes itself as the {@link Lineage.Earlier} one. */
+  public static byte[] beforeUpgrade(byte[] enabledSchema, long throughTerm) {
+    Schema plain = after(Schema.decode(enabledSchema), null);
+    return after(plain, new Lineage.Earlier(throughTerm, plain)).encode();
+  }
+
+  /** The next schema of the same cluster, whose terms keep their meaning. */
+  public static byte[] succeeding(byte[] nextSchema, byte[] enabledSchema) {
+    byte[] next = inheriting(nextSchema, enabledSchema);
+    Lineage.Earlier earlier =
+        enabledSchema.length == 0 ? null : Schema.decode(enabledSchema).lineage().earlier();
+    return earlier == null ? next : after(Schema.decode(next), earlier).encode();
+  }
+
+  private static Schema after(Schema schema, Lineage.@Nullable Earlier earlier) {
+    return schema.withLineage(schema.lineage().after(earlier));
+  }
+
   /** An enabled schema, with the lineage of another put before its own. */
   public static byte[] inheriting(byte[] enabledSchema, byte[] otherSchema) {
     return otherSchema.length == 0
@@ -216,10 +240,11 @@ public final class Admissions {
     Lineage all = extension.apply(enabled.lineage());
     Lineage needed =
         new Lineage(
-            all.versions(),
-            all.codecs().stream().filter(each -> !areEnabled(each, enabled)).toList(),
-            all.writes().stream().filter(each -> isBeyond(each, enabled)).toList(),
-            all.checked());
+                all.versions(),
+                all.codecs().stream().filter(each -> !areEnabled(each, enabled)).toList(),
+                all.writes().stream().filter(each -> isBeyond(each, enabled)).toList(),
+                all.checked())
+            .after(enabled.lineage().earlier());
     return needed.equals(enabled.lineage()) ? enabledSchema : enabled.withLineage(needed).encode();
   }
 }

@@ -1,11 +1,13 @@
 package dev.understudy.service;
 
-import java.util.HashMap;
-import java.util.Map;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a cluster must remember of all the code that has run on its data. It is part of the enabled
@@ -17,13 +19,15 @@ import java.util.stream.Stream;
  * @param checked those versions that came under a release which checks their {@code load}. Others
  *     may migrate without a mark.
  * @param isUnsettled whether an earlier release has written it, and so has left {@code checked} out
+ * @param earlier what was enabled when the latest upgrade began, if that is known
  */
 public record Lineage(
     List<Long> versions,
     List<List<StoredType>> codecs,
     List<Signature> writes,
     List<Long> checked,
-    boolean isUnsettled) {
+    boolean isUnsettled,
+    @Nullable Earlier earlier) {
   public static final Lineage NONE = new Lineage(List.of(), List.of(), List.of(), List.of());
 
   Lineage(
@@ -31,7 +35,14 @@ public record Lineage(
       List<List<StoredType>> codecs,
       List<Signature> writes,
       List<Long> checked) {
-    this(versions, codecs, writes, checked, false);
+    this(versions, codecs, writes, checked, false, null);
+  }
+
+  /** A schema that covers all that this cluster's primaries have logged through a term. */
+  public record Earlier(long throughTerm, Schema schema) {}
+
+  Lineage after(@Nullable Earlier other) {
+    return new Lineage(versions, codecs, writes, checked, isUnsettled, other);
   }
 
   /**
@@ -105,7 +116,7 @@ public record Lineage(
   }
 
   boolean hasLastPart() {
-    return !writes.isEmpty() || !checked.isEmpty() || isKnownToCheckNone();
+    return !writes.isEmpty() || !checked.isEmpty() || isKnownToCheckNone() || earlier != null;
   }
 
   private boolean isKnownToCheckNone() {
@@ -117,19 +128,30 @@ public record Lineage(
     Signature.encodeAll(writes, out);
     out.putVar(checked.size());
     checked.forEach(out::putLong);
-    if (isKnownToCheckNone()) {
+    if (isKnownToCheckNone() || earlier != null) {
       // An empty list looks like padding.
-      out.putBoolean(true);
+      out.putBoolean(!isUnsettled);
+    }
+    if (earlier != null) {
+      out.putBoolean(true).putLong(earlier.throughTerm).putBytes(earlier.schema.encode());
     }
   }
 
-  Lineage withLastPart(Decoder in) {
+  Lineage withLastPart(Decoder in, boolean mayNest) {
     List<Signature> called = in.remaining() > 0 ? Signature.decodeAll(in) : List.of();
     List<Long> listed =
         Stream.generate(in::getLong).limit(in.remaining() > 0 ? in.getCount() : 0).toList();
     boolean isSettled =
-        versions.isEmpty() || !listed.isEmpty() || (in.remaining() > 0 && in.getBoolean());
-    return new Lineage(versions, codecs, called, listed, !isSettled);
+        (in.remaining() > 0 && in.getBoolean()) || versions.isEmpty() || !listed.isEmpty();
+    Earlier before = in.remaining() > 0 && in.getBoolean() ? earlierIn(in, mayNest) : null;
+    return new Lineage(versions, codecs, called, listed, !isSettled, before);
+  }
+
+  private static Earlier earlierIn(Decoder in, boolean mayNest) {
+    if (!mayNest) {
+      throw new MalformedException("an earlier schema holds another");
+    }
+    return new Earlier(in.getLong(), Schema.decode(in.getBytes(), false));
   }
 
   /** All but the last part. */

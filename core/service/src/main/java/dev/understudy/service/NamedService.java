@@ -9,7 +9,8 @@ import java.util.List;
  *
  * @param hasArrivedChecked see {@link Schema#hasArrivedChecked}
  */
-public record NamedService(Service service, long version, boolean hasArrivedChecked) implements Service {
+public record NamedService(Service service, long version, boolean hasArrivedChecked)
+    implements Service {
   public NamedService(Service service, long version) {
     this(service, version, false);
   }
@@ -45,7 +46,10 @@ public record NamedService(Service service, long version, boolean hasArrivedChec
 
   @Override
   public byte[] schema() {
-    return Schema.decode(service.schema()).withVersions(List.of(version)).withLineage(Lineage.ofArrival(version, hasArrivedChecked)).encode();
+    return Schema.decode(service.schema())
+        .withVersions(List.of(version))
+        .withLineage(Lineage.ofArrival(version, hasArrivedChecked))
+        .encode();
   }
 
   @Override

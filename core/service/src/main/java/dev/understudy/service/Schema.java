@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * @param codecs what the service's codecs store, or null if an earlier release made the schema.
  *     They are encoded among the versions, in whole longs, so that its clients pass over them.
  * @param statesSameOrder whether the interface is marked {@code SameParameterOrder}
- * @param lineage empty, except in an enabled schema, in {@link Admissions#vouchedFor} and for {@link #hasArrivedChecked}
+ * @param lineage empty, except in an enabled schema, in {@link Admissions#vouchedFor} and for
+ *     {@link #hasArrivedChecked}
  * @param groupsAreKeys whether the class is marked {@code GroupsAreKeys}
  */
 public record Schema(
@@ -266,6 +267,10 @@ public record Schema(
 
   /** Throws {@link MalformedException} on bad input. */
   public static Schema decode(byte[] bytes) {
+    return decode(bytes, true);
+  }
+
+  static Schema decode(byte[] bytes, boolean mayNest) {
     Decoder in = new Decoder(bytes);
     long format = in.getVar();
     if (format != FORMAT) {
@@ -292,7 +297,7 @@ public record Schema(
         statesSameOrder = in.getBoolean();
         lineage = Lineage.decode(in);
         groupsAreKeys = in.remaining() > 0 && in.getBoolean();
-        lineage = lineage.withLastPart(in);
+        lineage = lineage.withLastPart(in, mayNest);
         // A later release may add more.
         break;
       } else {

@@ -36,7 +36,12 @@ public final class Versions implements Service {
   }
 
   /** See {@link Schema#hasArrivedChecked}. */
-  public Versions(List<Long> kept, long ownVersion, LongFunction<Service> code, Runnable onAdmitted, boolean hasArrivedChecked) {
+  public Versions(
+      List<Long> kept,
+      long ownVersion,
+      LongFunction<Service> code,
+      Runnable onAdmitted,
+      boolean hasArrivedChecked) {
     this.hasArrivedChecked = hasArrivedChecked;
     this.onAdmitted = onAdmitted;
     this.kept = List.copyOf(kept);
@@ -120,7 +125,10 @@ public final class Versions implements Service {
     List<Long> ownFirst = new ArrayList<>(kept);
     ownFirst.remove(Long.valueOf(ownVersion));
     ownFirst.add(0, ownVersion);
-    return Schema.decode(own.schema()).withVersions(ownFirst).withLineage(Lineage.ofArrival(ownVersion, hasArrivedChecked)).encode();
+    return Schema.decode(own.schema())
+        .withVersions(ownFirst)
+        .withLineage(Lineage.ofArrival(ownVersion, hasArrivedChecked))
+        .encode();
   }
 
   @Override

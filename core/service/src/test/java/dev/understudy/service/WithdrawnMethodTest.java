@@ -130,7 +130,7 @@ class WithdrawnMethodTest {
 
   private static byte[] leftByAnEarlierLeader() {
     return Schema.decode(withoutNames(1))
-        .withLineage(new Lineage(List.of(1L, 2L, 3L), List.of(), List.of(), List.of(), true))
+        .withLineage(new Lineage(List.of(1L, 2L, 3L), List.of(), List.of(), List.of(), true, null))
         .encode();
   }
 
@@ -156,7 +156,8 @@ class WithdrawnMethodTest {
   void aNewDiskDoesNotChangeWhatIsSettled() {
     byte[] settled = Admissions.noting(leftByAnEarlierLeader(), List.of(withoutNames(3)));
 
-    assertFalse(Schema.decode(settled).lineage().settledBy(List.of(arrivedChecked(3))).checksLoadsOf(3));
+    assertFalse(
+        Schema.decode(settled).lineage().settledBy(List.of(arrivedChecked(3))).checksLoadsOf(3));
   }
 
   @Test

@@ -361,6 +361,63 @@ class StandbyClaimsTest {
     }
   }
 
+  @Test
+  void aMemberThatItCannotReachDoesNotKeepItFromAFullCopy() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      regions.finish(regions.enlist(false));
+      int backup =
+          regions
+              .source
+              .ask(new OperatorMessage.AskPartition(0), OperatorMessage.PartitionStatus.class)
+              .backups()
+              .get(0);
+      regions.world.cut(regions.source.cluster.node(backup).loops, regions.standby.machines);
+      outrunTheLog(regions, 0);
+      regions.run(ofSeconds(45));
+
+      assertTrue(regions.standby.status().standby().lagMillis() < 5000);
+    }
+  }
+
+  private static void outrunTheLog(TwoRegions regions, int key) {
+    Runnable heal = regions.cutRegions();
+    Client client = regions.clientOf(regions.source);
+    for (int row = 0; row < 50; row++) {
+      call(regions, client, "note", key, row + "x".repeat(30_000), 1L);
+    }
+    regions.run(ofSeconds(15));
+    heal.run();
+  }
+
+  @Test
+  void aSendersFullCopyCostsNoMessageThatTheStandbyHad() {
+    Scenario scenario = TwoRegions.scenario().with("fleet.disk_sync", "30ms");
+    try (TwoRegions regions = new TwoRegions(1, 2, 1, TwoRegions.SERVICE, scenario)) {
+      regions.finish(regions.enlist(false));
+      int target = keyIn(0);
+      int sender = keyIn(1);
+      Client client = regions.clientOf(regions.source);
+      regions.world.cut(regions.source.primaryOf(0).loops, regions.standby.machines);
+      List<Long> saved = new ArrayList<>();
+      for (long next = 0; next < 100; next++) {
+        long token = next;
+        byte[] send = TwoRegions.SERVICE.contract().method("send").encode(sender, target, token);
+        client.write("" + sender, send, (outcome, body) -> saved.add(token));
+        regions.run(ofMillis(20));
+      }
+      regions.run(ofMillis(400));
+      outrunTheLog(regions, sender);
+      regions.await("the copy", () -> regions.count("a standby takes a full copy") > 0);
+      regions.run(ofSeconds(10));
+      regions.cutRegions();
+      regions.finish(regions.force());
+      regions.run(ofSeconds(10));
+
+      assertEquals(100, saved.size());
+      assertEquals(saved, call(regions, regions.clientOf(regions.standby), "list", target, "sent"));
+    }
+  }
+
   private static int keyIn(int partition) {
     return IntStream.range(0, 100)
         .filter(key -> Partitioning.partitionOf("" + key, 2) == partition)

@@ -184,6 +184,7 @@ final class Registrar {
 
   private void register(
       @Nullable NodeView view, Member life, ReportMessage.Register form, Round round) {
+    noteIfUpgradeBegins(form.schema(), round);
     int schema = schemaNumber(form.schema(), round);
     boolean draining = view != null && view.record().draining();
     NodeRecord record =
@@ -328,24 +329,38 @@ final class Registrar {
       return;
     }
     schemaInDoubt = false;
-    List<byte[]> schemas =
-        state.entries().stream()
-            .map(entry -> entry.record().schema())
-            .distinct()
-            .sorted()
-            .map(state.schemas()::get)
-            .toList();
+    List<byte[]> schemas = committedSchemas();
     if (schemas.stream().allMatch(schema -> Arrays.equals(schema, state.enabledSchema()))) {
       return;
     }
     // A leader of an earlier release has left the lineage unsettled.
     enable(withAllAdmitted(round), round);
     byte[] enabled = enabledSchema(round);
-    if (enable(Admissions.inheriting(Schemas.toEnable(schemas, enabled), enabled), round)) {
+    if (enable(Admissions.succeeding(Schemas.toEnable(schemas, enabled), enabled), round)) {
       facts.agenda.note(
           Event.Kind.SCHEMA_ENABLED,
           NodeIds.NONE,
           "every node can now run the service's new version");
+    }
+  }
+
+  private List<byte[]> committedSchemas() {
+    return state.entries().stream()
+        .map(entry -> entry.record().schema())
+        .distinct()
+        .sorted()
+        .map(state.schemas()::get)
+        .toList();
+  }
+
+  /** A term ends with its primary's process, so none so far has run code that is admitted later. */
+  private void noteIfUpgradeBegins(byte[] arriving, Round round) {
+    byte[] enabled = state.enabledSchema();
+    if (enabled.length > 0
+        && round.batch.enabledSchema.length == 0
+        && !Admissions.isAllEnabled(arriving, enabled)
+        && committedSchemas().stream().allMatch(each -> Admissions.isAllEnabled(each, enabled))) {
+      enable(Admissions.beforeUpgrade(withAllAdmitted(round), state.version()), round);
     }
   }
 

@@ -11,7 +11,6 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Admissions;
-import dev.understudy.service.Schemas;
 import dev.understudy.service.Service;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.ids.Mode;
@@ -199,7 +198,7 @@ public final class LogCalls {
     if (!Arrays.equals(enabled, comparedSchema)) {
       comparedSchema = enabled;
       writtenSchema = Admissions.noting(enabled, List.of(ownSchema));
-      isAllEnabled = Schemas.objection(enabled, ownSchema) == null;
+      isAllEnabled = Admissions.isAllEnabled(ownSchema, enabled);
     }
     return writtenSchema;
   }

@@ -29,8 +29,9 @@ import java.util.stream.Stream;
  * are loaded at their first use, when a deployment may have replaced the jar.
  *
  * <p>{@code versions/NAME} holds the entries of the class path, as 0, 1 and so on. Its file {@code
- * class.txt} names the service's class, and an empty file {@code checked} says that a release which checks loads has made it. It is made as {@code versions/draft}. {@code
- * versions/first.txt} names the version for what the first release logged.
+ * class.txt} names the service's class, and an empty file {@code checked} says that a release which
+ * checks loads has made it. It is made as {@code versions/draft}. {@code versions/first.txt} names
+ * the version for what the first release logged.
  */
 public final class KeptVersions {
   private static final String CLASS = "class.txt";

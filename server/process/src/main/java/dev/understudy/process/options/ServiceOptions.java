@@ -109,7 +109,10 @@ public final class ServiceOptions {
       return KeptVersions.open(nodeDirectory, bound, entries().toList());
     }
     long version = Classpath.versionOf(bound.implementation(), entries().toList());
-    return new NamedService(new ReloadingService(bound), version, KeptVersions.hasArrivedChecked(nodeDirectory, version));
+    return new NamedService(
+        new ReloadingService(bound),
+        version,
+        KeptVersions.hasArrivedChecked(nodeDirectory, version));
   }
 
   /** The schema that a node with these options would register with. */

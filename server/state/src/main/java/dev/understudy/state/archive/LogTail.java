@@ -4,8 +4,11 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.service.Lineage;
+import dev.understudy.service.Schema;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -30,11 +33,16 @@ public final class LogTail {
   /** Then the members take turns, since restored managers can name the wrong primary. */
   private static final int TRIES_OF_THE_NAMED = 10;
 
+  /** For so long a silent member is asked for entries that the primary has dropped. */
+  private static final long SEARCH_NANOS = 15_000_000_000L;
+
   private final Environment env;
   private final LogLinks links;
   private final long pollPauseNanos;
   private final Set<Cursor> cursors = new LinkedHashSet<>();
   private boolean isWatching;
+  private byte[] decodedSchema = {};
+  private Lineage.@Nullable Earlier earlier;
 
   /** Tells the way, and takes what is found. */
   public interface Listener {
@@ -59,7 +67,7 @@ public final class LogTail {
 
   /** Why a log cannot be followed. */
   public enum Break {
-    /** Every member has dropped the next entry. */
+    /** Every member that answers has dropped the next entry. */
     TRIMMED,
     /** The partition has given up entries that had been committed. */
     FORKED
@@ -104,6 +112,14 @@ public final class LogTail {
     return cursor;
   }
 
+  private Lineage.@Nullable Earlier earlierIn(byte[] schema) {
+    if (!Arrays.equals(schema, decodedSchema)) {
+      decodedSchema = schema;
+      earlier = schema.length == 0 ? null : Schema.decode(schema).lineage().earlier();
+    }
+    return earlier;
+  }
+
   private void watchRoutes() {
     List.copyOf(cursors).forEach(Cursor::watchRoute);
     isWatching = !cursors.isEmpty();
@@ -142,6 +158,9 @@ public final class LogTail {
 
     /** The tries since the last answer. */
     private int failures;
+
+    /** When the search ends for an entry that the primary has dropped, if one is under way. */
+    private long searchEndNanos = Long.MAX_VALUE;
 
     private @Nullable Address lastPrimary;
 
@@ -307,6 +326,10 @@ public final class LogTail {
           hinted = other.primary();
         }
         boolean gone = goneSoFar && answer instanceof LogMessage.Gone;
+        if (member == 0 || answer instanceof LogMessage.Found) {
+          searchEndNanos =
+              gone ? Math.min(searchEndNanos, env.nanos() + SEARCH_NANOS) : Long.MAX_VALUE;
+        }
         if (answer instanceof LogMessage.Found found) {
           onFound(found, member == 0, asked);
         } else if (answer instanceof LogMessage.Forked) {
@@ -314,7 +337,7 @@ public final class LogTail {
         } else if ((member > 0 || gone) && member + 1 < members.size()) {
           env.reached("an archive asks a backup for its log");
           ask(member + 1, gone);
-        } else if (gone) {
+        } else if (gone || env.nanos() >= searchEndNanos) {
           breakOff(Break.TRIMMED);
         } else {
           retry();
@@ -324,6 +347,10 @@ public final class LogTail {
 
     private void onFound(LogMessage.Found found, boolean fromPrimary, PollTime asked) {
       lastPrimary = fromPrimary ? members.get(0) : lastPrimary;
+      Lineage.Earlier before = earlierIn(found.schema());
+      if (before != null && before.throughTerm() >= at.term()) {
+        covers.computeIfAbsent(before.throughTerm(), term -> before.schema().encode());
+      }
       covers.putIfAbsent(found.coveredTerm(), found.schema());
       for (int i = 0; i < found.runs().size() && !isStopped; i++) {
         Entries run = found.runs().get(i);
