@@ -18,4 +18,4 @@
 
 **Tests.** `LeashedLoaderTest.aDroppedCallEndsInAStreamOrASplitThatRunsNoneOfItsCode`. `aDroppedCallEndsInAnyLoopOfTheJdk` is expected to fail.
 
-Other loops have since [got their checks](jdk-loop-ends-nodes.md).
+Other loops have since [got their checks](jdk-loop-ends-nodes.md), and parallel streams [stay on the call's thread](parallel-stream-ends-nodes.md).

@@ -17,10 +17,14 @@ public final class Heap {
 
   private Heap() {}
 
+  /** Looking it up allocates, which a thread that asks about itself would count. */
+  private static final class Threads {
+    static final ThreadMXBean BEAN = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+  }
+
   @SuppressWarnings("deprecation") // Java 17 has no threadId.
   static long allocatedBy(Thread thread) {
-    return ((ThreadMXBean) ManagementFactory.getThreadMXBean())
-        .getThreadAllocatedBytes(thread.getId());
+    return Threads.BEAN.getThreadAllocatedBytes(thread.getId());
   }
 
   public static double longLivedShare() {

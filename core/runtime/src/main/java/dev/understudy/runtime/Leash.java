@@ -3,6 +3,8 @@ package dev.understudy.runtime;
 import dev.understudy.env.LeftThread;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.reflect.Method;
 import java.util.Collection;
 import java.util.Collections;
@@ -13,6 +15,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.LinkedTransferQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.BaseStream;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -40,8 +44,13 @@ public final class Leash extends Thread implements LeftThread {
           LinkedBlockingDeque.class,
           LinkedTransferQueue.class);
 
+  /** Those that run on any thread, since any call may be waiting for their classes. */
+  private static final AtomicInteger ALL_INITIALISERS = new AtomicInteger();
+
   private final Object lock = new Object();
+  private final Slack slack = new Slack();
   private volatile boolean pulled;
+  private volatile boolean hasSlack = true;
 
   /** How many static initialisers it is in. Only this thread changes it. */
   private int initialisers;
@@ -49,7 +58,7 @@ public final class Leash extends Thread implements LeftThread {
   /** What it has put in the JDK's collections since it was pulled, or last looked at its stack. */
   private int items;
 
-  /** Unwinds the work. A service that catches it meets it again at its next check. */
+  /** Unwinds the work. A service that catches it meets it again once it has no slack. */
   private static final class Pulled extends Error {
     private static final long serialVersionUID = 1;
 
@@ -63,13 +72,29 @@ public final class Leash extends Thread implements LeftThread {
     setDaemon(true);
   }
 
+  /** Comes in each turn of a loop. */
   public static void check() {
-    check(currentThread());
+    if (currentThread() instanceof Leash leash && leash.pulled) {
+      leash.endIfDue(true);
+    }
   }
 
-  private static void check(Thread caller) {
-    if (caller instanceof Leash leash && leash.pulled && leash.initialisers == 0) {
+  /** Comes at the start of each method. */
+  public static void checkEntry() {
+    if (currentThread() instanceof Leash leash && leash.pulled) {
+      leash.endIfDue(false);
+    }
+  }
+
+  private void endIfDue(boolean isLoop) {
+    if (initialisers > 0) {
+      return;
+    }
+    if (!hasSlack || slack.endsAt(isLoop, System.nanoTime(), allocatedBytes())) {
       throw new Pulled();
+    } else if (isLoop && !slack.hasThrown()) {
+      // A loop that has swallowed its interrupt must not go back to sleep.
+      interrupt();
     }
   }
 
@@ -114,6 +139,7 @@ public final class Leash extends Thread implements LeftThread {
    * later call.
    */
   public static void enterInitialiser() {
+    ALL_INITIALISERS.incrementAndGet();
     if (currentThread() instanceof Leash leash) {
       synchronized (leash.lock) {
         leash.initialisers++;
@@ -125,6 +151,7 @@ public final class Leash extends Thread implements LeftThread {
   }
 
   public static void leaveInitialiser() {
+    ALL_INITIALISERS.decrementAndGet();
     if (currentThread() instanceof Leash leash) {
       synchronized (leash.lock) {
         leash.initialisers--;
@@ -199,26 +226,27 @@ public final class Leash extends Thread implements LeftThread {
         && (method.getName().equals("exit") || method.getName().equals("halt"));
   }
 
-  // These take a stream that the JDK makes from nothing, and may fill the heap with. A parallel
-  // one runs on other threads too.
+  /** Keeps a call's stream on its own thread, since no limit would count or end the pool's work. */
+  public static @Nullable BaseStream<?, ?> confined(@Nullable BaseStream<?, ?> stream) {
+    return stream != null && currentThread() instanceof Leash ? stream.sequential() : stream;
+  }
+
+  // These take a stream that the JDK makes from nothing, and may fill the heap with. It may outlive
+  // the call that made it.
   public static <T> Stream<T> checked(Stream<T> source) {
-    Thread caller = currentThread();
-    return source.peek(each -> check(caller));
+    return source.peek(each -> check());
   }
 
   public static IntStream checked(IntStream source) {
-    Thread caller = currentThread();
-    return source.peek(each -> check(caller));
+    return source.peek(each -> check());
   }
 
   public static LongStream checked(LongStream source) {
-    Thread caller = currentThread();
-    return source.peek(each -> check(caller));
+    return source.peek(each -> check());
   }
 
   public static DoubleStream checked(DoubleStream source) {
-    Thread caller = currentThread();
-    return source.peek(each -> check(caller));
+    return source.peek(each -> check());
   }
 
   @Override
@@ -227,7 +255,25 @@ public final class Leash extends Thread implements LeftThread {
   }
 
   @Override
+  public boolean mayWaitForAClass() {
+    return ALL_INITIALISERS.get() > 0;
+  }
+
+  @Override
+  @SuppressWarnings("deprecation") // Java 17 has no threadId.
+  public long lockOwner() {
+    ThreadInfo own = ManagementFactory.getThreadMXBean().getThreadInfo(getId());
+    return own == null ? NOBODY : own.getLockOwnerId();
+  }
+
+  @Override
   public void pull() {
+    hasSlack = false;
+    askToEnd();
+  }
+
+  @Override
+  public void askToEnd() {
     synchronized (lock) {
       pulled = true;
       interruptIfDue();

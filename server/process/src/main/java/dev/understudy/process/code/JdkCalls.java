@@ -28,6 +28,8 @@ final class JdkCalls extends MethodVisitor {
           "lines",
           "splitAsStream");
 
+  private static final Set<String> PARALLEL = Set.of("parallel", "parallelStream");
+  private static final String ANY_STREAM = "Ljava/util/stream/BaseStream;";
   private static final String COLLECTION = "Ljava/util/Collection;";
   private static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
   private static final Set<String> HANDLE_SOURCES =
@@ -52,14 +54,21 @@ final class JdkCalls extends MethodVisitor {
     }
     super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
     String result = Type.getReturnType(descriptor).getDescriptor();
-    boolean makesStream =
-        owner.startsWith("java/")
-            && SOURCES.contains(name)
-            && result.matches("Ljava/util/stream/(Int|Long|Double)?Stream;");
+    if ((PARALLEL.contains(name) || owner.equals("java/util/stream/StreamSupport"))
+        && (isStream(result) || result.equals(ANY_STREAM))) {
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC, LEASH, "confined", "(" + ANY_STREAM + ")" + ANY_STREAM, false);
+      super.visitTypeInsn(Opcodes.CHECKCAST, Type.getType(result).getInternalName());
+    }
+    boolean makesStream = owner.startsWith("java/") && SOURCES.contains(name) && isStream(result);
     if (makesStream || (owner.equals(LOOKUP) && HANDLE_SOURCES.contains(name))) {
       super.visitMethodInsn(
           Opcodes.INVOKESTATIC, LEASH, "checked", "(" + result + ")" + result, false);
     }
+  }
+
+  private static boolean isStream(String descriptor) {
+    return descriptor.matches("Ljava/util/stream/(Int|Long|Double)?Stream;");
   }
 
   private void checkCopy(String owner, String name) {

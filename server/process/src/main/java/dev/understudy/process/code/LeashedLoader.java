@@ -288,7 +288,7 @@ public final class LeashedLoader extends URLClassLoader {
     @Override
     public void visitCode() {
       super.visitCode();
-      check();
+      check("checkEntry");
     }
 
     @Override
@@ -300,7 +300,7 @@ public final class LeashedLoader extends URLClassLoader {
     @Override
     public void visitJumpInsn(int opcode, Label target) {
       if (passed.contains(target)) {
-        check();
+        check("check");
       }
       super.visitJumpInsn(opcode, target);
     }
@@ -334,9 +334,9 @@ public final class LeashedLoader extends URLClassLoader {
           Opcodes.INVOKESTATIC, Type.getInternalName(Leash.class), "checkArray", "(II)V", false);
     }
 
-    private void check() {
+    private void check(String method) {
       visitMethodInsn(
-          Opcodes.INVOKESTATIC, Type.getInternalName(Leash.class), "check", "()V", false);
+          Opcodes.INVOKESTATIC, Type.getInternalName(Leash.class), method, "()V", false);
     }
   }
 }

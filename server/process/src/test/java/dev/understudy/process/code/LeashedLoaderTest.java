@@ -57,7 +57,7 @@ public class LeashedLoaderTest {
         new LeashedLoader(List.of(classes)).loadClass("Call").getConstructor().newInstance();
   }
 
-  private static String outcomeOf(Callable<?> call) {
+  static String outcomeOf(Callable<?> call) {
     try {
       return String.valueOf(call.call());
     } catch (Exception | Error thrown) {

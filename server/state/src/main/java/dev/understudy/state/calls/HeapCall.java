@@ -43,7 +43,7 @@ final class HeapCall extends RowCall {
   /** Says of a later request's position whether the run is to end before it. */
   IntPredicate endsBefore = position -> false;
 
-  /** Whether it is to end as if its term had. It is asked on the loop. */
+  /** Whether it is to leave the heap to others, with no outcome. It is asked on the loop. */
   BooleanSupplier givesWay = () -> false;
 
   /** With no requests, it passes the state to the enabled version. */
@@ -69,6 +69,9 @@ final class HeapCall extends RowCall {
     }
     long resultBytes = 0;
     for (Request request : requests) {
+      if (failure != null) {
+        return;
+      }
       part = results.size();
       byte[] result = instance.run(request);
       requireFits(result);
@@ -150,6 +153,9 @@ final class HeapCall extends RowCall {
 
   @Override
   protected long memoryBytes() {
+    if (givesWay.getAsBoolean()) {
+      return 0;
+    }
     return part < 0 ? Long.MAX_VALUE : runner.shared.limits.memoryBytes();
   }
 

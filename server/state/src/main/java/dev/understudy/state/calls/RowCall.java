@@ -116,7 +116,7 @@ abstract class RowCall extends Invocation {
   /** Nothing here is locked, so a second thread would garble the changes that go into the log. */
   void requireOwnThread() {
     if (!CallingThread.identity().equals(thread)) {
-      Breach breach = new Breach("used its store from another thread, as a parallel stream does");
+      Breach breach = new Breach("used its store from another thread");
       failure = failure == null ? breach : failure;
       throw breach;
     }
@@ -136,10 +136,15 @@ abstract class RowCall extends Invocation {
 
   void send(byte[] to, byte[] call) {
     try {
-      instance.outgoing.add(new Parcel.Message(key(), to, call));
+      byte[] from = key();
+      // What a revoked call was charged would never be given back.
+      enter();
+      instance.outgoing.add(new Parcel.Message(from, to, call));
       chargeChanges();
     } catch (Error error) {
       throw failWith(error);
+    } finally {
+      inState = false;
     }
   }
 

@@ -47,11 +47,17 @@ final class Watchdog {
   /** A call that has allocated less than its part of this is not blamed for that. */
   private static final long INNOCENT_BYTES = 32 << 20;
 
-  /** No longer is waited for one that fills the heap, as a node with a full heap cannot leave. */
-  private static final long UNWINDING_NANOS = 200_000_000;
+  /** One that fills the heap has this long to release its locks. */
+  private static final long RELEASING_NANOS = 160_000_000;
 
-  /** Time for a revoked call to notice. */
+  /** No longer is waited for it to end, as a node with a full heap cannot leave. */
+  private static final long UNWINDING_NANOS = RELEASING_NANOS + 200_000_000;
+
+  /** Time for a call to notice that it is to end. */
   private static final long STRAY_NANOS = 2_000_000_000L;
+
+  /** One that waits for other calls has so many times the limit on a call's time. */
+  private static final int PATIENCE_WITH_WAITS = 16;
 
   /** An idle worker's instances may hold what another worker's calls need. */
   private static final long IDLE_TICK_NANOS = 1_000_000_000;
@@ -77,8 +83,13 @@ final class Watchdog {
 
   private enum Stage {
     RUNNING,
-    /** Its outcome is a failure, and it may yet return. */
+    /**
+     * Nobody waits for it, but it has broken no limit. Its code runs on,
+     * since it may be halfway through a change to static fields.
+     */
     REVOKED,
+    /** It has broken one and was asked to end, and may yet return. */
+    ENDING,
     /** It has not. */
     STRAY
   }
@@ -95,7 +106,10 @@ final class Watchdog {
     int part;
     long allocatedAtStart;
     long ranNanos;
-    long revokedNanos;
+    long endingNanos;
+    long deafNanos;
+    long lockOwner = LeftThread.NOBODY;
+    long behindOwnerNanos;
     long stuckInStateNanos;
     int entries;
     boolean isExcused = true;
@@ -120,6 +134,16 @@ final class Watchdog {
       ranNanos = 0;
       allocatedAtStart = thread.allocatedBytes();
       return true;
+    }
+
+    void watchLock() {
+      long owner = thread.lockOwner();
+      behindOwnerNanos = owner == lockOwner ? behindOwnerNanos + TICK_NANOS : 0;
+      lockOwner = owner;
+    }
+
+    boolean mayRunOn() {
+      return stage == Stage.RUNNING || stage == Stage.REVOKED;
     }
 
     long allocatedBytes() {
@@ -182,7 +206,7 @@ final class Watchdog {
     double share = env.heapShare();
     Aside greediest = aside.stream().max(comparingLong(Aside::allocatedBytes)).orElse(null);
     if (greediest != null
-        && greediest.stage == Stage.RUNNING
+        && greediest.mayRunOn()
         && greediest.isExcused
         && !greediest.running.call().mayTakeTheHeap()
         && greediest.allocatedBytes() > INNOCENT_BYTES
@@ -196,7 +220,7 @@ final class Watchdog {
   }
 
   private void barCrowdingMethods(double heapShare) {
-    List<Aside> running = aside.stream().filter(each -> each.stage == Stage.RUNNING).toList();
+    List<Aside> running = aside.stream().filter(Aside::mayRunOn).toList();
     boolean isCrowded =
         running.size() >= CROWD
             || (running.size() > 1
@@ -261,28 +285,64 @@ final class Watchdog {
       boolean stuck = call.inState && call.entries == each.entries;
       each.stuckInStateNanos = stuck ? each.stuckInStateNanos + TICK_NANOS : 0;
       each.entries = call.entries;
-      String why = reasonToRevoke(each, heapShare);
-      // The limits may have been those of the next part, so this is asked after them.
-      if (!each.hasMovedOn() && why != null && call.tryRevoke(why)) {
-        each.stage = Stage.REVOKED;
-        each.stuckInStateNanos = 0;
-        each.thread.pull();
-        Track track = Objects.requireNonNull(each.running.task().track());
-        track.onRevoked();
-        byte[] read = call.readCommand();
-        if (read != null && each.ranNanos > limitNanos) {
-          track.onOverrun(read, env.nanos(), limitNanos);
-        }
-        queue.resume(each.running);
-      }
+    }
+    if (!each.mayRunOn()) {
+      watchEnding(each, heapShare);
       return;
     }
-    each.revokedNanos += TICK_NANOS;
+    String why = reasonToEnd(each, heapShare);
+    // The limits may have been those of the next part, so this is asked after them.
+    if (each.hasMovedOn()) {
+      return;
+    }
+    if (each.stage == Stage.RUNNING
+        && (why != null || call.isAbandoned())
+        && call.tryRevoke(Objects.requireNonNullElse(why, "outlasted its primary"))) {
+      onRevoked(each);
+    }
+    if (each.stage == Stage.REVOKED && why != null) {
+      each.stage = Stage.ENDING;
+      each.thread.askToEnd();
+    } else if (each.stage == Stage.RUNNING && !call.isAbandoned() && call.failure != null && !call.inState) {
+      // It has caught its store's error. It is waited for, as it may have to run again.
+      each.thread.askToEnd();
+    }
+  }
+
+  private void onRevoked(Aside each) {
+    each.stage = Stage.REVOKED;
+    each.stuckInStateNanos = 0;
+    Track track = Objects.requireNonNull(each.running.task().track());
+    track.onRevoked();
+    byte[] read = each.running.call().readCommand();
+    if (read != null && each.ranNanos > limitNanos) {
+      track.onOverrun(read, env.nanos(), limitNanos);
+    }
+    queue.resume(each.running);
+  }
+
+  private void watchEnding(Aside each, double heapShare) {
+    each.endingNanos += TICK_NANOS;
+    if (each.endingNanos >= RELEASING_NANOS && each.hasFilled(heapShare, INNOCENT_BYTES)) {
+      each.thread.pull();
+    }
+    if (each.stage == Stage.STRAY) {
+      return;
+    }
+    each.watchLock();
+    each.deafNanos = waitsItsTurn(each) ? 0 : each.deafNanos + TICK_NANOS;
     // One that waits in the JDK notices nothing, and may still end within its time.
-    if (each.stage == Stage.REVOKED && each.revokedNanos > STRAY_NANOS && isOverdue(each)) {
+    if (each.deafNanos > STRAY_NANOS && isOverdue(each)) {
       each.stage = Stage.STRAY;
       env.log(Environment.Level.ALARM, describe(each) + ". Only a restart of this node ends it.");
     }
+  }
+
+  /** Each owner of its lock may be a call that has all of its time left. */
+  private boolean waitsItsTurn(Aside each) {
+    return each.endingNanos / PATIENCE_WITH_WAITS < limitNanos
+        && (each.thread.mayWaitForAClass()
+            || (each.lockOwner != LeftThread.NOBODY && each.behindOwnerNanos < limitNanos));
   }
 
   private boolean isOverdue(Aside each) {
@@ -296,7 +356,7 @@ final class Watchdog {
         && call.mayBeBlamedForHeap();
   }
 
-  private @Nullable String reasonToRevoke(Aside each, double heapShare) {
+  private @Nullable String reasonToEnd(Aside each, double heapShare) {
     Invocation call = each.running.call();
     if (!call.isLimited()) {
       return null;
@@ -307,7 +367,7 @@ final class Watchdog {
     } else if (hoards(each, heapShare)) {
       return "was filling the heap";
     }
-    return call.isAbandoned() || call.failure != null ? "outlasted its primary" : null;
+    return null;
   }
 
   void onReturned(Running returned) {
@@ -338,7 +398,7 @@ final class Watchdog {
 
   @Nullable Ailment ailment() {
     for (Aside each : aside) {
-      if (each.revokedNanos > UNWINDING_NANOS && each.hasFilled(env.heapShare(), INNOCENT_BYTES)) {
+      if (each.endingNanos > UNWINDING_NANOS && each.hasFilled(env.heapShare(), INNOCENT_BYTES)) {
         return new Ailment(describe(each) + ", and holds much of the heap", true);
       }
     }

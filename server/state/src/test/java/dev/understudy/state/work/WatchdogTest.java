@@ -7,18 +7,22 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.env.Environment;
+import dev.understudy.runtime.Leash;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.ResourceLock;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,14 +31,19 @@ class WatchdogTest {
   private static final int SLOW = 1;
   private static final int QUICK = 2;
   private static final int GREEDY = 3;
+  private static final int LOCKING = 4;
 
+  /** They are counted for the whole process. */
+  private static final String INITIALISERS = "static initialisers";
+
+  private final ReentrantLock lock = new ReentrantLock();
   private final CompletableFuture<Void> release = new CompletableFuture<>();
   private final CompletableFuture<String> alarm = new CompletableFuture<>();
   private final AtomicInteger inSlowCalls = new AtomicInteger();
   private final RealEnvironment real =
       RealEnvironment.start(
           RuntimeOptions.client("node", Security.LOOPBACK, alarm::completeExceptionally));
-  private final WorkQueue queue = new WorkQueue(controlled(), Long.MAX_VALUE, () -> () -> {});
+  private volatile WorkQueue queue = queueWithLimit(Long.MAX_VALUE);
   private final Semaphore ticks = new Semaphore(0);
   private final CompletableFuture<Boolean> wasStopped = new CompletableFuture<>();
   private volatile byte[] allocated = {};
@@ -120,6 +129,67 @@ class WatchdogTest {
     assertNull(CompletableFuture.supplyAsync(queue::ailment, real).get(1, MINUTES));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCallThatOutlastsItsPrimaryIsStoppedOnlyAtALimit(boolean fillsTheHeap) throws Exception {
+    areAbandoned = true;
+    heapShareOfACall = fillsTheHeap ? 0.8 : 0;
+    call(GREEDY);
+
+    assertEquals(fillsTheHeap, wasStopped.get(1, MINUTES));
+  }
+
+  @Test
+  void itsPartitionDoesNotWaitForIt() throws Exception {
+    areAbandoned = true;
+
+    assertTrue(call(SLOW).ran.get(1, MINUTES));
+  }
+
+  @Test
+  @ResourceLock(INITIALISERS)
+  void callsThatWaitForAStaticInitialiserEndNoNodeWhileItRuns() throws Exception {
+    queue = queueWithLimit(1_000_000_000);
+    Leash.enterInitialiser();
+    try {
+      dropTen(SLOW);
+      assertNull(ailmentAfter(120));
+    } finally {
+      Leash.leaveInitialiser();
+    }
+    assertTrue(Objects.requireNonNull(ailmentAfter(120)).fatal());
+  }
+
+  @Test
+  @ResourceLock(INITIALISERS)
+  void norDoCallsThatWaitForALockUntilOneOwnerHasHadItsTime() throws Exception {
+    queue = queueWithLimit(2_000_000_000L);
+    lock.lock();
+    try {
+      dropTen(LOCKING);
+      assertNull(ailmentAfter(110));
+      assertTrue(Objects.requireNonNull(ailmentAfter(110)).fatal());
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void dropTen(int method) throws Exception {
+    for (Call each : IntStream.range(0, 10).mapToObj(number -> call(method)).toList()) {
+      assertTrue(each.ran.get(1, MINUTES));
+    }
+  }
+
+  private @Nullable Ailment ailmentAfter(int moreTicks) throws Exception {
+    ticks.drainPermits();
+    ticks.acquire(moreTicks);
+    return CompletableFuture.supplyAsync(queue::ailment, real).get(1, MINUTES);
+  }
+
+  private WorkQueue queueWithLimit(long nanos) {
+    return new WorkQueue(controlled(), nanos, () -> () -> {});
+  }
+
   private Environment controlled() {
     InvocationHandler handler =
         (self, method, arguments) ->
@@ -201,6 +271,13 @@ class WatchdogTest {
           release.join();
         } else if (method == GREEDY) {
           allocate();
+        } else if (method == LOCKING) {
+          lock.lock();
+          try {
+            release.join();
+          } finally {
+            lock.unlock();
+          }
         }
       }
 
