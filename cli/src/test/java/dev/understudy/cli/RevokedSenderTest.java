@@ -8,7 +8,6 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Outbox;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
-import dev.understudy.service.Services;
 import dev.understudy.state.calls.CallLimits;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;

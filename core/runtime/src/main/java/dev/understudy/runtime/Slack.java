@@ -38,7 +38,8 @@ final class Slack {
     long bytes = allocatedBytes - beganBytes;
     long nanos = nowNanos - beganNanos;
     turns += isLoop ? 1 : 0;
-    boolean hasTime = hasThrown() ? nanos < NANOS_AFTER : nanos < NANOS_BEFORE && turns < TURNS_BEFORE;
+    boolean hasTime =
+        hasThrown() ? nanos < NANOS_AFTER : nanos < NANOS_BEFORE && turns < TURNS_BEFORE;
     if ((hasTime && bytes < BYTES)
         || (!isLoop && ++lateMethods < MOST_LATE_METHODS && bytes < MOST_BYTES_WITHOUT_A_LOOP)) {
       return false;

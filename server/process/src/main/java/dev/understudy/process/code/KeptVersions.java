@@ -65,6 +65,11 @@ public final class KeptVersions {
     }
     KeptVersions versions = new KeptVersions(nodeDirectory, own.description().settingValues());
     long version = versions.keep(own.implementation().getName(), all);
+    // Static initialisers may do what a process can do only once.
+    if (own.implementation().getClassLoader() instanceof LeashedLoader loader
+        && loader.isConfinedTo(versions.entriesOf(version))) {
+      versions.loaded.put(version, new ReloadingService(own));
+    }
     return new Versions(
         versions.list(version),
         version,

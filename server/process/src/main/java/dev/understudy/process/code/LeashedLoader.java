@@ -65,12 +65,20 @@ public final class LeashedLoader extends URLClassLoader {
 
   /** For copies, whose manifests may name the files that they were copied from. */
   static LeashedLoader confinedTo(List<Path> classpath) throws IOException {
+    return new LeashedLoader(plainUrlsOf(classpath), false);
+  }
+
+  boolean isConfinedTo(List<Path> classpath) throws IOException {
+    return !followsManifests && Arrays.equals(getURLs(), plainUrlsOf(classpath));
+  }
+
+  private static URL[] plainUrlsOf(List<Path> classpath) throws IOException {
     List<Path> plain = new ArrayList<>();
     for (Path entry : classpath) {
       // The URLs of resources have no dots, and must start with those of the entries.
       plain.add(entry.toRealPath());
     }
-    return new LeashedLoader(urlsOf(plain), false);
+    return urlsOf(plain);
   }
 
   /** A loader of the same files, which has yet to load any class. */

@@ -58,8 +58,10 @@ class EndedCallTest {
   }
 
   /** It is asked to end between the expression and the statement. */
-  private void assertEndsCleanly(String expected, String expression, String statement) throws Exception {
-    Path file = Files.writeString(classes.resolve("Call.java"), SOURCE.formatted(expression, statement));
+  private void assertEndsCleanly(String expected, String expression, String statement)
+      throws Exception {
+    Path file =
+        Files.writeString(classes.resolve("Call.java"), SOURCE.formatted(expression, statement));
     assertEquals(0, ToolProvider.getSystemJavaCompiler().run(null, null, null, file.toString()));
     Phaser pause = new Phaser(2);
     CompletableFuture<String> outcome = new CompletableFuture<>();

@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.tools.ToolProvider;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ public class ReloadingServiceTest {
   /** What the next static initialiser meets. */
   public static final AtomicReference<@Nullable Runnable> TROUBLE = new AtomicReference<>();
 
+  public static final AtomicInteger REGISTRATIONS = new AtomicInteger();
+
   private static final Store UNUSED =
       group -> {
         throw new UnsupportedOperationException();
@@ -42,7 +45,7 @@ public class ReloadingServiceTest {
       interface Counts { @Read int count(@Key String key); }
       class Words {
         static int count = 3;
-        static { Runnable trouble = %s.TROUBLE.getAndSet(null); if (trouble != null) trouble.run(); }
+        static { Runnable trouble = %1$s.TROUBLE.getAndSet(null); if (trouble != null) trouble.run(); }
       }
       class Base implements Counts { public int count(String key) { return key.isEmpty() ? 0 : Words.count; } }
       class Stored extends Base { Stored(Store store) {} }
@@ -50,6 +53,7 @@ public class ReloadingServiceTest {
         public Long save() { return 0L; }
         public void load(Long state) {}
       }
+      class Registered extends OnHeap { static { %1$s.REGISTRATIONS.incrementAndGet(); } }
       """
           .formatted(ReloadingServiceTest.class.getName());
 
@@ -102,6 +106,13 @@ public class ReloadingServiceTest {
     assertThrows(NoClassDefFoundError.class, () -> count(service.open(UNUSED), "k"));
 
     assertEquals(3, count(service.open(UNUSED), "k"));
+  }
+
+  @Test
+  void aServiceIsInitialisedOnce() throws IOException {
+    assertEquals(0, count(host("Registered").open(UNUSED), ""));
+
+    assertEquals(1, REGISTRATIONS.get());
   }
 
   @Test

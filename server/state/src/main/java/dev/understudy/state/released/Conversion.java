@@ -74,7 +74,9 @@ final class Conversion {
       // The log has changed, or has found damage, which ends the term.
       converter.host.env().schedule(REREAD_NANOS, () -> fail(null));
     } else {
-      onWorker(() -> entries.stream().takeWhile(each -> !isCancelled).forEach(replay::apply), () -> runFrom(index + entries.size()));
+      onWorker(
+          () -> entries.stream().takeWhile(each -> !isCancelled).forEach(replay::apply),
+          () -> runFrom(index + entries.size()));
     }
   }
 

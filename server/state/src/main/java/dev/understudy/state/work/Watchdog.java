@@ -84,8 +84,8 @@ final class Watchdog {
   private enum Stage {
     RUNNING,
     /**
-     * Nobody waits for it, but it has broken no limit. Its code runs on,
-     * since it may be halfway through a change to static fields.
+     * Nobody waits for it, but it has broken no limit. Its code runs on, since it may be halfway
+     * through a change to static fields.
      */
     REVOKED,
     /** It has broken one and was asked to end, and may yet return. */
@@ -303,7 +303,10 @@ final class Watchdog {
     if (each.stage == Stage.REVOKED && why != null) {
       each.stage = Stage.ENDING;
       each.thread.askToEnd();
-    } else if (each.stage == Stage.RUNNING && !call.isAbandoned() && call.failure != null && !call.inState) {
+    } else if (each.stage == Stage.RUNNING
+        && !call.isAbandoned()
+        && call.failure != null
+        && !call.inState) {
       // It has caught its store's error. It is waited for, as it may have to run again.
       each.thread.askToEnd();
     }
