@@ -31,7 +31,11 @@ class ReplayRulesTest {
 
   /** None of these reads a clock, shows a table's order or waits for a thread. */
   private static final String ALLOWED_TO_PROBES =
-      "java\\.util\\.(Date\\.(<init>\\(long|getTime\\()|IdentityHashMap\\.(<init>|get|put)\\().*";
+      String.join("|", "java\\.util\\.Date\\.(<init>\\(long|getTime\\().*",
+ "java\\.util\\.IdentityHashMap\\.(<init>|get|put)\\(.*",
+ "java\\.util\\.concurrent\\.atomic\\.Atomic(Long|Reference)\\.(<init>|get)\\(.*");
+
+  private static final String ATOMICS = "java\\.util\\.concurrent\\.atomic\\..*";
 
   private static final String FORBIDDEN_TYPES =
       String.join(
@@ -92,7 +96,7 @@ class ReplayRulesTest {
                   describe(
                       "the target is more of the real world than a look into an object needs",
                       access ->
-                          access.getTargetOwner().getName().matches(FORBIDDEN_TYPES)
+                          access.getTargetOwner().getName().matches(FORBIDDEN_TYPES + "|" + ATOMICS)
                               && !access.getTarget().getFullName().matches(ALLOWED_TO_PROBES)))
               .allowEmptyShould(true),
           noClasses()
@@ -117,7 +121,7 @@ class ReplayRulesTest {
               .and()
               .haveNameNotMatching("dev\\.understudy\\.state\\.NodeStates.*|" + PROBES)
               .should()
-              .dependOnClassesThat(nameMatching("java\\.util\\.concurrent\\.atomic.*"))
+              .dependOnClassesThat(nameMatching(ATOMICS))
               .because(
                   "only running calls and their tallies are shared between a loop and its workers, and the emulator runs both on one thread")
               .allowEmptyShould(true),

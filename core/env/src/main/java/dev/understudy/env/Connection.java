@@ -1,5 +1,6 @@
 package dev.understudy.env;
 
+import java.util.Optional;
 import java.util.function.IntConsumer;
 
 /** One end of a connection. */
@@ -15,6 +16,11 @@ public interface Connection {
    * greeting is long enough to show that.
    */
   int LARGEST_SEGMENT_BYTES = 2000;
+
+  /** What a dialler asks of TCP, on a real network and on an emulated one. */
+  static Optional<Integer> segmentLimit(boolean leavesTheMachine) {
+    return leavesTheMachine ? Optional.of(LARGEST_SEGMENT_BYTES) : Optional.empty();
+  }
 
   /** Copies and queues a frame. Does nothing once closed. */
   void send(byte[] frame, int length);

@@ -126,7 +126,7 @@ final class NettyNetwork implements Network {
         .channel(EpollSocketChannel.class)
         .option(
             SEGMENT_BYTES,
-            address.getAddress().isLoopbackAddress() ? null : Connection.LARGEST_SEGMENT_BYTES)
+            Connection.segmentLimit(!address.getAddress().isLoopbackAddress()).orElse(null))
         .handler(initializer(channel -> connection.attach(channel, tls)))
         .connect(address)
         .addListener(

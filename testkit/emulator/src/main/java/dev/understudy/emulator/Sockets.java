@@ -27,6 +27,18 @@ final class Sockets implements Network {
     obituaries = new EmulatedObituaries(process);
   }
 
+  /** Since when one of its open connections to that machine has flowed both ways. */
+  long flowsSinceNanos(Machine remote) {
+    long since = Long.MAX_VALUE;
+    for (Endpoint own : endpoints) {
+      Endpoint peer = own.peer;
+      if (own.remote == remote && !own.isClosed() && peer != null && !peer.isClosed()) {
+        since = Math.min(since, Math.max(own.flowsSinceNanos, peer.flowsSinceNanos));
+      }
+    }
+    return since;
+  }
+
   @Override
   public void listen(Function<Connection, Receiver> newAcceptor) {
     acceptor = newAcceptor;

@@ -14,12 +14,17 @@ abstract class Transmitter {
   private static final long LONGEST_BACKOFF_NANOS = 120_000_000_000L;
   private static final int MAX_RETRANSMITS = 15;
   static final int SEGMENT_BYTES = 1448;
+  private static final int JUMBO_SEGMENT_BYTES = 8948;
   private static final int BURSTS_PER_WINDOW = 4;
 
   final Machine machine;
   final Machine remote;
   @Nullable Endpoint peer;
 
+  /** When it was made, or when its last wait to retransmit ends. */
+  long flowsSinceNanos;
+
+  private final int segmentLimit;
   private int powerLosses;
   private @Nullable Packet head;
   private @Nullable Packet tail;
@@ -44,8 +49,10 @@ abstract class Transmitter {
   Transmitter(Machine machine, Machine remote) {
     this.machine = machine;
     this.remote = remote;
+    segmentLimit = Connection.segmentLimit(machine != remote).orElse(JUMBO_SEGMENT_BYTES);
     powerLosses = machine.powerLosses;
     answeredAt = machine.shard.now;
+    flowsSinceNanos = machine.shard.now;
   }
 
   abstract Packet packet(Packet.Kind kind, long bytes);
@@ -144,8 +151,8 @@ abstract class Transmitter {
     }
   }
 
-  private static long longestSegmentBytes(@Nullable Packet packet) {
-    return packet == null ? 0 : Math.min(packet.bytes, Connection.LARGEST_SEGMENT_BYTES);
+  private long longestSegmentBytes(@Nullable Packet packet) {
+    return packet == null ? 0 : Math.min(packet.bytes, segmentLimit);
   }
 
   private boolean mayLeave(Packet packet) {
@@ -192,7 +199,8 @@ abstract class Transmitter {
     }
     long first = peer == null ? REDIAL_NANOS : RETRANSMIT_NANOS + 2 * pathNanos();
     long nanos = Math.min(first << failures++, LONGEST_BACKOFF_NANOS);
-    machine.stalledUntil.merge(remote, machine.shard.now + nanos, Math::max);
+    flowsSinceNanos = Math.max(flowsSinceNanos, machine.shard.now + nanos);
+    machine.stalledUntil.merge(remote, flowsSinceNanos, Math::max);
     waitFor(nanos);
   }
 

@@ -232,9 +232,9 @@ final class Circumstances implements Conditions {
   }
 
   @Override
-  public long copyDelayNanos() {
+  public long copyDelayNanos(int source, int learner) {
     long bytes = cluster.scenario.fleet().ballastBytes();
-    return cluster.nodes.stream()
+    return Stream.of(cluster.node(source), cluster.node(learner))
         .filter(Ailments::works)
         .flatMap(host -> host.faults.stream())
         .mapToLong(fault -> Ailments.copyDelayNanos(fault, bytes, world.hardware().latencyNanos()))

@@ -135,8 +135,7 @@ final class Rescuer {
   private static long stalledUntil(Host node, Host leader) {
     Machine manager = leader.loops.get(0);
     return node.loops.stream()
-        .mapToLong(
-            loop -> Math.max(loop.stalledUntilNanos(manager), manager.stalledUntilNanos(loop)))
+        .mapToLong(loop -> loop.stalledUntilNanos(manager))
         .max()
         .orElse(0);
   }

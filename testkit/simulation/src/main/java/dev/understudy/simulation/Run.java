@@ -271,6 +271,7 @@ final class Run implements Injector.Listener {
     if (comparesRows() && !mustStop()) {
       new RowAudit(world, cluster, watch.checkers, scenario.fleet()).run(this::mustStop);
     }
+    new StatusAudit(world, cluster, watch, circumstances).run(this::mustStop);
     return !mustStop();
   }
 

@@ -58,6 +58,7 @@ class DamagedWitnessTest {
       story.assertWaits(ofSeconds(20));
 
       story.leaveTheModel();
+      new StoryOperator(story).awaitAdvice("damaged");
       new StoryOperator(story).recover();
       assertEquals(List.of("first"), story.client.bodies());
     }
@@ -78,6 +79,7 @@ class DamagedWitnessTest {
       story.cluster.nodes.forEach(Host::release);
       story.assertWaits(ofSeconds(20));
 
+      new StoryOperator(story).awaitAdvice("damaged");
       new StoryOperator(story).recover();
       assertEquals(SAVED, story.client.bodies());
     }

@@ -28,6 +28,20 @@ class RebuildBesideAnEmptyLearnerTest {
   void norIsOneThatLostPowerBeforeItHeardOfThePartition() {
     try (Story story =
         new Story(1, "fleet.managers", 4, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+rebuildBesideAnEmptyVoucher(story);
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  @Test
+  void ifMostManagersWereLostRecoverThenReturnsAllData() {
+    try (Story story = new Story(1, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
+      rebuildBesideAnEmptyVoucher(story);
+      RebuildTest.assertRecoverReturnsAllData(story);
+    }
+  }
+
+  private static void rebuildBesideAnEmptyVoucher(Story story) {
       makeAnEmptyVoucher(story);
       List<Integer> members = membersIn(story);
 
@@ -35,9 +49,7 @@ class RebuildBesideAnEmptyLearnerTest {
       story.config().nodes().stream().filter(node -> !members.contains(node)).forEach(story::start);
       story.run(ofSeconds(5));
       new RebuildTest.Command(story).end(true);
-      assertEquals(List.of("before"), story.client.bodies());
-    }
-  }
+}
 
   /** The members and the last manager show one past, and only the voucher's proof denies it. */
   @ParameterizedTest

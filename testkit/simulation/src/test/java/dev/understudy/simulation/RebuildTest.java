@@ -278,6 +278,29 @@ class RebuildTest {
   @Test
   void aNodeThatRebootsDuringItIsAskedAgain() {
     try (Story story = new Story(1, "fleet.managers", 4)) {
+      rebootANodeDuringARebuild(story);
+      assertEquals(List.of("before"), story.client.bodies());
+    }
+  }
+
+  /** Two managers of three could have decided on a recovery that the third has missed. */
+  @Test
+  void ifMostManagersWereLostRecoverThenReturnsAllData() {
+    try (Story story = new Story(1)) {
+      rebootANodeDuringARebuild(story);
+      assertRecoverReturnsAllData(story);
+    }
+  }
+
+  static void assertRecoverReturnsAllData(Story story) {
+    StoryOperator operator = new StoryOperator(story);
+    operator.awaitAdvice("the managers were rebuilt");
+    operator.recover();
+    story.client.append("after");
+    assertEquals(List.of("before", "after"), story.client.bodies());
+  }
+
+  private static void rebootANodeDuringARebuild(Story story) {
       story.client.append("before");
       wipeManagers(story, 2);
       story.node(0).pause();
@@ -289,8 +312,6 @@ class RebuildTest {
       story.start(0);
       story.run(ofSeconds(4));
       assertEquals(2, story.count(decided(Event.Kind.LAID_OUT)));
-      assertEquals(List.of("before"), story.client.bodies());
-    }
   }
 
   @Test

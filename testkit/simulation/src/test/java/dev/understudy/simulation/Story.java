@@ -1,5 +1,8 @@
 package dev.understudy.simulation;
 
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.function.IntPredicate;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -61,6 +64,10 @@ final class Story implements AutoCloseable {
 
   /** The same with builds of that feature level. */
   Story(Object[] keysAndValues, long seed, int buildLevel) {
+    this(keysAndValues, seed, buildLevel, true);
+  }
+
+  private Story(Object[] keysAndValues, long seed, int buildLevel, boolean keepsEvents) {
     Scenario scenario = Scenario.parse("[fleet]\nnodes = 3\npartitions = 1");
     for (int i = 0; i < keysAndValues.length; i += 2) {
       scenario = scenario.with((String) keysAndValues[i], keysAndValues[i + 1]);
@@ -74,13 +81,18 @@ final class Story implements AutoCloseable {
     watch.checkers.expectRecoveries();
     cluster = new Cluster(world, scenario, watch);
     harms = new Harms(world, cluster, watch.checkers, scenario.settings());
-    mishaps = new Mishaps(world, cluster, watch, harms, true);
+    mishaps = new Mishaps(world, cluster, watch, harms, keepsEvents);
     world.monitor(mishaps);
     cluster.start();
     await(watch.checkers::allHaveStarted);
     client = new StoryClient(this);
     // A node that has just started owes the longest grace, which would hide a missing wait.
     run(Duration.ofSeconds(3));
+  }
+
+  /** The same for a fleet that has too many events to keep. */
+  static Story withoutEvents(long seed, Object... keysAndValues) {
+    return new Story(keysAndValues, seed, Environment.BUILD_LEVEL, false);
   }
 
   /** The same with that store, and a log that rolls and asks for checkpoints at that size. */
@@ -98,6 +110,10 @@ final class Story implements AutoCloseable {
   Config config(String user) {
     return Objects.requireNonNull(
         watch.checkers.configurations().of(Partitioning.partitionOf(user, partitions)));
+  }
+
+  Stream<Config> configs() {
+    return IntStream.range(0, partitions).mapToObj(each -> Objects.requireNonNull(watch.checkers.configurations().of(each)));
   }
 
   /** Whether the checkers would owe the partition service if a node stayed away. */
@@ -207,6 +223,15 @@ final class Story implements AutoCloseable {
   /** Lets a recovery lose what this dry run says, and no more. */
   void allowLoss(Recovery offer) {
     watch.checkers.onLossAccepted(offer.partition(), offer.lastIndex());
+  }
+
+  /** Lets any partition be recovered, if it keeps all that those nodes' disks lead to. */
+  void allowLossOfWhatIsNotOn(IntPredicate nodes) {
+    world.deliverKeyed();
+    for (int partition = 0; partition < partitions; partition++) {
+      long owed = watch.checkers.salvageable(partition, nodes);
+      watch.checkers.onLossAccepted(partition, owed, owed);
+    }
   }
 
   /** Tells the checkers that an operator is about to write the node off. */

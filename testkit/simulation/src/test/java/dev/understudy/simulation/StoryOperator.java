@@ -116,6 +116,15 @@ final class StoryOperator {
     }
   }
 
+  /** Requires that a warning of {@code status} has that text within P4's limit. */
+  void awaitAdvice(String text) {
+    long deadline = story.world.nanos() + Story.LIMIT.toNanos();
+    while (status().warnings().stream().noneMatch(each -> each.contains(text))) {
+      assertTrue(story.world.nanos() < deadline, () -> "it only says " + status().warnings());
+      story.run(Duration.ofMillis(200));
+    }
+  }
+
   void awaitWhole() {
     awaitStatus(status -> status.serving() == status.partitions() && status.underReplicated() == 0);
   }

@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import org.jspecify.annotations.Nullable;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
@@ -85,6 +86,10 @@ final class Holds {
 
   void park(Proposal proposal) {
     parked.put(proposal.partition(), proposal);
+  }
+
+  @Nullable Proposal parked(int partition) {
+    return parked.get(partition);
   }
 
   /** Has the partition name that life for its copy, once it may change. */

@@ -110,6 +110,22 @@ public final class Planner {
     return facts.fleet.closedPorts();
   }
 
+  /** Whether the nodes that are up have tried to take the partition over, and cannot. */
+  public boolean haveAllGivenUp(Config config) {
+    return facts.yields.haveAllGivenUp(config);
+  }
+
+  /** Whether the partition's takeovers keep failing for a cut between its nodes. */
+  public boolean isCutApart(Config config) {
+    return facts.yields.keepMissingLiveNodes(config);
+  }
+
+  /** What the partition's primary has proposed, if the managers' doubts hold up the answer. */
+  public @Nullable Proposal heldProposal(Config config) {
+    Proposal parked = holds.parked(config.partition());
+    return parked != null && parked.version() == config.version() ? parked : null;
+  }
+
   public Cuts cuts() {
     return facts.cuts;
   }

@@ -1,5 +1,6 @@
 package dev.understudy.manager.decide;
 
+import dev.understudy.protocol.Config;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.work.Agenda;
@@ -33,7 +34,12 @@ final class Yields {
   private final Fleet fleet;
   private final Map<Integer, Map<Integer, Pause>> byPartition = new HashMap<>();
 
-  private final Set<Integer> reported = new HashSet<>();
+
+  /** By partition, the lives that were up when none of them could take over. */
+  private final Map<Integer, Set<Member>> triedInVain = new HashMap<>();
+
+  /** By partition, the live nodes that a primary has missed again and again. */
+  private final Map<Integer, List<Member>> outOfReach = new HashMap<>();
 
   private record Pause(
       Set<Member> present,
@@ -54,14 +60,18 @@ final class Yields {
 
   void onYielded(Draft draft, List<Member> unheard) {
     Set<Member> present = present(draft);
-    boolean hopeful =
-        unheard.stream().anyMatch(holder -> present.stream().anyMatch(holder::sameDisk));
+    List<Member> missed =
+        present.stream().filter(life -> Facts.any(unheard, life::sameDisk)).toList();
+    boolean hopeful = !missed.isEmpty();
     int node = draft.primary().node();
     // One that was only blamed for its cuts is better than no primary.
     byPartition
         .getOrDefault(draft.partition, new HashMap<>())
         .replaceAll((unused, pause) -> pause.yields == 0 ? pause.ended() : pause);
     pause(draft, node, 1, hopeful);
+    if (hopeful && count(draft, node) >= YIELDS_PER_ALARM) {
+      outOfReach.put(draft.partition, missed);
+    }
     boolean nobodyWhole =
         !Facts.any(
             draft.completeMembers(),
@@ -72,7 +82,7 @@ final class Yields {
         && nobodyWhole
         && Awaited.by(draft.members(), draft.vouchers(), each -> fleet.view(each).record())
             .isNobody()
-        && reported.add(draft.partition)) {
+        && triedInVain.put(draft.partition, present) == null) {
       agenda.note(
           Event.Kind.ALARM,
           node,
@@ -135,6 +145,18 @@ final class Yields {
     return pause == null ? 0 : pause.untilNanos;
   }
 
+  /** Whether its nodes have all heard each other, and further tries cannot help. */
+  boolean haveAllGivenUp(Config config) {
+    Set<Member> tried = triedInVain.get(config.partition());
+    return tried != null && tried.containsAll(present(config));
+  }
+
+  /** Whether its takeovers keep failing for lack of an answer from nodes that are up. */
+  boolean keepMissingLiveNodes(Config config) {
+    List<Member> missed = outOfReach.get(config.partition());
+    return missed != null && present(config).containsAll(missed);
+  }
+
   boolean concerns(int partition) {
     return !byPartition.isEmpty() && byPartition.containsKey(partition);
   }
@@ -142,7 +164,8 @@ final class Yields {
   /** A primary has got as far as proposing members. */
   void forget(int partition) {
     byPartition.remove(partition);
-    reported.remove(partition);
+    triedInVain.remove(partition);
+    outOfReach.remove(partition);
   }
 
   private @Nullable Pause pauseOf(Draft draft, int node) {
@@ -172,7 +195,11 @@ final class Yields {
   }
 
   private Set<Member> present(Draft draft) {
-    return draft.config().nodes().stream()
+    return present(draft.config());
+  }
+
+  private Set<Member> present(Config config) {
+    return config.nodes().stream()
         .map(fleet::view)
         .filter(view -> view.health().isAlive())
         .map(NodeView::life)

@@ -1,5 +1,6 @@
 package dev.understudy.manager.serve;
 
+import dev.understudy.protocol.Proposal;
 import dev.understudy.manager.decide.Awaited;
 import dev.understudy.manager.decide.CopySlots;
 import dev.understudy.manager.decide.Planner;
@@ -46,6 +47,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Describes the cluster, in time that follows its nodes and its troubles, not its partitions. */
 public final class StatusView {
+  public static final String IN_A_FAILOVER = "no node has taken over yet";
+  public static final String ON_ONE_DISK = "writes are saved on one disk";
+  public static final String REPLICAS_MISSING = " of its replicas missing";
+
   private static final int SAMPLE = 50;
 
   private final ClusterState state;
@@ -180,20 +185,47 @@ public final class StatusView {
   boolean isUnavailable(Config config) {
     return !isLed(config)
         || isStalledByDoubt(config)
-        || (!isServing(config) && !Awaited.by(config, state).isNobody());
+        || (!isServing(config) && (!Awaited.by(config, state).isNobody() || isCutApart(config)));
   }
 
-  /** Its writes wait for a dead member, which the managers may not drop. */
+  /** Its writes wait for a change of members, which the managers may not make without a dead node. */
   private boolean isStalledByDoubt(Config config) {
-    return !state.doubts().awaitedBy(config).isEmpty()
-        && config.members().stream()
-            .anyMatch(each -> !state.entry(each.node()).record().health().isAlive());
+    if (state.doubts().awaitedBy(config).isEmpty()) {
+      return false;
+    }
+    Proposal held = planner == null ? null : planner.heldProposal(config);
+    return isAnyDead(config.members())
+        || (held != null
+            && state.doubts().awaitedBy(config).stream().anyMatch(this::isDead)
+            && ((held.kind() == Proposal.Kind.MEMBERS && isAnyDead(held.subjects())) || !isSaidToServe(config)));
+  }
+
+  private boolean isAnyDead(List<Member> lives) {
+    return lives.stream().anyMatch(each -> isDead(each.node()));
+  }
+
+  private boolean isDead(int node) {
+    NodeEntry entry = state.find(node);
+    return entry == null || !entry.record().health().isAlive();
+  }
+
+  private boolean isCutApart(Config config) {
+    return planner != null && planner.isCutApart(config);
   }
 
   Wait waitOf(Config config) {
     List<Integer> cutOff =
         config.members().stream().map(Member::node).filter(this::isUpButUnheard).toList();
-    return cutOff.isEmpty() ? Wait.of(config, state) : new Wait(Wait.Cause.MEMBERS_CUT_OFF, cutOff);
+    if (!cutOff.isEmpty()) {
+      return new Wait(Wait.Cause.MEMBERS_CUT_OFF, cutOff);
+    }
+    Wait recorded = Wait.of(config, state);
+    if (recorded.cause() != Wait.Cause.NO_PRIMARY) {
+      return recorded;
+    } else if (planner != null && planner.haveAllGivenUp(config)) {
+      return new Wait(Wait.Cause.ALL_GAVE_UP, List.of());
+    }
+    return isCutApart(config) ? new Wait(Wait.Cause.CUT_APART, List.of()) : recorded;
   }
 
   private boolean isUpButUnheard(int node) {
@@ -290,8 +322,7 @@ public final class StatusView {
       return "";
     }
     return config.savesOneCopy()
-        ? "writes are saved on one disk"
-        : missing + " of its replicas missing";
+        ? ON_ONE_DISK : missing + REPLICAS_MISSING;
   }
 
   /** A report counts only while its connection lasts. */
@@ -301,10 +332,12 @@ public final class StatusView {
   }
 
   boolean isServing(Config config) {
+    return isSaidToServe(config) && isLed(config) && !isStalledByDoubt(config);
+  }
+
+  private boolean isSaidToServe(Config config) {
     ReportMessage.Report report = reportOf(config.primary().node());
     return report != null
-        && isLed(config)
-        && !isStalledByDoubt(config)
         && report.syncedVersion() >= config.term()
         && Collections.binarySearch(report.notServing(), config.partition()) < 0;
   }

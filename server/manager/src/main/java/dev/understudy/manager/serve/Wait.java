@@ -33,6 +33,10 @@ record Wait(Cause cause, List<Integer> absent) {
     /** Rebuilt managers cannot rule out later members. */
     MEMBERS_UNKNOWN,
 
+    /** Everyone is here, and their logs have shown a loss that the managers' records do not. */
+    ALL_GAVE_UP,
+    /** The managers hear the nodes that a takeover needs, but these do not hear each other. */
+    CUT_APART,
     /** Everyone needed is here, and nobody has taken over yet. */
     NO_PRIMARY
   }
@@ -95,7 +99,7 @@ record Wait(Cause cause, List<Integer> absent) {
           "waiting for %s, which may know of decisions that the rebooted managers have forgotten; if gone for good, run `understudy recover`"
               .formatted(names);
       case DISKS_REPLACED ->
-          "no copy is known to have every write, as %s started with an empty or other disk; if a volume was not mounted, restart its node with it, and only if those disks are gone for good run `understudy recover`"
+          "no copy is known to have every write, as %s started with an empty or other disk, or a badly damaged one; if a volume was not mounted, restart its node with it, and only if those disks are gone for good run `understudy recover`"
               .formatted(names);
       case MEMBERS_ABSENT ->
           "waiting for %s, as no member is up; if gone for good, run `understudy recover`"
@@ -111,7 +115,11 @@ record Wait(Cause cause, List<Integer> absent) {
               .formatted(names);
       case WITNESS_LOST ->
           "a copy was damaged, rolled back or written off, and the others cannot show that they have every write; run `understudy recover`";
-      case NO_PRIMARY -> "no node has taken over yet; if that lasts, run `understudy recover`";
+      case ALL_GAVE_UP ->
+          "no node can take over, as the copies with its state or its latest writes were lost, damaged or rolled back; start every node that there is, and then run `understudy recover`";
+      case CUT_APART ->
+          "no node can take over without the others, which are up but out of its reach; mend the network between them, or stop the node that is cut off and run `understudy recover`";
+      case NO_PRIMARY -> StatusView.IN_A_FAILOVER + "; if that lasts, run `understudy recover`";
     };
   }
 

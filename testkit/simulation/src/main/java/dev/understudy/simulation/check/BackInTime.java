@@ -1,5 +1,9 @@
 package dev.understudy.simulation.check;
 
+import java.util.stream.Collectors;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import java.util.Arrays;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
@@ -42,7 +46,9 @@ public final class BackInTime {
     long owedSince = NEVER;
     long stuckSince = NEVER;
     long copyingSince = NEVER;
-    long untidySince = NEVER;
+    /** Since when each voucher, and each member's ended boot, has been kept for no reason. */
+    Map<Member, Long> keptSince = Map.of();
+
     EntryId committed = EntryId.START;
     List<Spell> longSpells = List.of();
   }
@@ -110,7 +116,7 @@ public final class BackInTime {
     }
     track.prospect = prospect;
     track.seen = config;
-    judge(config, config.version() != seen.version(), track, conditions, nanos);
+    judge(config, track, conditions, nanos);
   }
 
   /** Choosing another learner does not start that time again. */
@@ -132,28 +138,40 @@ public final class BackInTime {
       return false;
     }
     track.copyingSince = Math.min(track.copyingSince, nanos);
-    return nanos - track.copyingSince < prospects.excusedCopyNanos() + conditions.copyDelayNanos();
+    return nanos - track.copyingSince < prospects.excusedCopyNanos() + copyDelayNanos(config, conditions);
+  }
+
+  /** Only the primary's machine has the state, and the first copy to arrive ends the wait. */
+  private static long copyDelayNanos(Config config, Conditions conditions) {
+    int primary = config.primary().node();
+    return Arrays.stream(Prospects.holdersElsewhere(config, reachedByPrimary(config, conditions)))
+        .mapToLong(learner -> conditions.copyDelayNanos(primary, learner))
+        .min()
+        .orElse(0);
   }
 
   private boolean awaitsACopy(Config config, Conditions conditions) {
-    int primary = config.primary().node();
-    return prospects.awaitsACopy(
-        config, node -> conditions.works(node) && conditions.areLinked(primary, node));
+    return prospects.awaitsACopy(config, reachedByPrimary(config, conditions));
   }
 
-  private void judge(Config config, boolean isNew, Track track, Conditions conditions, long nanos) {
+  private static IntPredicate reachedByPrimary(Config config, Conditions conditions) {
+    return node -> conditions.works(node) && conditions.areLinked(config.primary().node(), node);
+  }
+
+  private void judge(Config config, Track track, Conditions conditions, long nanos) {
     String obstacle = obstacle(config, track.prospect, conditions);
     EntryId committed = primaries.lastCommit(config.partition());
     boolean moved = !committed.equals(track.committed) && config.solo() != Config.Solo.TAKEN;
     track.committed = committed;
     track.stuckSince = obstacle == null ? NEVER : moved ? nanos : Math.min(track.stuckSince, nanos);
-    boolean untidy =
-        obstacle == null
-            && track.prospect == Prospect.ON_TWO_MACHINES
-            && leavesDoubts(config, conditions);
-    track.untidySince = !untidy ? NEVER : isNew ? nanos : Math.min(track.untidySince, nanos);
+    List<Member> doubts =
+        obstacle == null && track.prospect == Prospect.ON_TWO_MACHINES
+            ? needlessDoubts(config, conditions) : List.of();
+    boolean untidy = !doubts.isEmpty();
+    track.keptSince = doubts.stream().collect(Collectors.toUnmodifiableMap(life -> life, life -> track.keptSince.getOrDefault(life, nanos)));
+    long untidySince = track.keptSince.values().stream().reduce(NEVER, Math::min);
     track.calm = obstacle == null && !untidy && track.prospect != Prospect.NONE;
-    long since = Math.max(Math.min(track.stuckSince, track.untidySince), track.owedSince);
+    long since = Math.max(Math.min(track.stuckSince, untidySince), track.owedSince);
     if (since <= nanos - LIMIT_NANOS) {
       String reason = untidy ? "a voucher or an ended boot has been kept" : obstacle;
       verdicts.broken(
@@ -242,15 +260,17 @@ public final class BackInTime {
     return null;
   }
 
-  /** Either would widen the waits that P4 excuses at the next failure. */
-  private boolean leavesDoubts(Config config, Conditions conditions) {
-    return (!config.evidence().vouchers().isEmpty()
-            || !config.members().stream().allMatch(disks::isLatest))
+  /** Vouchers and ended boots would widen the waits that P4 excuses at the next failure. */
+  private List<Member> needlessDoubts(Config config, Conditions conditions) {
+    List<Member> doubts = new ArrayList<>(config.vouchers());
+    config.members().stream().filter(each -> !disks.isLatest(each)).forEach(doubts::add);
+    boolean couldBeCleared = !doubts.isEmpty()
         && conditions.majorities().stream()
             .anyMatch(
                 managed ->
                     config.members().stream()
                         .map(Member::node)
                         .allMatch(node -> conditions.works(node) && managed.test(node)));
+    return couldBeCleared ? doubts : List.of();
   }
 }

@@ -380,8 +380,15 @@ public final class Checkers {
           hasHadRole
               ? salvage -> salvage.onLogged(node, end)
               : salvage -> salvage.onFound(node, end));
+      boolean isStarting = !hasHadRole;
       machine.tell(
-          partition, () -> copies.of(partition, node).onLogged(index, term, disks.harms(node)));
+          partition, () -> {
+            Copies.Copy copy = copies.of(partition, node);
+            if (isStarting && disks.isDamaged(node)) {
+              copy.onFoundBesideDamage(end);
+            }
+            copy.onLogged(index, term, disks.harms(node));
+          });
     }
 
     @Override

@@ -27,6 +27,9 @@ final class Copies {
     /** The start of its log, for as long as it lacks the state up to there. */
     private @Nullable EntryId gapEnd;
 
+    /** The furthest end of this log that damage has taken. */
+    private @Nullable EntryId endBeforeCut;
+
     private Copy(int node) {
       this.node = node;
     }
@@ -41,8 +44,20 @@ final class Copies {
       }
     }
 
-    boolean endsBeforeFurthestOf(Copy other) {
-      return term != other.furthestTerm ? term < other.furthestTerm : index < other.furthestIndex;
+    /** A node that starts on a damaged disk has found a log that ends there. */
+    void onFoundBesideDamage(EntryId end) {
+      boolean isCut = end.term() != term ? end.term() < term : end.index() < index;
+      if (isCut && (endBeforeCut == null || !endsBefore(endBeforeCut))) {
+        endBeforeCut = new EntryId(term, index);
+      }
+    }
+
+    @Nullable EntryId endBeforeCut() {
+      return endBeforeCut;
+    }
+
+    boolean endsBefore(EntryId entry) {
+      return !reaches(entry.index(), entry.term());
     }
 
     void onReset(EntryId base, int harmsSoFar) {

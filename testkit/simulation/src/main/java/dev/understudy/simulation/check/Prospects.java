@@ -1,5 +1,6 @@
 package dev.understudy.simulation.check;
 
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -101,11 +102,11 @@ public final class Prospects {
 
   /** Whether damage has cut a log that went further than any other witness's. */
   private boolean hasLostTheBestEnd(Member voter, Config config) {
-    Copies.Copy cut = copies.of(config.partition(), voter.node());
-    return disks.isDamaged(voter.node())
+    EntryId lostEnd = copies.of(config.partition(), voter.node()).endBeforeCut();
+    return lostEnd != null
         && config.filling().contains(voter.node())
         && voters(config).stream()
-            .allMatch(each -> copies.of(config.partition(), each.node()).endsBeforeFurthestOf(cut));
+            .allMatch(each -> copies.of(config.partition(), each.node()).endsBefore(lostEnd));
   }
 
   /** Whether all that the primary reaches on other machines are learners without the state. */
@@ -114,16 +115,21 @@ public final class Prospects {
       return false;
     }
     int primary = config.primary().node();
-    int[] others =
-        Arrays.stream(config.holderIds())
-            .filter(node -> NodeIds.machine(node) != NodeIds.machine(primary) && reached.test(node))
-            .toArray();
+    int[] others = holdersElsewhere(config, reached);
     return others.length > 0
         && reached.test(primary)
         && Arrays.stream(others)
             .allMatch(
                 node ->
                     config.member(node) == null && !copies.of(config.partition(), node).hasState());
+  }
+
+  /** The holders in reach that are not on the primary's machine. */
+  static int[] holdersElsewhere(Config config, IntPredicate reached) {
+    int machine = NodeIds.machine(config.primary().node());
+    return Arrays.stream(config.holderIds())
+        .filter(node -> NodeIds.machine(node) != machine && reached.test(node))
+        .toArray();
   }
 
   /** How long a write may wait for a learner's copy, on top of P4's limit. */

@@ -1,5 +1,6 @@
 package dev.understudy.simulation.check;
 
+import dev.understudy.protocol.Entries;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -47,6 +48,7 @@ class CheckersTest {
   private EntryId floor = EntryId.START;
   private Solo solo = Solo.FORBIDDEN;
   private List<Integer> formers = List.of();
+  private List<Integer> filling = List.of();
 
   CheckersTest() {
     for (int node = 0; node < 4; node++) {
@@ -76,7 +78,7 @@ class CheckersTest {
             Arrays.stream(members).map(CheckersTest::life).toList(),
             List.of(),
             formers.stream().map(CheckersTest::life).toList(),
-            List.of(),
+            filling,
             List.of(),
             new Config.Evidence(floor, formers, Openings.NONE, List.of()),
             false,
@@ -419,6 +421,17 @@ class CheckersTest {
   }
 
   @Test
+  void newVersionsDoNotExcuseAVoucherThatIsKept() {
+    formers = List.of(3);
+    for (int index = 1; index <= 4; index++) {
+      assertBroken();
+      commit(configure(1, 0, 1, 2), index);
+      pass(4, new Outage(Set.of(), node -> true, -1));
+    }
+    assertBroken("P4");
+  }
+
+  @Test
   void faultsElsewhereExcuseNothing() {
     commit(configure(1, 0, 1, 2), 1);
     pass(16, new Outage(Set.of(2), node -> node != 3, 3));
@@ -436,6 +449,28 @@ class CheckersTest {
     assertBroken();
     pass(16, new Outage(Set.of(2), node -> true, -1));
     assertBroken("P4");
+  }
+
+  /** Node 0 had a write more than the others. It lost that to damage, or took it back itself. */
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void damageExcusesAWaitOnlyIfItHasCutThatLog(boolean isCut) {
+    commit(configure(1, 0, 1, 2), 1);
+    node(0).onRole(0, 1, Activity.SERVING);
+    node(0).onLogged(0, 2, 1);
+    if (!isCut) {
+      node(0).onLogged(0, 1, 1);
+    }
+    assertBroken();
+    checkers.disks().onHarm(0, Monitor.Harm.DAMAGED);
+    List.of(0, 1, 2).forEach(checkers.disks()::onBootMemoryLost);
+    checkers.observer(0, machine).onLogged(0, 1, 1);
+    formers = List.of(0);
+    filling = List.of(0);
+    Config config = configure(2, 1, 2);
+    assertBroken();
+
+    assertEquals(!isCut, checkers.prospects().needsNoOperator(config, node -> true));
   }
 
   @Test
@@ -504,6 +539,25 @@ class CheckersTest {
     public long leaderFailedNanos() {
       return -1;
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void anArchiveEntersARecoveredHistoryOnlyByACopy(boolean byACopy) {
+    recoverAfter(3);
+    open(9, 4);
+    apply(0, 9, 5, 6, 6);
+    assertBroken();
+    ArchiveCheck archive = new ArchiveCheck(1, checkers, verdicts);
+    archive.onGap(0, 3);
+    archive.onArchived(0, Entries.of(Entry.opening(1, 4, 0, 1)));
+    if (byACopy) {
+      archive.onGap(0, 4);
+    }
+    archive.onArchived(0, Entries.of(Entry.opening(9, 5, 0, 1)));
+    archive.onEnd();
+
+    assertBroken(byACopy ? new String[0] : new String[] {"backup"});
   }
 
   @Test

@@ -1,0 +1,95 @@
+package dev.understudy.simulation;
+
+import dev.understudy.simulation.check.Conditions;
+import java.util.Arrays;
+import dev.understudy.emulator.Machine;
+import dev.understudy.emulator.World;
+import dev.understudy.env.Environment;
+import dev.understudy.manager.Operator;
+import dev.understudy.manager.serve.StatusView;
+import dev.understudy.protocol.Config;
+import dev.understudy.protocol.operations.OperatorMessage.AskPartition;
+import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
+import dev.understudy.protocol.operations.OperatorMessage.Reply;
+import dev.understudy.simulation.check.BackInTime;
+import dev.understudy.simulation.check.Checkers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** At the end of a run, {@code status} must tell a wait for an operator from a failover. */
+final class StatusAudit {
+  private static final Duration PERIOD = Duration.ofSeconds(1);
+  private static final int MOST_PARTITIONS = 20;
+
+  private final World world;
+  private final Cluster cluster;
+  private final Watch watch;
+  private final Checkers checkers;
+  private final Conditions conditions;
+
+  StatusAudit(World world, Cluster cluster, Watch watch, Conditions conditions) {
+    this.world = world;
+    this.cluster = cluster;
+    this.watch = watch;
+    this.conditions = conditions;
+    checkers = watch.checkers;
+  }
+
+  void run(BooleanSupplier mustStop) {
+    world.deliverKeyed();
+    IntStream.range(0, checkers.configurations().partitions())
+        .filter(this::needsAnOperator)
+        .limit(MOST_PARTITIONS)
+        .forEach(partition -> judge(partition, mustStop));
+  }
+
+  private boolean needsAnOperator(int partition) {
+    Config config = checkers.configurations().of(partition);
+    return config != null
+        && (Arrays.stream(config.holderIds()).anyMatch(this::isAwaitedByTheManagers)
+        || config.nodes().stream().noneMatch(leader -> checkers.prospects().needsNoOperator(config, node -> !conditions.isOut(node) && conditions.areLinked(leader, node))));
+  }
+
+  private boolean isAwaitedByTheManagers(int node) {
+    return conditions.isUnheard(node) && conditions.isOut(node);
+  }
+
+  private void judge(int partition, BooleanSupplier mustStop) {
+    Machine machine = world.add("status:" + partition);
+    Environment env = machine.start();
+    Operator operator = new Operator(env, cluster.managerAddresses);
+    long deadline = world.nanos() + BackInTime.LIMIT.toNanos();
+    while (!mustStop.getAsBoolean() && needsAnOperator(partition)) {
+      List<Reply> replies = new ArrayList<>();
+      env.schedule(
+          0,
+          () ->
+              operator.ask(
+                  new AskPartition(partition),
+                  PERIOD.toNanos(),
+                  reply -> machine.tell(() -> replies.add(reply))));
+      world.runUntil(() -> !replies.isEmpty(), BackInTime.LIMIT);
+      if (replies.isEmpty()
+          || !(replies.get(0) instanceof PartitionStatus said)
+          || !passesForAFailover(said)) {
+        return;
+      } else if (world.nanos() > deadline) {
+        watch.verdicts.broken("status", partition, "it needs an operator, who is told " + said);
+        return;
+      }
+      world.runUntil(mustStop, PERIOD);
+      world.deliverKeyed();
+    }
+  }
+
+  private static boolean passesForAFailover(PartitionStatus said) {
+    return !said.serving()
+        && (said.note().isEmpty()
+            || said.note().startsWith(StatusView.IN_A_FAILOVER)
+            || said.note().endsWith(StatusView.REPLICAS_MISSING)
+            || said.note().equals(StatusView.ON_ONE_DISK));
+  }
+}
