@@ -544,7 +544,7 @@ Judged by reading, up to 552e81ba. Nothing was run.
 
 | Change | Verdict |
 |---|---|
-| `aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks` accepts a wait of over 15 s if 4 MB were saved meanwhile (read as a patch) | **Against the rule.** Its 40 seeds passed on 8430bd27, and misses among 200 others have since gone from 4 to 8. The 4 MB sit just under the failing runs, at two thirds of [what the link carries](slow-hardware.md#lost-packets). Bytes are counted for the whole cluster, and an excused wait has no limit. |
+| `aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks` accepts a wait of over 15 s if 4 MB were saved meanwhile (read as a patch) | **Against the rule.** Its 40 seeds passed on 8430bd27, and misses among 200 others have since gone from 4 to 8. The 4 MB sit just under the failing runs, at two thirds of [what the link carries](slow-hardware.md#lost-packets). Bytes are counted for the whole cluster, and an excused wait has no limit. The patch never landed. |
 | `UpgradeTableTest` was overwritten by a new test of that name | **Looser, and not declared.** No node starts with a refused change any more, and three calls replace a steady load. It gains three refused changes. |
 | P4 is not owed beside a damaged log that went further than any other | **A new excuse, added after seed 5510243 failed.** The [wait is old](bugs/damaged-logs-stop-an-intact-copy.md), and was excused while such a voter counted as lost. A story demands it. But it goes by any damage on the node, and not by a cut in that log. |
 | P4 with `min_copies = 2` allows a copy more time under loss or slow syncs | **Looser, after two seeds failed.** The [old allowance](bugs/copies-blamed-for-their-links.md) asked more than TCP gives, and the wait is by design. But it takes the worst fault on any node, even one with no part in the copy. Seed 9900004886's scenario still fails, and no test names it. |
@@ -562,3 +562,17 @@ Judged by reading, up to 552e81ba. Nothing was run.
 | `StateGuardsTest`'s clock is a method; `KeyQueueTest`'s bound is left to `ChainedReadsTest`; seeds run side by side; planted bugs follow moved code | **As strict.** Values, limits and seeds stay. |
 | A given-up entry no longer counts towards a copy's state | **Right.** It mends a [known mistake](bugs/only-whole-copy-deposed-for-its-cuts.md), with no test of its own. |
 | All other changes | **Stricter.** They remove marks, or add cases and an alarm that nothing excuses. One alarm may now be explained by the harm of the node that it names, which is right. |
+
+### Undone since
+
+| Easing | Now |
+|---|---|
+| `UpgradeTableTest` | The old one is back unchanged, as `UpgradeTableUnderLoadTest`. |
+| P4 beside a damaged log | Only a cut that a start found in that partition's log is an excuse. |
+| The allowance with `min_copies = 2` | Only faults of the primary and its best learner count. Seed 9900004886's scenario is a marked test. |
+| A connection that is backing off | It excuses a node only while no other between the two flows. |
+| The two rebuild stories | The runs with two of three managers are back, and `recover` must return their data. |
+| The story of jumbo frames | It fails with `jumbo-frames-sent` planted. |
+| `ReplayRulesTest` | The three classes may only make and read two kinds of atomics. |
+| `ArchiveCheck` | It reads its note. |
+| A new version restarted the clock of a voucher that is kept | Each voucher and ended boot has its own clock. |

@@ -6,4 +6,6 @@
 
 **Fix.** The first entry after a copy is not compared with the one before. Every other entry still is.
 
-**Test.** None of its own. The trace was read.
+**What failed.** The first fix noted that entry, and nothing read the note.
+
+**Test.** `CheckersTest.anArchiveEntersARecoveredHistoryOnlyByACopy` shows both sides.

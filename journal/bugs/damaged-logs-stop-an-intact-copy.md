@@ -15,7 +15,7 @@ Every batch is now followed by an end mark, as those in recycled files were. A t
 
 With its load cut to 18 s, the scenario failed on 10 of seeds 1 to 12 before, and on none after.
 
-**What still waits.** A partition whose last change is in the damaged batch, a disk whose damage cannot be traced, and a node that restarts again before it is heard. The first two cannot show their end. The third could, if the end were stored. So does a partition whose damaged log had more than any other. The check of P4 knew that wait by the voucher's being lost, and blamed it after this change (seed 5510243). It now goes by what each disk was seen to sync.
+**What still waits.** A partition whose last change is in the damaged batch, a disk whose damage cannot be traced, and a node that restarts again before it is heard. The first two cannot show their end. The third could, if the end were stored. So does a partition whose damaged log had more than any other. The check of P4 knew that wait by the voucher's being lost, and blamed it after this change (seed 5510243). It now excuses the wait only if a start on a damaged disk found that very log shorter than it had been.
 
 **What failed.** A missing mark alone was first taken for a torn write. `OldDamageTest` showed that this passes a batch whose head is destroyed.
 

@@ -10,6 +10,6 @@
 
 **Not chosen.** Making those wait too would stop every healthy partition and prevent nothing: members that all ran on through a `recover` behind a cut serve the old history before any rebuild. The dry run warns of that.
 
-**Cost.** If a node restarts while most managers' disks are lost, its partitions need `recover` after the rebuild. Two stories expected service there, and look just like the harmful run. They now lose two of four managers, and assert what they did: `RebuildTest.aNodeThatRebootsDuringItIsAskedAgain` and `RebuildBesideAnEmptyLearnerTest.norIsOneThatLostPowerBeforeItHeardOfThePartition`.
+**Cost.** If a node restarts while most managers' disks are lost, its partitions need `recover` after the rebuild. Two stories expected service there, and look just like the harmful run. They now lose two of four managers, and assert what they did: `RebuildTest.aNodeThatRebootsDuringItIsAskedAgain` and `RebuildBesideAnEmptyLearnerTest.norIsOneThatLostPowerBeforeItHeardOfThePartition`. Each class keeps its run with two of three as `ifMostManagersWereLostRecoverThenReturnsAllData`.
 
 **Test.** `RebuildMemoryTest.norDoesOneBesideAMemberThatRanOnBehindACut`.

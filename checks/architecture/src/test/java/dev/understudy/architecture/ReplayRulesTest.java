@@ -31,9 +31,11 @@ class ReplayRulesTest {
 
   /** None of these reads a clock, shows a table's order or waits for a thread. */
   private static final String ALLOWED_TO_PROBES =
-      String.join("|", "java\\.util\\.Date\\.(<init>\\(long|getTime\\().*",
- "java\\.util\\.IdentityHashMap\\.(<init>|get|put)\\(.*",
- "java\\.util\\.concurrent\\.atomic\\.Atomic(Long|Reference)\\.(<init>|get)\\(.*");
+      String.join(
+          "|",
+          "java\\.util\\.Date\\.(<init>\\(long|getTime\\().*",
+          "java\\.util\\.IdentityHashMap\\.(<init>|get|put)\\(.*",
+          "java\\.util\\.concurrent\\.atomic\\.Atomic(Long|Reference)\\.(<init>|get)\\(.*");
 
   private static final String ATOMICS = "java\\.util\\.concurrent\\.atomic\\..*";
 

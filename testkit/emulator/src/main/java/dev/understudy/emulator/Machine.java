@@ -294,9 +294,13 @@ public final class Machine {
     return shard.now;
   }
 
-  /** Until when waits to retransmit hold up every connection between the two machines. That may be long after their cause. */
+  /**
+   * Until when waits to retransmit hold up every connection between the two machines. That may be
+   * long after their cause.
+   */
   public long stalledUntilNanos(Machine remote) {
-    long last = Math.max(stalledUntil.getOrDefault(remote, 0L), remote.stalledUntil.getOrDefault(this, 0L));
+    long last =
+        Math.max(stalledUntil.getOrDefault(remote, 0L), remote.stalledUntil.getOrDefault(this, 0L));
     return process == null ? last : Math.min(last, process.sockets.flowsSinceNanos(remote));
   }
 

@@ -134,10 +134,7 @@ final class Rescuer {
 
   private static long stalledUntil(Host node, Host leader) {
     Machine manager = leader.loops.get(0);
-    return node.loops.stream()
-        .mapToLong(loop -> loop.stalledUntilNanos(manager))
-        .max()
-        .orElse(0);
+    return node.loops.stream().mapToLong(loop -> loop.stalledUntilNanos(manager)).max().orElse(0);
   }
 
   private long salvageable(int partition, Set<Host> among) {

@@ -1,7 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.simulation.check.Conditions;
-import java.util.Arrays;
 import dev.understudy.emulator.Machine;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
@@ -13,8 +11,10 @@ import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.simulation.check.BackInTime;
 import dev.understudy.simulation.check.Checkers;
+import dev.understudy.simulation.check.Conditions;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -50,7 +50,16 @@ final class StatusAudit {
     Config config = checkers.configurations().of(partition);
     return config != null
         && (Arrays.stream(config.holderIds()).anyMatch(this::isAwaitedByTheManagers)
-        || config.nodes().stream().noneMatch(leader -> checkers.prospects().needsNoOperator(config, node -> !conditions.isOut(node) && conditions.areLinked(leader, node))));
+            || config.nodes().stream()
+                .noneMatch(
+                    leader ->
+                        checkers
+                            .prospects()
+                            .needsNoOperator(
+                                config,
+                                node ->
+                                    !conditions.isOut(node)
+                                        && conditions.areLinked(leader, node))));
   }
 
   private boolean isAwaitedByTheManagers(int node) {

@@ -28,7 +28,8 @@ class LargeRecoveryTest {
   @Test
   void oneRoundLosesNothingAndLeavesTheOtherPartitionsServing() {
     try (Story story =
-        Story.withoutEvents(1, "fleet.nodes", NODES, "fleet.racks", NODES / 2, "fleet.partitions", PARTITIONS)) {
+        Story.withoutEvents(
+            1, "fleet.nodes", NODES, "fleet.racks", NODES / 2, "fleet.partitions", PARTITIONS)) {
       List<String> users = IntStream.range(0, 1000).mapToObj(user -> "u" + user).toList();
       assertAppends(story, users, 1);
       // The first machine only loses its process, so its partitions go on.
@@ -37,12 +38,16 @@ class LargeRecoveryTest {
       IntStream.range(0, NODES).filter(LargeRecoveryTest::returns).forEach(story::start);
       List<String> kept =
           users.stream()
-              .filter(user -> story.config(user).nodes().stream().anyMatch(LargeRecoveryTest::returns))
+              .filter(
+                  user -> story.config(user).nodes().stream().anyMatch(LargeRecoveryTest::returns))
               .toList();
       List<String> served = kept.stream().filter(user -> story.config(user).names(0)).toList();
       assertFalse(served.isEmpty());
       long withoutACopy =
-          story.configs().filter(each -> each.nodes().stream().noneMatch(LargeRecoveryTest::returns)).count();
+          story
+              .configs()
+              .filter(each -> each.nodes().stream().noneMatch(LargeRecoveryTest::returns))
+              .count();
       story.run(Story.LIMIT);
 
       RecoveryOfAll offer = ask(story, 0, () -> assertAppends(story, served, 2));
@@ -61,12 +66,10 @@ class LargeRecoveryTest {
   }
 
   private static void assertAppends(Story story, List<String> users, long expectedId) {
-    long t = story.world.nanos(); //DBG
     users.stream()
         .map(user -> story.client.send("append", user, "saved"))
         .toList()
         .forEach(write -> assertEquals(expectedId, write.result()));
-    System.out.println("DBG appends " + users.size() + " " + (story.world.nanos() - t) / 1e9);
   }
 
   private static RecoveryOfAll ask(Story story, long version, Runnable meanwhile) {
@@ -76,9 +79,9 @@ class LargeRecoveryTest {
         .ask(new RecoverAll(version), COMMANDS_PATIENCE.toNanos(), replies::add);
     story.run(Duration.ofMillis(PARTITIONS / 50));
     meanwhile.run();
-    story.world.runUntil(() -> !replies.isEmpty(), Duration.ofNanos(deadline - story.world.nanos()));
+    story.world.runUntil(
+        () -> !replies.isEmpty(), Duration.ofNanos(deadline - story.world.nanos()));
     assertFalse(replies.isEmpty(), "no answer came in time");
-    System.out.println("DBG answer " + (40 + (story.world.nanos() - deadline) / 1e9) + replies.get(0).toString().substring(0, 100));
     return assertInstanceOf(RecoveryOfAll.class, replies.get(0));
   }
 }

@@ -1,13 +1,14 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.Seen.sent;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
-import static dev.understudy.simulation.Seen.sent;
-import dev.understudy.protocol.Proposal;
-import dev.understudy.protocol.report.ReportMessage.Propose;
+
 import dev.understudy.emulator.Machine;
+import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
+import dev.understudy.protocol.report.ReportMessage.Propose;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

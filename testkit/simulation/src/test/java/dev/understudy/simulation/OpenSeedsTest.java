@@ -24,7 +24,9 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it waits its turn behind eight slow copies", with = "no primary has committed")
+  @ExpectedToFail(
+      value = "it waits its turn behind eight slow copies",
+      with = "no primary has committed")
   void aPartitionGetsItsSecondCopyInTimeAmongManyOverLossyLinks() {
     assertNeverShows("no primary has committed", 9_900_004_886L, 20);
   }

@@ -28,7 +28,7 @@ class RebuildBesideAnEmptyLearnerTest {
   void norIsOneThatLostPowerBeforeItHeardOfThePartition() {
     try (Story story =
         new Story(1, "fleet.managers", 4, "fleet.nodes", 4, "settings.copy_delay", "1s")) {
-rebuildBesideAnEmptyVoucher(story);
+      rebuildBesideAnEmptyVoucher(story);
       assertEquals(List.of("before"), story.client.bodies());
     }
   }
@@ -42,14 +42,14 @@ rebuildBesideAnEmptyVoucher(story);
   }
 
   private static void rebuildBesideAnEmptyVoucher(Story story) {
-      makeAnEmptyVoucher(story);
-      List<Integer> members = membersIn(story);
+    makeAnEmptyVoucher(story);
+    List<Integer> members = membersIn(story);
 
-      RebuildTest.wipeManagers(story, 2);
-      story.config().nodes().stream().filter(node -> !members.contains(node)).forEach(story::start);
-      story.run(ofSeconds(5));
-      new RebuildTest.Command(story).end(true);
-}
+    RebuildTest.wipeManagers(story, 2);
+    story.config().nodes().stream().filter(node -> !members.contains(node)).forEach(story::start);
+    story.run(ofSeconds(5));
+    new RebuildTest.Command(story).end(true);
+  }
 
   /** The members and the last manager show one past, and only the voucher's proof denies it. */
   @ParameterizedTest

@@ -301,17 +301,17 @@ class RebuildTest {
   }
 
   private static void rebootANodeDuringARebuild(Story story) {
-      story.client.append("before");
-      wipeManagers(story, 2);
-      story.node(0).pause();
-      new Command(story).startAndInterrupt();
-      story.node(0).isolate();
-      story.stop(0, Machine::powerLoss);
-      story.run(ofSeconds(28));
-      story.node(0).rejoin();
-      story.start(0);
-      story.run(ofSeconds(4));
-      assertEquals(2, story.count(decided(Event.Kind.LAID_OUT)));
+    story.client.append("before");
+    wipeManagers(story, 2);
+    story.node(0).pause();
+    new Command(story).startAndInterrupt();
+    story.node(0).isolate();
+    story.stop(0, Machine::powerLoss);
+    story.run(ofSeconds(28));
+    story.node(0).rejoin();
+    story.start(0);
+    story.run(ofSeconds(4));
+    assertEquals(2, story.count(decided(Event.Kind.LAID_OUT)));
   }
 
   @Test

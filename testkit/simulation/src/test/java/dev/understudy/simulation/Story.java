@@ -1,8 +1,5 @@
 package dev.understudy.simulation;
 
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
-import java.util.function.IntPredicate;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -28,7 +25,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A cluster for tests that go step by step, where a fault must fall between two given events. All
@@ -113,7 +113,8 @@ final class Story implements AutoCloseable {
   }
 
   Stream<Config> configs() {
-    return IntStream.range(0, partitions).mapToObj(each -> Objects.requireNonNull(watch.checkers.configurations().of(each)));
+    return IntStream.range(0, partitions)
+        .mapToObj(each -> Objects.requireNonNull(watch.checkers.configurations().of(each)));
   }
 
   /** Whether the checkers would owe the partition service if a node stayed away. */

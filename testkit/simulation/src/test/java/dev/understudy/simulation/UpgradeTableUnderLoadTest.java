@@ -31,7 +31,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Each change that docs/upgrades.md lists, made under a steady load of timers, messages and events. A refused one is tried on a node too.
+ * Each change that docs/upgrades.md lists, made under a steady load of timers, messages and events.
+ * A refused one is tried on a node too.
  */
 class UpgradeTableUnderLoadTest {
   private static final String SOURCE =

@@ -1,6 +1,5 @@
 package dev.understudy.manager.decide;
 
-import org.jspecify.annotations.Nullable;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.work.Agenda;
@@ -15,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a partition as it is while the managers' doubts wait for one of its nodes, or a recovery

@@ -1,14 +1,13 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.protocol.Config;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.work.Agenda;
+import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -33,7 +32,6 @@ final class Yields {
   private final Agenda agenda;
   private final Fleet fleet;
   private final Map<Integer, Map<Integer, Pause>> byPartition = new HashMap<>();
-
 
   /** By partition, the lives that were up when none of them could take over. */
   private final Map<Integer, Set<Member>> triedInVain = new HashMap<>();

@@ -1,6 +1,5 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.protocol.Proposal;
 import dev.understudy.manager.decide.Awaited;
 import dev.understudy.manager.decide.CopySlots;
 import dev.understudy.manager.decide.Planner;
@@ -17,6 +16,7 @@ import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.PartitionLoad;
+import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.StoppedReplica;
@@ -188,7 +188,9 @@ public final class StatusView {
         || (!isServing(config) && (!Awaited.by(config, state).isNobody() || isCutApart(config)));
   }
 
-  /** Its writes wait for a change of members, which the managers may not make without a dead node. */
+  /**
+   * Its writes wait for a change of members, which the managers may not make without a dead node.
+   */
   private boolean isStalledByDoubt(Config config) {
     if (state.doubts().awaitedBy(config).isEmpty()) {
       return false;
@@ -197,7 +199,8 @@ public final class StatusView {
     return isAnyDead(config.members())
         || (held != null
             && state.doubts().awaitedBy(config).stream().anyMatch(this::isDead)
-            && ((held.kind() == Proposal.Kind.MEMBERS && isAnyDead(held.subjects())) || !isSaidToServe(config)));
+            && ((held.kind() == Proposal.Kind.MEMBERS && isAnyDead(held.subjects()))
+                || !isSaidToServe(config)));
   }
 
   private boolean isAnyDead(List<Member> lives) {
@@ -321,8 +324,7 @@ public final class StatusView {
     } else if (missing <= 0) {
       return "";
     }
-    return config.savesOneCopy()
-        ? ON_ONE_DISK : missing + REPLICAS_MISSING;
+    return config.savesOneCopy() ? ON_ONE_DISK : missing + REPLICAS_MISSING;
   }
 
   /** A report counts only while its connection lasts. */

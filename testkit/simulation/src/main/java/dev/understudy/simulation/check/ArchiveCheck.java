@@ -136,7 +136,10 @@ public final class ArchiveCheck {
       Followed followed = partitions.get(partition);
       for (Entry entry : followed.archived.values()) {
         Entry before = followed.archived.get(entry.index() - 1);
-        if (before != null && !followed.afterCopies.contains(idOf(entry)) && !survives(partition, before) && survives(partition, entry)) {
+        if (before != null
+            && !followed.afterCopies.contains(idOf(entry))
+            && !survives(partition, before)
+            && survives(partition, entry)) {
           report(partition, "the archive joins two histories at entry " + entry.index());
         } else if (!followed
             .appliedTerms

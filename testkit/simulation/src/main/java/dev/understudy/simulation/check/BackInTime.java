@@ -1,9 +1,5 @@
 package dev.understudy.simulation.check;
 
-import java.util.stream.Collectors;
-import java.util.Map;
-import java.util.function.IntPredicate;
-import java.util.Arrays;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
@@ -12,8 +8,12 @@ import dev.understudy.simulation.check.Prospects.Prospect;
 import dev.understudy.workload.history.Request;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +46,7 @@ public final class BackInTime {
     long owedSince = NEVER;
     long stuckSince = NEVER;
     long copyingSince = NEVER;
+
     /** Since when each voucher, and each member's ended boot, has been kept for no reason. */
     Map<Member, Long> keptSince = Map.of();
 
@@ -138,7 +139,8 @@ public final class BackInTime {
       return false;
     }
     track.copyingSince = Math.min(track.copyingSince, nanos);
-    return nanos - track.copyingSince < prospects.excusedCopyNanos() + copyDelayNanos(config, conditions);
+    return nanos - track.copyingSince
+        < prospects.excusedCopyNanos() + copyDelayNanos(config, conditions);
   }
 
   /** Only the primary's machine has the state, and the first copy to arrive ends the wait. */
@@ -166,9 +168,14 @@ public final class BackInTime {
     track.stuckSince = obstacle == null ? NEVER : moved ? nanos : Math.min(track.stuckSince, nanos);
     List<Member> doubts =
         obstacle == null && track.prospect == Prospect.ON_TWO_MACHINES
-            ? needlessDoubts(config, conditions) : List.of();
+            ? needlessDoubts(config, conditions)
+            : List.of();
     boolean untidy = !doubts.isEmpty();
-    track.keptSince = doubts.stream().collect(Collectors.toUnmodifiableMap(life -> life, life -> track.keptSince.getOrDefault(life, nanos)));
+    track.keptSince =
+        doubts.stream()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    life -> life, life -> track.keptSince.getOrDefault(life, nanos)));
     long untidySince = track.keptSince.values().stream().reduce(NEVER, Math::min);
     track.calm = obstacle == null && !untidy && track.prospect != Prospect.NONE;
     long since = Math.max(Math.min(track.stuckSince, untidySince), track.owedSince);
@@ -264,13 +271,14 @@ public final class BackInTime {
   private List<Member> needlessDoubts(Config config, Conditions conditions) {
     List<Member> doubts = new ArrayList<>(config.vouchers());
     config.members().stream().filter(each -> !disks.isLatest(each)).forEach(doubts::add);
-    boolean couldBeCleared = !doubts.isEmpty()
-        && conditions.majorities().stream()
-            .anyMatch(
-                managed ->
-                    config.members().stream()
-                        .map(Member::node)
-                        .allMatch(node -> conditions.works(node) && managed.test(node)));
+    boolean couldBeCleared =
+        !doubts.isEmpty()
+            && conditions.majorities().stream()
+                .anyMatch(
+                    managed ->
+                        config.members().stream()
+                            .map(Member::node)
+                            .allMatch(node -> conditions.works(node) && managed.test(node)));
     return couldBeCleared ? doubts : List.of();
   }
 }

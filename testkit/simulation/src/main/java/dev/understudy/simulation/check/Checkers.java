@@ -382,7 +382,8 @@ public final class Checkers {
               : salvage -> salvage.onFound(node, end));
       boolean isStarting = !hasHadRole;
       machine.tell(
-          partition, () -> {
+          partition,
+          () -> {
             Copies.Copy copy = copies.of(partition, node);
             if (isStarting && disks.isDamaged(node)) {
               copy.onFoundBesideDamage(end);

@@ -25,7 +25,10 @@ public interface Conditions {
   /** Whether a failure has to be got over on very slow disks, or through heavy packet loss. */
   boolean isHampered();
 
-  /** How much longer a full copy between those nodes takes at present, for lost packets and slow syncs. */
+  /**
+   * How much longer a full copy between those nodes takes at present, for lost packets and slow
+   * syncs.
+   */
   default long copyDelayNanos(int source, int learner) {
     return 0;
   }

@@ -1,7 +1,7 @@
 package dev.understudy.simulation.check;
 
-import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import java.util.Arrays;
