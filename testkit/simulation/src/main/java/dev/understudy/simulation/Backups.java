@@ -36,8 +36,8 @@ import org.jspecify.annotations.Nullable;
 final class Backups implements LogTail.Listener {
   private static final long PERIOD_NANOS = 2_000_000_000L;
 
-  /** A piece of ballast and its credit were measured to take seven to nine. */
-  private static final int EVENTS_FOR_A_PIECE = 7;
+  /** A piece of ballast and its credit were measured to take three to six. */
+  private static final int EVENTS_FOR_A_PIECE = 3;
 
   private final Cluster cluster;
   private final ArchiveCheck check;
