@@ -40,6 +40,10 @@ final class Fabric {
         rack, key -> new Uplink(new Bandwidth(mbit), new Bandwidth(mbit)));
   }
 
+  void move(Machine machine) {
+    hosts.put(machine.address().host(), machine);
+  }
+
   @Nullable Machine find(Address address) {
     return hosts.get(address.host());
   }

@@ -67,7 +67,8 @@ public final class Machine {
   private final int rack;
   private int zone = NO_ZONE;
   private long zoneDelayNanos;
-  private final Address address;
+  private final String name;
+  private Address address;
   private final Clock clock;
   private final Drive drive;
   private boolean diskBlocksWorkers;
@@ -79,6 +80,7 @@ public final class Machine {
     this.shard = shard;
     this.index = index;
     this.rack = rack;
+    this.name = name;
     address = new Address(name, PORT);
     random = new SeededRandom(SeededRandom.mix(world.seed(), index));
     out = new Bandwidth(world.hardware.networkMbit());
@@ -325,8 +327,17 @@ public final class Machine {
     return address;
   }
 
+  /** As pods may while they are down. Each keeps its name and its disk. */
+  public void swapAddressWith(Machine other) {
+    Address own = address;
+    address = other.address;
+    other.address = own;
+    world.fabric.move(this);
+    world.fabric.move(other);
+  }
+
   public String name() {
-    return address.host();
+    return name;
   }
 
   /** The machine's position in {@link World#machines}. */

@@ -1,5 +1,8 @@
 package dev.understudy.simulation;
 
+import dev.understudy.protocol.operations.OperatorMessage;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -177,6 +180,31 @@ class MessageProgressTest {
       rig.run(1);
 
       assertEquals(1L, rig.call("taken", up.get(1)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void messagesFollowNodesThatSwapTheirAddresses(boolean werePeers) {
+    List<String> keys = keys(12);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, keys.size(), 1)) {
+      if (werePeers) {
+        rig.ask(new OperatorMessage.Drain(0), OperatorMessage.Reply.class);
+        rig.run(20);
+        rig.ask(new OperatorMessage.Undrain(0), OperatorMessage.Reply.class);
+        rig.run(40);
+      }
+      String sender =
+          keys.stream().filter(key -> rig.primaryOf(keys.indexOf(key)) == 0).toList().get(0);
+      rig.nodes.get(1).kill();
+      rig.nodes.get(2).kill();
+      rig.call("send", sender, keys, 10);
+      rig.nodes.get(1).swapAddressWith(rig.nodes.get(2));
+      rig.start(1, RELAY);
+      rig.start(2, RELAY);
+      rig.run(10);
+
+      keys.forEach(key -> assertEquals(1L, rig.call("taken", key), key));
     }
   }
 

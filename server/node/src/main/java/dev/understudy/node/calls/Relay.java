@@ -119,8 +119,11 @@ final class Relay {
 
     @Override
     public void onOpen(Channel<CallMessage> opened, Hello hello) {
-      greeted = true;
+      greeted = hello.sender().node() == node;
       clock.set(0, parts.env().nanos());
+      if (!greeted) {
+        end();
+      }
     }
 
     @Override

@@ -86,9 +86,10 @@ final class Atlas implements Directory.Listener {
     return routes.route(partition);
   }
 
+  /** A search corrects the routes, whereas nobody tells this node where a former peer has moved. */
   @Nullable Address addressOf(int node) {
-    Address ofPeer = node == self.node() ? self.address() : parts.managers().addressOf(node);
-    return ofPeer != null ? ofPeer : routes.address(node);
+    Address routed = node == self.node() ? self.address() : routes.address(node);
+    return routed != null ? routed : parts.managers().addressOf(node);
   }
 
   void learn(CallMessage.Located located) {

@@ -160,6 +160,9 @@ final class Roads {
     public void onOpen(Channel<MailMessage> opened, Hello hello) {
       if (channel == null) {
         register(hello.sender().node(), opened);
+      } else if (hello.sender().node() != peer) {
+        // Another node has the address now, and its answers would keep this road open.
+        close();
       }
     }
 
