@@ -19,9 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -134,10 +132,9 @@ final class CallCommand implements Callable<Integer> {
 
   /** The schema may have come from a manager that has not heard of a new version. */
   private Signature latest(Connection cluster, Signature method, byte[] command, byte[] result) {
-    CompletableFuture<Boolean> news = new CompletableFuture<>();
-    cluster.refreshSchema(() -> news.complete(true));
-    if (news.completeOnTimeout(false, 3, TimeUnit.SECONDS).join()) {
-      return Objects.requireNonNullElse(cluster.schema().counterpart(method), method);
+    Schema fresh = cluster.freshSchema().orElse(null);
+    if (fresh != null) {
+      return Objects.requireNonNullElse(fresh.counterpart(method), method);
     }
     return cluster
         .askPrimaryAbout(method, method.key(command), result)

@@ -1,6 +1,7 @@
 package dev.understudy.remote;
 
 import dev.understudy.client.ClientSettings;
+import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
@@ -8,6 +9,7 @@ import dev.understudy.env.Rights;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
 import dev.understudy.service.EventType;
+import dev.understudy.service.Schema;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -69,9 +71,21 @@ public final class Cluster implements AutoCloseable {
    *
    * @param type that in its {@code Events<E>}, of any version
    * @throws IllegalArgumentException if it has none, or they are of another type
+   * @throws CallFailedException if it had none, and no manager tells whether it has been upgraded
    */
   public <E> RemoteEvents<E> events(Class<E> type) {
-    return new RemoteEvents<>(connection, EventType.of(connection.schema()).decoderAs(type));
+    Schema hosted = connection.schema();
+    if (!EventType.isIn(hosted)) {
+      hosted =
+          connection
+              .freshSchema()
+              .orElseThrow(
+                  () ->
+                      new CallFailedException(
+                          Outcome.REFUSED,
+                          "the service had no events, and no manager has said whether it has any now"));
+    }
+    return new RemoteEvents<>(connection, EventType.of(hosted).decoderAs(type));
   }
 
   /** An id that can be written down, and retried from any process until it expires. */

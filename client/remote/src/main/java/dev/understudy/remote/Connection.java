@@ -194,6 +194,15 @@ public final class Connection implements AutoCloseable {
     env.execute(() -> client.refreshSchema(answered));
   }
 
+  /** Empty if no manager that is up to date answers soon, and on the loop, which cannot wait. */
+  public Optional<Schema> freshSchema() {
+    CompletableFuture<Boolean> answered = new CompletableFuture<>();
+    refreshSchema(() -> answered.complete(true));
+    return !env.inLoop() && answered.completeOnTimeout(false, 3, TimeUnit.SECONDS).join()
+        ? Optional.of(schema())
+        : Optional.empty();
+  }
+
   /**
    * Asks a key's primary for a version of the method that knows all of a result, which needs no
    * manager. The future never fails, and is empty if the node does not answer or has no such one.

@@ -38,6 +38,10 @@ public final class EventType {
                     hosted.name() + " has no events: its constructor takes no Events<E>"));
   }
 
+  public static boolean isIn(Schema hosted) {
+    return hosted.everStored().anyMatch(StoredType::isEvents);
+  }
+
   public Shape shape() {
     return shape;
   }

@@ -45,11 +45,13 @@ final class LaterCall {
   private @Nullable Object note(Object proxy, Method method, @Nullable Object[] arguments) {
     TypedMethod write = writeOf(method);
     write.signature().parameters().forEach(parameter -> guard.beforeEncoding(parameter.shape()));
-    byte[] command = write.encode(arguments);
-    if (command.length > MOST_BYTES) {
-      throw new IllegalArgumentException(
-          "a later call may take " + MOST_BYTES + " bytes, but this one takes " + command.length);
+    byte[] command;
+    try {
+      command = write.encode(arguments);
+    } catch (RuntimeException unfit) {
+      throw CutShort.by(unfit, "encode");
     }
+    RowLimits.requireAtMost(command.length, MOST_BYTES, "a later call");
     commands.add(command);
     return zeroOf(method.getReturnType());
   }

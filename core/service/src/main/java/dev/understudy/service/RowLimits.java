@@ -22,10 +22,13 @@ public final class RowLimits {
     requireAtMost(valueBytes, MAX_VALUE_BYTES, "a value");
   }
 
-  private static void requireAtMost(int bytes, int limit, String what) {
+  /** A write that ends in the exception is dropped. */
+  public static void requireAtMost(int bytes, int limit, String what) {
     if (bytes > limit) {
-      throw new IllegalArgumentException(
-          what + " may take " + limit + " bytes, but this one takes " + bytes);
+      throw CutShort.by(
+          new IllegalArgumentException(
+              what + " may take " + limit + " bytes, but this one takes " + bytes),
+          "store");
     }
   }
 }

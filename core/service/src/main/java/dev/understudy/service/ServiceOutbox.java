@@ -16,10 +16,10 @@ record ServiceOutbox(BoundService service, LaterCall later, Store store, WriteCo
     KeyedStore rows = (KeyedStore) store;
     byte[] command = later.commandOf(call);
     byte[] to = service.keyOf(command, 0, command.length);
-    if (Math.max(to.length, rows.key().length) > MOST_KEY_BYTES) {
-      throw new IllegalArgumentException(
-          "a key that sends or gets a message may take " + MOST_KEY_BYTES + " bytes");
-    }
+    RowLimits.requireAtMost(
+        Math.max(to.length, rows.key().length),
+        MOST_KEY_BYTES,
+        "a key that sends or gets a message");
     rows.send(to, command);
   }
 }

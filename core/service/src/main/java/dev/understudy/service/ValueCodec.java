@@ -16,7 +16,11 @@ record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nu
   public byte[] encode(@Nullable Object value) {
     JavaType type = types.get();
     guard.beforeEncoding(type.shape());
-    return type.encode(value);
+    try {
+      return type.encode(value);
+    } catch (RuntimeException unfit) {
+      throw CutShort.by(unfit, "encode");
+    }
   }
 
   @Override
@@ -33,6 +37,8 @@ record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nu
       }
       throw new IllegalArgumentException(
           "those bytes are not a " + type.shape() + ": " + bad.getMessage(), bad);
+    } catch (RuntimeException ofARecordsConstructor) {
+      throw CutShort.by(ofARecordsConstructor, "decode");
     }
   }
 }

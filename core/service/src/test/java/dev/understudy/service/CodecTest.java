@@ -22,7 +22,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class CodecTest {
-  record Before(long cents, List<String> tags) {}
+  record Before(long cents, List<String> tags) {
+    Before {
+      if (tags.contains("overdrawn")) {
+        throw new IllegalStateException("no overdrafts");
+      }
+    }
+  }
 
   record After(long cents, List<String> tags, Optional<String> owner) {}
 
@@ -162,9 +168,18 @@ class CodecTest {
   }
 
   @Test
+  void aRecordThatRefusesItsStoredValuesDropsTheWrite() {
+    Object row = call("store", new After(1, List.of("overdrawn"), Optional.empty()));
+
+    assertEquals(
+        "could not decode a value: no overdrafts",
+        assertThrows(CutShort.class, () -> call("readOld", row)).getMessage());
+  }
+
+  @Test
   void otherBytesAreRefused() {
-    Undecodable thrown =
-        assertThrows(Undecodable.class, () -> call("readOld", new byte[] {1, 2, 3, 4, 5}));
+    CutShort thrown =
+        assertThrows(CutShort.class, () -> call("readOld", new byte[] {1, 2, 3, 4, 5}));
 
     assertTrue(thrown.getMessage().contains("could not decode"), thrown.getMessage());
   }

@@ -1,8 +1,5 @@
 package dev.understudy.simulation;
 
-import dev.understudy.protocol.operations.OperatorMessage;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -17,6 +14,7 @@ import dev.understudy.emulator.Drive;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.Work;
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Dropped;
 import dev.understudy.service.Services;
@@ -27,6 +25,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Neither a full disk nor a partition that is down or slow stops other messages. */
 class MessageProgressTest {
@@ -205,6 +205,20 @@ class MessageProgressTest {
       rig.run(10);
 
       keys.forEach(key -> assertEquals(1L, rig.call("taken", key), key));
+    }
+  }
+
+  @Test
+  void aWriteThatEndsAtALimitSendsNoneOfItsMessages() {
+    try (HeapRig rig = new HeapRig(RELAY, RELAY)) {
+      // The second key makes the message too large, or is too long itself.
+      for (int bytes : List.of(250_000, 10)) {
+        Object answer = rig.call("send", "ann", List.of("bob", "c".repeat(20_000)), bytes);
+        rig.run(1);
+
+        assertTrue(String.valueOf(answer).contains("may take"), answer::toString);
+        assertEquals(0L, rig.call("taken", "bob"));
+      }
     }
   }
 

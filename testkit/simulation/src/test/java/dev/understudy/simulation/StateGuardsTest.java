@@ -406,6 +406,19 @@ class StateGuardsTest {
     assertTrue(kept.endsWith("[c, a, b, z]"), kept);
   }
 
+  static class Draining extends Keeping {
+    @Override
+    public Page save() {
+      Page all = new Page(List.copyOf(notes), clockMillis(), title);
+      notes.clear();
+      return all;
+    }
+  }
+
+  static final class DrainingKeys extends Draining implements KeyState<Page> {}
+
+  static final class DrainingHeap extends Draining implements HeapState<Page> {}
+
   static final class KeepingHeap extends Keeping implements HeapState<Page> {}
 
   static final class UnstarringHeap extends Unstarring implements HeapState<Page> {}
@@ -496,6 +509,19 @@ class StateGuardsTest {
       assertTrue(rig.alarms.toString().contains("notes.stars"), rig.alarms.toString());
 
       rig.restartAll(lastOf(KeepingHeap.class, UnstarringHeap.class, KeepingHeap.class));
+      assertEquals(List.of("abc3"), rig.call("all", "ann"));
+    }
+  }
+
+  @Test
+  void aNewVersionWhoseSaveEmptiesTheStateErasesNothing() {
+    assertEquals("null [abc3, z1]", afterUpgrade(KeepingHeap.class, DrainingHeap.class, "abc"));
+
+    try (HeapRig rig = withOneNote(KeepingKeys.class)) {
+      rig.restartAll(lastOf(KeepingKeys.class, DrainingKeys.class));
+      String answer = String.valueOf(rig.call("add", "ann", "d"));
+      assertTrue(answer.contains("save takes values of notes"), answer);
+      rig.restartAll(lastOf(KeepingKeys.class));
       assertEquals(List.of("abc3"), rig.call("all", "ann"));
     }
   }

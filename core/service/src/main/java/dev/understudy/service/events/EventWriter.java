@@ -5,6 +5,7 @@ import static dev.understudy.service.events.EventRows.HEAD;
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
 import dev.understudy.service.DueIndex;
+import dev.understudy.service.RowLimits;
 import dev.understudy.service.SystemRows;
 import dev.understudy.service.events.EventRows.FeedHead;
 import java.util.ArrayList;
@@ -86,15 +87,8 @@ public final class EventWriter {
   }
 
   public static void requireFits(byte[] key, byte[] value) {
-    requireAtMost(key, StoredEvent.MOST_KEY_BYTES, "a key with events");
-    requireAtMost(value, StoredEvent.MOST_VALUE_BYTES, "an event");
-  }
-
-  private static void requireAtMost(byte[] bytes, int limit, String what) {
-    if (bytes.length > limit) {
-      throw new IllegalArgumentException(
-          what + " may take " + limit + " bytes, but this one takes " + bytes.length);
-    }
+    RowLimits.requireAtMost(key.length, StoredEvent.MOST_KEY_BYTES, "a key with events");
+    RowLimits.requireAtMost(value.length, StoredEvent.MOST_VALUE_BYTES, "an event");
   }
 
   private static Cursor cursorAfter(Cursor latest, long wallMillis, long seed) {

@@ -66,12 +66,29 @@ final class Saving {
       return new Restored(first, null);
     }
     byte[] again = save(first);
+    if (mayBeOfOtherCode) {
+      requireUnspent(first, again, () -> save(load(instances.get(), saved)));
+    }
     if (Arrays.equals(saved, again)) {
       return new Restored(first, null);
     }
     RoundTrip trip = new RoundTrip(saved, first, again, state -> load(instances.get(), state));
     return new Restored(
         trip.instance, mayBeOfOtherCode && !check.migrates ? trip.lostField() : null);
+  }
+
+  /** Another instance's first save shows which values differ each time, as a noted time does. */
+  private static void requireUnspent(
+      StateMachine instance, byte[] saved, Supplier<byte[]> ofAnother) {
+    byte[] next = save(instance);
+    String taken =
+        next.length < saved.length
+            ? instance.check().change(saved, next, saved, ofAnother.get()).lostValues()
+            : null;
+    if (taken != null) {
+      throw new UnreadableState(
+          new IllegalStateException("save takes values of " + taken + " out of the state"));
+    }
   }
 
   private static StateMachine load(StateMachine fresh, byte[] saved) {

@@ -1,8 +1,8 @@
 package dev.understudy.state.work;
 
 import dev.understudy.protocol.Write;
+import dev.understudy.service.CutShort;
 import dev.understudy.service.Dropped;
-import dev.understudy.service.Undecodable;
 import dev.understudy.service.VersionGap;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
@@ -109,9 +109,7 @@ public abstract class Invocation {
 
   /** What a call did to fail, as in "overflowed its stack". */
   public static String causeOf(Throwable failure) {
-    if (failure instanceof Breach
-        || failure instanceof VersionGap
-        || failure instanceof Undecodable) {
+    if (failure instanceof Breach || failure instanceof VersionGap || failure instanceof CutShort) {
       return String.valueOf(failure.getMessage());
     }
     return failure instanceof StackOverflowError

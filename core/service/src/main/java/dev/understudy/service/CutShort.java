@@ -1,0 +1,44 @@
+package dev.understudy.service;
+
+import dev.understudy.protocol.wire.MalformedException;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Drops a write that the framework has ended half way, by refusing a value. */
+public final class CutShort extends Error {
+  private static final long serialVersionUID = 1;
+
+  /** Causes may form a ring. */
+  private static final int MOST_CAUSES = 16;
+
+  private CutShort(String what) {
+    super(what, null, false, false);
+  }
+
+  /** The refusal keeps its class and text, which a service may catch and earlier logs hold. */
+  static RuntimeException by(RuntimeException refusal, String verb) {
+    if (Arrays.stream(refusal.getSuppressed()).noneMatch(CutShort.class::isInstance)) {
+      refusal.addSuppressed(of(refusal, verb));
+    }
+    return refusal;
+  }
+
+  private static CutShort of(Throwable refusal, String verb) {
+    return new CutShort("could not " + verb + " a value: " + refusal.getMessage());
+  }
+
+  /** Throws if that is what a method's exception comes from, however the service has wrapped it. */
+  static void throwIfBehind(Throwable thrown) {
+    @Nullable Throwable cause = thrown;
+    for (int left = MOST_CAUSES; cause != null && left > 0; left--, cause = cause.getCause()) {
+      if (cause instanceof MalformedException) {
+        throw of(cause, "decode");
+      }
+      for (Throwable note : cause.getSuppressed()) {
+        if (note instanceof CutShort cutShort) {
+          throw cutShort;
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,13 @@
+# A new version whose `save` emptied its queue erased the state
+
+**Found by** a tester, on real processes. The upgrade alone lost 200 of 200 writes, with no alarm.
+
+**Cause.** Only the first save was checked, and the second was stored. What differs between two saves of one instance was excused, as a noted time is.
+
+**Fix.** Code that loads what other code may have saved saves twice. It is refused if the second save is shorter, and lacks values that a new instance still gives.
+
+**Not chosen.** Going on only with instances that have never saved. That costs a load at every write. A first version with such a `save` loses its first write in any test.
+
+**Cost.** One more save at a heap partition's upgrade, and at each load of a key once the service has had two versions.
+
+**Tests.** `StateGuardsTest.aNewVersionWhoseSaveEmptiesTheStateErasesNothing` and `upgrades/draining-save-makes-an-upgrade-erase-the-state`.
