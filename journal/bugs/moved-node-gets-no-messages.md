@@ -8,4 +8,4 @@
 
 **Fix.** Mail goes by the routes, which a search corrects. Both connections end if another node greets.
 
-**Tests.** `MessageProgressTest.messagesFollowNodesThatSwapTheirAddresses` and `stalls/moved-node-gets-no-messages`. The relay's check has no test of its own.
+**Tests.** `MessageProgressTest.messagesFollowAFormerPeerOrNodesThatSwapTheirAddresses` and `stalls/moved-node-gets-no-messages`. The relay's check has no test of its own.

@@ -185,7 +185,7 @@ class MessageProgressTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void messagesFollowNodesThatSwapTheirAddresses(boolean werePeers) {
+  void messagesFollowAFormerPeerOrNodesThatSwapTheirAddresses(boolean werePeers) {
     List<String> keys = keys(12);
     try (HeapRig rig = new HeapRig(RELAY, RELAY, keys.size(), 1)) {
       if (werePeers) {
@@ -199,7 +199,7 @@ class MessageProgressTest {
       rig.nodes.get(1).kill();
       rig.nodes.get(2).kill();
       rig.call("send", sender, keys, 10);
-      rig.nodes.get(1).swapAddressWith(rig.nodes.get(2));
+      rig.nodes.get(1).swapAddressWith(werePeers ? rig.world.add("spare") : rig.nodes.get(2));
       rig.start(1, RELAY);
       rig.start(2, RELAY);
       rig.run(10);
