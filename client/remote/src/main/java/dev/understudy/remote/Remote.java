@@ -15,7 +15,9 @@ import java.lang.reflect.Proxy;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,6 +43,9 @@ public final class Remote<S> {
   private final Map<Method, Stub> stubs = new HashMap<>();
   private final ThreadLocal<Recorder<S>> recorders = new ThreadLocal<>();
   private final S blocking;
+
+  /** Methods that the cluster lacked. It may get them with another result than this client's. */
+  private final Set<Stub> unchecked = new CopyOnWriteArraySet<>();
 
   /** A method, and the value that stands for its result while a call is recorded. */
   private record Stub(
@@ -68,16 +73,67 @@ public final class Remote<S> {
     for (TypedMethod method : contract.methods()) {
       Signature theirs = hosted.counterpart(method.signature());
       if (theirs != null && !theirs.agreesWith(method.signature())) {
-        throw new IllegalArgumentException(
-            "the cluster has '%s', which is incompatible with '%s'"
-                .formatted(theirs, method.signature()));
+        throw new IllegalArgumentException(mismatch(theirs, method));
       }
       Class<?> result = method.javaMethod().getReturnType();
       Object placeholder = result == void.class ? null : Array.get(Array.newInstance(result, 1), 0);
       TypedMethod sent = hosted.takesStatedResults() ? method.statingItsResults() : method;
-      stubs.put(method.javaMethod(), new Stub(sent, body -> decode(method, body), placeholder));
+      Stub stub = new Stub(sent, body -> decode(method, body), placeholder);
+      stubs.put(method.javaMethod(), stub);
+      if (theirs == null) {
+        unchecked.add(stub);
+      }
     }
     blocking = proxy(type, new Blocking(null));
+  }
+
+  private static String mismatch(Signature theirs, TypedMethod own) {
+    return "the cluster has '%s', which is incompatible with '%s'"
+        .formatted(theirs, own.signature());
+  }
+
+  /** Asks the key's primary, which needs no manager. Only an enabled version ends the checks. */
+  private Submission<?> checkOf(Stub stub, String key) {
+    Signature own = stub.method().signature();
+    return new Submission<>(
+        false,
+        null,
+        key,
+        Schema.question(),
+        answer -> {
+          Signature theirs = Schema.decode(answer).counterpart(own);
+          if (theirs != null && !theirs.agreesWith(own)) {
+            throw new CallFailedException(Outcome.REFUSED, mismatch(theirs, stub.method()));
+          } else if (theirs != null && cluster.schema().counterpart(own) != null) {
+            unchecked.remove(stub);
+          } else if (theirs != null) {
+            cluster.runOnLoop(cluster.client()::refreshSchema);
+          }
+          return answer;
+        });
+  }
+
+  /** An earlier attempt under a caller's id may have run. */
+  private static CallFailedException unsent(Throwable why, @Nullable RequestId id) {
+    return new CallFailedException(
+        id == null ? Outcome.REFUSED : Outcome.UNKNOWN,
+        why instanceof CallFailedException failed ? failed.reason() : why.toString());
+  }
+
+  private CompletableFuture<?> submit(Recorder<S> recorder, @Nullable RequestId id) {
+    Stub stub = recorder.stub();
+    String key = recorder.key;
+    Submission<?> call = recorder.finish(id);
+    if (!unchecked.contains(stub)) {
+      return cluster.submit(call);
+    }
+    return cluster
+        .submit(checkOf(stub, key))
+        .exceptionally(
+            why -> {
+              throw unsent(why, id);
+            })
+        .thenCompose(agreed -> cluster.submit(call));
   }
 
   /** A write gets here only if it ran without saying what it can read, as under another's id. */
@@ -119,7 +175,7 @@ public final class Remote<S> {
     if (call.apply(recorder.proxy) != null && recorder.stub().isVoid()) {
       throw misuse();
     }
-    return (CompletableFuture<R>) cluster.submit(recorder.finish(id));
+    return (CompletableFuture<R>) submit(recorder, id);
   }
 
   /** Starts a call to a method whose result is void, or of no interest. */
@@ -131,7 +187,7 @@ public final class Remote<S> {
   public CompletableFuture<?> asyncVoid(@Nullable RequestId id, Consumer<S> call) {
     Recorder<S> recorder = takeRecorder(call, ResultRule.UNUSED);
     call.accept(recorder.proxy);
-    return cluster.submit(recorder.finish(id));
+    return submit(recorder, id);
   }
 
   /** This thread's, unless an outer call is using it, or one that failed has left it unfinished. */
@@ -224,8 +280,12 @@ public final class Remote<S> {
         return invokeLocally(proxy, method, arguments);
       }
       byte[] command = stub.method().encode(arguments);
+      String key = stub.method().key(arguments);
       try {
-        return cluster.await(stub.submission(id, stub.method().key(arguments), command));
+        if (unchecked.contains(stub)) {
+          check(stub, key);
+        }
+        return cluster.await(stub.submission(id, key, command));
       } catch (ExecutionException failed) {
         // The loop's stack would tell the caller nothing.
         throw failed.getCause() instanceof CallFailedException unanswered
@@ -235,6 +295,14 @@ public final class Remote<S> {
         Thread.currentThread().interrupt();
         Outcome outcome = stub.method().signature().write() ? Outcome.UNKNOWN : Outcome.REFUSED;
         throw new CallFailedException(outcome, "the wait was interrupted");
+      }
+    }
+
+    private void check(Stub stub, String key) throws InterruptedException {
+      try {
+        cluster.await(checkOf(stub, key));
+      } catch (ExecutionException failed) {
+        throw unsent(Objects.requireNonNull(failed.getCause()), id);
       }
     }
 

@@ -422,6 +422,22 @@ class MessageProgressTest {
   }
 
   @Test
+  void theLastMachineFiresTimersAfterItsRestartToo() {
+    List<String> keys = keys(9);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, keys.size(), 3)) {
+      keys.forEach(key -> rig.call("remind", key, 20));
+      rig.nodes.get(1).kill();
+      rig.nodes.get(2).kill();
+      rig.run(2);
+      rig.nodes.get(0).kill();
+      rig.start(0, RELAY);
+      rig.run(18 + 15);
+
+      keys.forEach(key -> assertEquals(1L, rig.call("taken", key), key));
+    }
+  }
+
+  @Test
   void onTheLastMachineOnlyPartitionsWithWaitingCallsGoOnAlone() {
     List<String> keys = keys(9);
     try (HeapRig rig = new HeapRig(RELAY, RELAY, keys.size(), 3)) {

@@ -35,7 +35,9 @@ final class StrandedCalls {
     if (primary.isServing() ? primary.writes.hasOpenSystemWrite() : !primary.isHistorySettled()) {
       // No look can tell what such entries have left.
       primary.commitWait.noteUnloggedCall();
-    } else if (replica.state.exists() && !replica.state.isBusy() && primary.writes.canRun()) {
+    } else if (replica.state.exists()
+        && !replica.state.isBusy()
+        && replica.state.appliedIndex() >= primary.readableIndex()) {
       look(new ListBacklogs(0), found -> !ListBacklogs.RESULT.fromBytes(found).isEmpty());
       look(
           new ListDue(0, replica.node.parts.clock().steadyMillis(), MOST_LISTED),

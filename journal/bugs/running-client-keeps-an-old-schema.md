@@ -1,0 +1,13 @@
+# A running Java client went by the schema of its start
+
+**Found by** a tester, on real processes. After an upgrade that added `Events`, `events()` still said that there were none. And a client that was started with a draft of a new method read the deployed version's 1234.50 as -4.
+
+**Cause.** Nothing made the client ask again, and a method that the cluster lacked was never compared.
+
+**Fix.** `events()` asks the managers before it refuses. Each call of such a method first asks its key's primary, until an enabled version has the method.
+
+**Not chosen.** Asking the managers for the method too. Calls must not need them, and an asynchronous one must not block.
+
+**Cost.** One more read, with a time-out of its own, for those first calls.
+
+**Tests.** `upgrades/running-client-never-sees-added-events` and `upgrades/early-client-misreads-a-later-method`.
