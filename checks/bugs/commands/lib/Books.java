@@ -121,6 +121,35 @@ public final class Books {
     public long later(String key, String note, long millis) { return append(key, note); }
   }
 
+  /** A key's one row is in "open" until fire moves it to "done". receive notes a notice, which count counts. */
+  public static final class Orders extends InRows {
+    private final Store store;
+
+    public Orders(Store store) {
+      super(store, null, null, null, null);
+      this.store = store;
+    }
+
+    public long add(String key, String note) {
+      store.own("open").put(new byte[0], new byte[1]);
+      return 0;
+    }
+
+    public long fire(String key, String note) {
+      store.own("open").delete(new byte[0]);
+      store.own("done").put(new byte[0], new byte[1]);
+      return 0;
+    }
+
+    public long receive(String key, String from, String note) { return append(key, note); }
+
+    public void erase(String key) {
+      store.own("open").delete(new byte[0]);
+      store.own("done").delete(new byte[0]);
+      super.erase(key);
+    }
+  }
+
   public record Profile(String name, long credit) {}
 
   /** Its rows are written with a Codec, but for the odd one from before it had that. */
