@@ -19,8 +19,10 @@ import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.reach.KeyJob;
 import dev.understudy.state.reach.Primaries;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -38,6 +40,9 @@ class KeyJobTest implements KeyJob.Listener {
   private boolean hasFinished;
   private boolean listsForEver;
   private List<String> listedLater = List.of();
+  private final Set<Integer> listedTwice = new HashSet<>();
+  private final Set<Integer> emptied = new HashSet<>();
+  private boolean erasesAfterSecondListing;
   private int passedEarlier;
 
   static Stream<Arguments> seedsAndStates() {
@@ -143,6 +148,17 @@ class KeyJobTest implements KeyJob.Listener {
     }
   }
 
+  @Test
+  void norIsOneThatIsErasedAfterThatListing() {
+    listedLater = USERS;
+    erasesAfterSecondListing = true;
+    try (Story story = new Story(1, "fleet.partitions", PARTITIONS)) {
+      start(story, story.world.add("operator"), "notice", false);
+      story.await(() -> hasFinished);
+      assertEveryInbox(story);
+    }
+  }
+
   /** As after a forced switch that has kept only the first partition's last writes. */
   @Test
   void itGoesOnWhereItsEndIsNotNoted() {
@@ -200,6 +216,7 @@ class KeyJobTest implements KeyJob.Listener {
   public List<String> keysOf(int partition) {
     return users.stream()
         .filter(user -> Partitioning.partitionOf(user, PARTITIONS) == partition)
+        .filter(user -> !emptied.contains(partition))
         .toList();
   }
 
@@ -211,6 +228,9 @@ class KeyJobTest implements KeyJob.Listener {
   @Override
   public void listAgain(int partition, Runnable then) {
     users = listedLater;
+    if (!listedTwice.add(partition) && erasesAfterSecondListing) {
+      emptied.add(partition);
+    }
     then.run();
   }
 

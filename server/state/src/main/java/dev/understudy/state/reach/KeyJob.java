@@ -10,8 +10,12 @@ import dev.understudy.state.machine.ReadJob;
 import dev.understudy.state.machine.Visit;
 import dev.understudy.state.machine.VisitIfThere;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -31,6 +35,9 @@ public final class KeyJob {
 
   private static final int ENOUGH_BYTES = 256 << 10;
 
+  /** A key that has moved its rows after so many listings in a row is called without a look. */
+  private static final int MOST_LOOKS = 8;
+
   private final Environment env;
   private final Primaries primaries;
   private final Plan plan;
@@ -43,7 +50,9 @@ public final class KeyJob {
   private boolean hasStopped;
   private boolean hasBegun;
   private final Set<Integer> withFailures = new TreeSet<>();
-  private final List<Integer> withDoubts = new ArrayList<>();
+
+  /** The partitions in which a job has passed keys over. */
+  private final Map<Long, List<Integer>> withDoubts = new TreeMap<>();
 
   /**
    * What to do.
@@ -171,37 +180,45 @@ public final class KeyJob {
       List<String> keys = listener.keysOf(partition);
       List<byte[]> groups =
           plan.featureLevel < Levels.SECOND ? List.of() : listener.groupsOf(partition);
-      new Round(plan.name, partition, keys, groups, () -> settleDoubts(partition, keys))
+      new Round(
+              plan.name, partition, keys, groups, () -> settleDoubts(plan.name, 1, partition, keys))
           .findPlace(false);
     }
   }
 
   /** A key that was passed over may only have moved its rows. */
-  private void settleDoubts(int partition, List<String> listed) {
+  private void settleDoubts(long job, int looks, int partition, List<String> listed) {
     Set<String> doubted = new TreeSet<>();
     Runnable listedAgain =
         () -> {
-          List<String> left =
-              listener.keysOf(partition).stream().filter(doubted::contains).toList();
+          List<String> keys = listener.keysOf(partition);
+          List<byte[]> groups = looks < MOST_LOOKS ? listener.groupsOf(partition) : List.of();
+          List<Integer> places =
+              IntStream.range(0, keys.size())
+                  .filter(at -> doubted.contains(keys.get(at)))
+                  .boxed()
+                  .toList();
+          List<String> left = places.stream().map(keys::get).toList();
+          long sequel = VisitIfThere.sequelOf(job);
           left.forEach(doubted::remove);
           listener.onErased(listed.stream().filter(doubted::contains).count());
           new Round(
-                  VisitIfThere.sequelOf(plan.name),
+                  sequel,
                   partition,
                   left,
-                  List.of(),
-                  this::onPartitionFinished)
+                  groups.isEmpty() ? groups : places.stream().map(groups::get).toList(),
+                  () -> settleDoubts(sequel, looks + 1, partition, left))
               .findPlace(false);
         };
     listFailures(
         partition,
-        new ListJobFailures(VisitIfThere.doubtsOf(plan.name), run, 0),
+        new ListJobFailures(VisitIfThere.doubtsOf(job), run, 0),
         each -> doubted.add(each.key()),
         () -> {
           if (doubted.isEmpty()) {
             onPartitionFinished();
           } else {
-            withDoubts.add(partition);
+            withDoubts.computeIfAbsent(job, absent -> new ArrayList<>()).add(partition);
             listener.listAgain(partition, listedAgain);
           }
         });
@@ -244,14 +261,21 @@ public final class KeyJob {
             .filter(each -> !withFailures.contains(each))
             .boxed()
             .toList();
-    Runnable finish = () -> listener.onFinished(failedCalls);
-    Runnable tidy =
-        () ->
-            noteEnd(
-                VisitIfThere.doubtsOf(plan.name),
-                withDoubts,
-                () -> noteEnd(VisitIfThere.sequelOf(plan.name), withDoubts, finish));
+    Runnable tidy = () -> endSequels(withDoubts.keySet().iterator());
     noteEnd(plan.name, others, () -> noteEnd(plan.name, List.copyOf(withFailures), tidy));
+  }
+
+  private void endSequels(Iterator<Long> jobs) {
+    if (!jobs.hasNext()) {
+      listener.onFinished(failedCalls);
+      return;
+    }
+    long job = jobs.next();
+    List<Integer> partitions = Objects.requireNonNull(withDoubts.get(job));
+    noteEnd(
+        VisitIfThere.doubtsOf(job),
+        partitions,
+        () -> noteEnd(VisitIfThere.sequelOf(job), partitions, () -> endSequels(jobs)));
   }
 
   private void noteEnd(long job, List<Integer> partitions, Runnable then) {
