@@ -217,7 +217,8 @@ final class Mirror {
     try {
       Transcript transcript =
           new Transcript(
-              new Portion(all.service, stored().sourcePartitions(), all.partitions, partition));
+              new Portion(all.service, stored().sourcePartitions(), all.partitions, partition),
+              all.parts.switchboard().level());
       filling.accept(transcript);
       return transcript;
     } catch (IllegalArgumentException | MalformedException | SnapshotReader.Unsupported unfit) {

@@ -5,6 +5,7 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.state.ids.Closing;
 import dev.understudy.state.machine.MirrorStep;
@@ -28,12 +29,15 @@ public final class Transcript {
       SystemGroups.ofPartition(SystemGroups.Space.MIRRORED_OUTBOX);
 
   private final Portion portion;
+  private final boolean takesTermEnds;
   private final Changes changes = new Changes();
   private final Encoder ids = new Encoder(256);
   private boolean countsSetbacks;
   private boolean settles;
 
-  public Transcript(Portion portion) {
+  /** Takes the feature level of the standby, which may be below its source's. */
+  public Transcript(Portion portion, int level) {
+    takesTermEnds = level >= Levels.SECOND;
     this.portion = portion;
   }
 
@@ -156,9 +160,11 @@ public final class Transcript {
       if (space == SystemGroups.Space.OUTBOX) {
         changes.put(MIRRORED_OUTBOX, OutboxTable.restoredKey(group, key), value);
       } else if (space == SystemGroups.Space.RECEIVED) {
-        portion
-            .marksFor(key)
-            .forEach(mark -> changes.put(group, mark, Marks.restoredValue(group, value)));
+        if (takesTermEnds || !Marks.areTermEnds(group, value)) {
+          portion
+              .marksFor(key)
+              .forEach(mark -> changes.put(group, mark, Marks.restoredValue(group, value)));
+        }
       } else if (isTaken && portion.takes(group, key)) {
         changes.put(group, key, value);
       }
