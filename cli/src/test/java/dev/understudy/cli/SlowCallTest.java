@@ -41,6 +41,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 @Isolated
 class SlowCallTest {
+  private final CompletableFuture<Entry> upgraded = new CompletableFuture<>();
   @TempDir Path directory;
 
   private final RealPartitions rig = new RealPartitions(Counter.class);
@@ -269,6 +270,15 @@ class SlowCallTest {
   }
 
   @Test
+  void soDoesOneWhosePartitionHasGoneOnMeanwhile() {
+    CompletableFuture<String> alarm = changeVersion(new CallLimits(500_000_000, 1 << 20, 64 << 20));
+    upgraded.join();
+
+    assertFalse(alarm.isDone());
+    assertTrue(alarm.join().contains("ran for over 8000 ms"), alarm.join());
+  }
+
+  @Test
   void soDoesOneThatFillsTheHeap() {
     CompletableFuture<String> alarm = changeVersion(CallLimits.NO_TIME_LIMIT);
     // This write comes back only once the load has been set aside.
@@ -289,9 +299,10 @@ class SlowCallTest {
         limits);
     rig.commit(0, rig.run(0, "add").join()).join();
     rig.commit(1, rig.run(1, "add").join()).join();
+    NeverLoaded.BEGUN.drainPermits();
     rig.enabledVersion = 2;
     Entry upgrade = new Entry(1, 2, 0, 0, SystemCommand.writeOf(0, new Upgrade().encode()));
-    rig.env.execute(() -> rig.partitions.get(0).run(upgrade, entry -> {}));
+    rig.env.execute(() -> rig.partitions.get(0).run(upgrade, upgraded::complete));
     NeverLoaded.BEGUN.acquireUninterruptibly();
     return alarm;
   }

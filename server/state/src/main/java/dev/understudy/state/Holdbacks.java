@@ -18,6 +18,8 @@ public final class Holdbacks {
   private final Map<Integer, Holdback> byPartition = new TreeMap<>();
   private final Set<Integer> overLimits = new HashSet<>(0);
   private final Set<Integer> postponed = new HashSet<>(0);
+  private boolean hasPassedTrial;
+  private boolean isInTrial;
   private Runnable onNews = () -> {};
   private @Nullable Timer rest;
   private long restNanos = FIRST_REST_NANOS;
@@ -52,7 +54,25 @@ public final class Holdbacks {
   }
 
   public boolean isResting() {
-    return rest != null;
+    return rest != null || isInTrial;
+  }
+
+  /** A slow try is repeated while its partition serves. Other tries wait so long. */
+  public void beginTrial() {
+    isInTrial = true;
+  }
+
+  public void endTrial(int partition, boolean hasFailed) {
+    isInTrial = false;
+    hasPassedTrial = !hasFailed;
+    if (hasFailed) {
+      overLimits.add(partition);
+    }
+  }
+
+  /** If so, the version is only slow, and calls wait for its tries. */
+  public boolean hasPassedTrial() {
+    return hasPassedTrial;
   }
 
   public void postpone(int partition) {
@@ -61,7 +81,7 @@ public final class Holdbacks {
 
   /** True once for a partition whose try was postponed, when the rest is over. */
   public boolean takeIfDue(int partition) {
-    return rest == null && !postponed.isEmpty() && postponed.remove(partition);
+    return !isResting() && !postponed.isEmpty() && postponed.remove(partition);
   }
 
   public void remove(int partition) {
@@ -74,6 +94,8 @@ public final class Holdbacks {
     byPartition.clear();
     overLimits.clear();
     postponed.clear();
+    hasPassedTrial = false;
+    isInTrial = false;
     restNanos = FIRST_REST_NANOS;
     if (rest != null) {
       rest.cancel();

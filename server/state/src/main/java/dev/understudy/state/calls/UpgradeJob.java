@@ -27,6 +27,9 @@ final class UpgradeJob extends HeapJob {
   /** A try that loses its term with the heap so full has probably caused that, by its pauses. */
   private static final double SUSPECT_HEAP_SHARE = 0.5;
 
+  /** Calls wait for so many times their own limit. A {@link LoadTrial} then takes over. */
+  private static final int PATIENCE_OF_CALLERS = 2;
+
   private final Entry draft;
   private final SharedSaves saves;
   private final boolean hasTurn;
@@ -38,6 +41,9 @@ final class UpgradeJob extends HeapJob {
   private boolean ranOutOfHeap;
   private boolean isHeldBack;
   private boolean needsTurn;
+  private long setAsideNanos = Long.MAX_VALUE;
+  private volatile boolean isTooSlow;
+  private @Nullable LoadTrial trial;
   private Entry entry;
   private @Nullable String alarm;
 
@@ -81,7 +87,12 @@ final class UpgradeJob extends HeapJob {
   /** Beside one that has filled the heap, it would only go on to fill it again. */
   @Override
   boolean givesWay() {
-    if (holdbacks.isResting() && canRun) {
+    long now = by.shared.host.env().nanos();
+    setAsideNanos = Math.min(setAsideNanos, now);
+    isTooSlow =
+        (now - setAsideNanos) / PATIENCE_OF_CALLERS > by.shared.limits.timeNanos()
+            && !holdbacks.hasPassedTrial();
+    if ((isTooSlow || holdbacks.isResting()) && canRun) {
       isPostponed = true;
     }
     return isPostponed;
@@ -99,14 +110,19 @@ final class UpgradeJob extends HeapJob {
   void onFailed(HeapCall ended, Throwable failure) {
     isHeldBack = true;
     if (isPostponed) {
+      HeapRows.Saved untaken = ended.instance.heap().beingUpgraded();
+      trial = isTooSlow && untaken != null ? new LoadTrial(ended, enabledVersion, untaken) : null;
       return;
     }
     brokeALimit = !(failure instanceof UnreadableState);
     isUnfinished = brokeALimit;
     ranOutOfHeap = failure instanceof OutOfMemoryError;
-    alarm =
-        "partition %d stays on its version of the service, since version %s %s"
-            .formatted(by.partition, Versions.name(enabledVersion), Invocation.describe(failure));
+    alarm = alarmOf(by.partition, enabledVersion, failure);
+  }
+
+  static String alarmOf(int partition, long version, Throwable failure) {
+    return "partition %d stays on its version of the service, since version %s %s"
+        .formatted(partition, Versions.name(version), Invocation.describe(failure));
   }
 
   @Override
@@ -120,7 +136,11 @@ final class UpgradeJob extends HeapJob {
       env.log(Environment.Level.ALARM, alarm);
     }
     boolean isCurrent = enabledVersion == by.shared.host.enabledVersion();
-    if (isCurrent && isUnfinished && (ranOutOfHeap || env.heapShare() > SUSPECT_HEAP_SHARE)) {
+    if (isCurrent && trial != null && !holdbacks.isResting()) {
+      trial.start();
+    } else if (isCurrent
+        && isUnfinished
+        && (ranOutOfHeap || env.heapShare() > SUSPECT_HEAP_SHARE)) {
       holdbacks.rest(env);
     }
     if (isHeldBack && isCurrent) {

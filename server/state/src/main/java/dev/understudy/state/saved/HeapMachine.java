@@ -26,6 +26,7 @@ public final class HeapMachine implements StateMachine {
   private @Nullable StateMachine instance;
   private @Nullable Schema schema;
   private volatile int stateBytes;
+  private volatile HeapRows.@Nullable Saved beingUpgraded;
 
   public HeapMachine(Versions versions, Store store, Groups groups, Supplier<Lineage> lineage) {
     this.lineage = lineage;
@@ -51,6 +52,7 @@ public final class HeapMachine implements StateMachine {
    */
   public void load(long enabled, boolean upgrading) {
     HeapRows.Saved saved = rows.read();
+    beingUpgraded = upgrading ? saved : null;
     version =
         saved == null || upgrading || versions.code(saved.version()) == null
             ? enabled
@@ -75,6 +77,12 @@ public final class HeapMachine implements StateMachine {
     boolean isUnchecked = lineage.get().isUnchecked(version);
     instance = Saving.reload(old, saved, isUnchecked, () -> code().open(store));
     rows.write(version, saved);
+    beingUpgraded = null;
+  }
+
+  /** The state that the enabled version has been given, and has yet to save. Any thread may ask. */
+  public HeapRows.@Nullable Saved beingUpgraded() {
+    return beingUpgraded;
   }
 
   @Override
