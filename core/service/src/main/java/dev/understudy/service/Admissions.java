@@ -188,6 +188,14 @@ public final class Admissions {
         own -> nodes.stream().map(Lineage::of).reduce(own.settledBy(nodes), Lineage::and));
   }
 
+  /** An enabled schema, once a node has changed its own. A new node has had an empty one. */
+  public static byte[] notingChange(byte[] enabledSchema, byte[] formerSchema, byte[] nextSchema) {
+    long version = Schema.decode(nextSchema).version();
+    return formerSchema.length > 0 && Schema.decode(formerSchema).version() == version
+        ? enabledSchema
+        : extended(enabledSchema, lineage -> lineage.afterChangeTo(version));
+  }
+
   /** Whether a node with that schema can log nothing that the enabled one lacks. */
   public static boolean isAllEnabled(byte[] nodeSchema, byte[] enabledSchema) {
     return Schemas.objection(/* nodeSchema= */ enabledSchema, /* enabledSchema= */ nodeSchema)
@@ -244,7 +252,8 @@ public final class Admissions {
                 all.codecs().stream().filter(each -> !areEnabled(each, enabled)).toList(),
                 all.writes().stream().filter(each -> isBeyond(each, enabled)).toList(),
                 all.checked())
-            .after(enabled.lineage().earlier());
+            .after(enabled.lineage().earlier())
+.withdrawing(all.withdrawn());
     return needed.equals(enabled.lineage()) ? enabledSchema : enabled.withLineage(needed).encode();
   }
 }

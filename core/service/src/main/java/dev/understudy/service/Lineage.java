@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  *     may migrate without a mark.
  * @param isUnsettled whether an earlier release has written it, and so has left {@code checked} out
  * @param earlier what was enabled when the latest upgrade began, if that is known
+ * @param withdrawn each version that was the last when a node changed to one before it
  */
 public record Lineage(
     List<Long> versions,
@@ -27,7 +28,8 @@ public record Lineage(
     List<Signature> writes,
     List<Long> checked,
     boolean isUnsettled,
-    @Nullable Earlier earlier) {
+    @Nullable Earlier earlier,
+    List<Long> withdrawn) {
   public static final Lineage NONE = new Lineage(List.of(), List.of(), List.of(), List.of());
 
   Lineage(
@@ -35,14 +37,19 @@ public record Lineage(
       List<List<StoredType>> codecs,
       List<Signature> writes,
       List<Long> checked) {
-    this(versions, codecs, writes, checked, false, null);
+    this(versions, codecs, writes, checked, false, null, List.of());
   }
 
   /** A schema that covers all that this cluster's primaries have logged through a term. */
   public record Earlier(long throughTerm, Schema schema) {}
 
   Lineage after(@Nullable Earlier other) {
-    return new Lineage(versions, codecs, writes, checked, isUnsettled, other);
+    return new Lineage(versions, codecs, writes, checked, isUnsettled, other, withdrawn);
+  }
+
+  Lineage withdrawing(List<Long> more) {
+    return new Lineage(
+        versions, codecs, writes, checked, isUnsettled, earlier, union(withdrawn, more));
   }
 
   /**
@@ -64,16 +71,32 @@ public record Lineage(
         versions,
         codecs,
         writes,
-        versions.stream().filter(each -> verdicts.getOrDefault(each, false)).toList());
+        versions.stream().filter(each -> verdicts.getOrDefault(each, false)).toList())
+.withdrawing(withdrawn);
   }
 
   boolean namesAnyCode() {
     return !versions.isEmpty() || !codecs.isEmpty() || !writes.isEmpty();
   }
 
-  /** Whether a later version than that one has run. */
+  /**
+   * Whether another version has come after that one. One that returns counts too, since a step back
+   * looks like the second try of an upgrade after a hotfix.
+   */
   public boolean isSuperseded(long version) {
-    return versions.contains(version) && versions.get(versions.size() - 1) != version;
+    return isBeforeTheLast(version) || withdrawn.contains(version);
+  }
+
+  private boolean isBeforeTheLast(long version) {
+    return versions.contains(version) && last() != version;
+  }
+
+  private long last() {
+    return versions.get(versions.size() - 1);
+  }
+
+  Lineage afterChangeTo(long version) {
+    return isBeforeTheLast(version) ? withdrawing(List.of(last())) : this;
   }
 
   /**
@@ -108,7 +131,7 @@ public record Lineage(
         union(writes, other.writes),
         union(checked, other.checked).stream()
             .filter(each -> !isUnchecked(each) && !other.isUnchecked(each))
-            .toList());
+            .toList()).withdrawing(union(withdrawn, other.withdrawn));
   }
 
   private static <T> List<T> union(List<T> first, List<T> second) {
@@ -116,7 +139,11 @@ public record Lineage(
   }
 
   boolean hasLastPart() {
-    return !writes.isEmpty() || !checked.isEmpty() || isKnownToCheckNone() || earlier != null;
+    return !writes.isEmpty() || !checked.isEmpty() || goesOnAfterChecked();
+  }
+
+  private boolean goesOnAfterChecked() {
+    return isKnownToCheckNone() || earlier != null || !withdrawn.isEmpty();
   }
 
   private boolean isKnownToCheckNone() {
@@ -128,23 +155,32 @@ public record Lineage(
     Signature.encodeAll(writes, out);
     out.putVar(checked.size());
     checked.forEach(out::putLong);
-    if (isKnownToCheckNone() || earlier != null) {
+    if (goesOnAfterChecked()) {
       // An empty list looks like padding.
       out.putBoolean(!isUnsettled);
     }
     if (earlier != null) {
       out.putBoolean(true).putLong(earlier.throughTerm).putBytes(earlier.schema.encode());
+    } else if (!withdrawn.isEmpty()) {
+      out.putBoolean(false);
+    }
+    if (!withdrawn.isEmpty()) {
+      out.putVar(withdrawn.size());
+      withdrawn.forEach(out::putLong);
     }
   }
 
   Lineage withLastPart(Decoder in, boolean mayNest) {
     List<Signature> called = in.remaining() > 0 ? Signature.decodeAll(in) : List.of();
-    List<Long> listed =
-        Stream.generate(in::getLong).limit(in.remaining() > 0 ? in.getCount() : 0).toList();
+    List<Long> listed = versionsIn(in);
     boolean isSettled =
         (in.remaining() > 0 && in.getBoolean()) || versions.isEmpty() || !listed.isEmpty();
     Earlier before = in.remaining() > 0 && in.getBoolean() ? earlierIn(in, mayNest) : null;
-    return new Lineage(versions, codecs, called, listed, !isSettled, before);
+    return new Lineage(versions, codecs, called, listed, !isSettled, before, versionsIn(in));
+  }
+
+  private static List<Long> versionsIn(Decoder in) {
+    return Stream.generate(in::getLong).limit(in.remaining() > 0 ? in.getCount() : 0).toList();
   }
 
   private static Earlier earlierIn(Decoder in, boolean mayNest) {

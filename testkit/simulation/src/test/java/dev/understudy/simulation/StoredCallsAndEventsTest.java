@@ -132,13 +132,16 @@ class StoredCallsAndEventsTest {
   /** One node has had the new version, has emitted an event, and is now down. */
   private static HeapRig afterACanary() {
     BoundService old = Services.bind(Brief.class);
-    HeapRig rig = new HeapRig(old, new NamedService(old, 1));
+    return afterACanary(new HeapRig(old, new NamedService(old, 1)), new NamedService(old, 1));
+  }
+
+  private static HeapRig afterACanary(HeapRig rig, NamedService old) {
     int canary = (rig.primary() + 1) % 3;
     rig.restart(canary, new NamedService(Services.bind(Lasting.class), 2));
     List<Integer> others = List.of((canary + 1) % 3, (canary + 2) % 3);
     others.forEach(node -> rig.nodes.get(node).kill());
     rig.run(4);
-    others.forEach(node -> rig.start(node, new NamedService(old, 1)));
+    others.forEach(node -> rig.start(node, old));
     rig.run(4);
     rig.awaitWhole();
     assertEquals(canary, rig.primary());
@@ -161,6 +164,46 @@ class StoredCallsAndEventsTest {
       rig.run(20);
 
       assertEquals(2, eventsIn(rig).size());
+    }
+  }
+
+  @Test
+  void norDoesAHotfixThatCameWhileThatVersionWasWithdrawn() {
+    BoundService old = Services.bind(Brief.class);
+    NamedService hotfix = new NamedService(old, 3);
+    try (HeapRig rig = new HeapRig(old, new NamedService(old, 1))) {
+      rig.restart(0, new NamedService(Services.bind(Lasting.class), 2));
+      rig.restartAll(hotfix);
+      afterACanary(rig, hotfix).call("post", "hall");
+      rig.run(20);
+
+      assertEquals(2, eventsIn(rig).size());
+    }
+  }
+
+  record Daily(Store store, Events<Posted> events) implements Room {
+    @Override
+    public void post(String key) {
+      events.emit(new Posted("daily"));
+    }
+  }
+
+  @Test
+  void aNewVersionShortensItEvenAfterAStepBack() {
+    BoundService daily = Services.bind(Daily.class);
+    NamedService first = new NamedService(daily, 1);
+    NamedService brief = new NamedService(Services.bind(Brief.class), 3);
+    try (HeapRig rig = new HeapRig(daily, first)) {
+      rig.call("post", "hall");
+      rig.restart(0, new NamedService(daily, 2));
+      rig.restart(0, first);
+      rig.restart(0, brief);
+      rig.restart(1, first);
+      rig.restartAll(brief);
+      rig.call("post", "hall");
+      rig.run(20);
+
+      assertEquals(List.of(), eventsIn(rig));
     }
   }
 

@@ -185,6 +185,7 @@ final class Registrar {
   private void register(
       @Nullable NodeView view, Member life, ReportMessage.Register form, Round round) {
     noteIfUpgradeBegins(form.schema(), round);
+    byte[] former = view == null ? new byte[0] : knownSchemas(round).get(view.record().schema());
     int schema = schemaNumber(form.schema(), round);
     boolean draining = view != null && view.record().draining();
     NodeRecord record =
@@ -228,7 +229,7 @@ final class Registrar {
     } else if (!Arrays.equals(enabledSchema(round), form.schema())) {
       round.afterCommit.add(this::reconsiderSchemaSoon);
     }
-    enable(withAllAdmitted(round), round);
+    enable(Admissions.notingChange(withAllAdmitted(round), former, form.schema()), round);
   }
 
   /**
