@@ -1,5 +1,6 @@
 package dev.understudy.state.calls;
 
+import dev.understudy.state.rows.Miss;
 import dev.understudy.protocol.Effect;
 import dev.understudy.state.rows.Changes;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +49,12 @@ final class StoreCall extends RowCall {
     try {
       result = instance.run(request);
       requireFits(result);
+    } catch (Miss miss) {
+      // This call's own is its failure already. No fetch would stop another's from coming again.
+      throw failure != null
+          ? miss
+          : new Breach("threw an error of its store that was kept from another call");
     } finally {
-
       if (chargedReadBytes > 0) {
         runner.shared.readBytes.addAndGet(-chargedReadBytes);
       }
