@@ -4,7 +4,10 @@ import dev.understudy.protocol.wire.Decoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -16,6 +19,13 @@ import org.jspecify.annotations.Nullable;
  * item.
  */
 final class FieldValues {
+  private static final String SERIALIZED_START = "\254\355\0\5";
+
+  /** A map's threshold and buckets, a set's buckets, and the place of an object that came before. */
+  private static final Pattern SERIALIZED_LAYOUT =
+      Pattern.compile(
+          "(?s)(?<=\\x3F.{3}).{4}\\x77\\x08.{4}|\\x77\\x0C.{4}(?=\\x3F)|\\x71\\x00\\x7E.{2}");
+
   private final String name;
   private final Shape shape;
   private final List<FieldValues> parts = new ArrayList<>();
@@ -128,12 +138,25 @@ final class FieldValues {
       digest = mix(digest + in.array()[at]);
       isZero &= in.array()[at] == 0;
     }
+    if (shape.kind() == Shape.Kind.BYTES) {
+      digest = digestIfSerialized(in.array(), start, in.position()).orElse(digest);
+    }
     add(digest);
     zeros += isZero ? 1 : 0;
     holdsOnlyTimes =
         holdsOnlyTimes
             && (isZero || readTime(new Decoder(in.array(), start, in.position() - start)));
     return digest;
+  }
+
+  /** Java's serialization writes a hash table in the order of its buckets, so no order counts. */
+  private static OptionalLong digestIfSerialized(byte[] state, int start, int end) {
+    byte[] bytes = new Decoder(state, start, end - start).getBytes();
+    String stream = new String(bytes, StandardCharsets.ISO_8859_1);
+    return stream.startsWith(SERIALIZED_START)
+        ? OptionalLong.of(
+            SERIALIZED_LAYOUT.matcher(stream).replaceAll("").chars().mapToLong(FieldValues::mix).sum())
+        : OptionalLong.empty();
   }
 
   private void add(long digest) {
