@@ -253,7 +253,7 @@ public final class Admissions {
                 all.writes().stream().filter(each -> isBeyond(each, enabled)).toList(),
                 all.checked())
             .after(enabled.lineage().earlier())
-.withdrawing(all.withdrawn());
+            .withdrawing(all.withdrawn());
     return needed.equals(enabled.lineage()) ? enabledSchema : enabled.withLineage(needed).encode();
   }
 }

@@ -1,14 +1,14 @@
 package dev.understudy.service;
 
 import dev.understudy.protocol.wire.Decoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.regex.Pattern;
 import java.util.SplittableRandom;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 final class FieldValues {
   private static final String SERIALIZED_START = "\254\355\0\5";
 
-  /** A map's threshold and buckets, a set's buckets, and the place of an object that came before. */
+  /**
+   * A map's threshold and buckets, a set's buckets, and the place of an object that came before.
+   */
   private static final Pattern SERIALIZED_LAYOUT =
       Pattern.compile(
           "(?s)(?<=\\x3F.{3}).{4}\\x77\\x08.{4}|\\x77\\x0C.{4}(?=\\x3F)|\\x71\\x00\\x7E.{2}");
@@ -155,7 +157,12 @@ final class FieldValues {
     String stream = new String(bytes, StandardCharsets.ISO_8859_1);
     return stream.startsWith(SERIALIZED_START)
         ? OptionalLong.of(
-            SERIALIZED_LAYOUT.matcher(stream).replaceAll("").chars().mapToLong(FieldValues::mix).sum())
+            SERIALIZED_LAYOUT
+                .matcher(stream)
+                .replaceAll("")
+                .chars()
+                .mapToLong(FieldValues::mix)
+                .sum())
         : OptionalLong.empty();
   }
 

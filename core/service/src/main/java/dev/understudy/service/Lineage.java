@@ -68,11 +68,11 @@ public record Lineage(
     Map<Long, Boolean> verdicts = new HashMap<>();
     nodes.forEach(node -> verdicts.putIfAbsent(node.version(), node.hasArrivedChecked()));
     return new Lineage(
-        versions,
-        codecs,
-        writes,
-        versions.stream().filter(each -> verdicts.getOrDefault(each, false)).toList())
-.withdrawing(withdrawn);
+            versions,
+            codecs,
+            writes,
+            versions.stream().filter(each -> verdicts.getOrDefault(each, false)).toList())
+        .withdrawing(withdrawn);
   }
 
   boolean namesAnyCode() {
@@ -126,12 +126,13 @@ public record Lineage(
 
   Lineage and(Lineage other) {
     return new Lineage(
-        union(versions, other.versions),
-        union(codecs, other.codecs),
-        union(writes, other.writes),
-        union(checked, other.checked).stream()
-            .filter(each -> !isUnchecked(each) && !other.isUnchecked(each))
-            .toList()).withdrawing(union(withdrawn, other.withdrawn));
+            union(versions, other.versions),
+            union(codecs, other.codecs),
+            union(writes, other.writes),
+            union(checked, other.checked).stream()
+                .filter(each -> !isUnchecked(each) && !other.isUnchecked(each))
+                .toList())
+        .withdrawing(union(withdrawn, other.withdrawn));
   }
 
   private static <T> List<T> union(List<T> first, List<T> second) {

@@ -130,7 +130,9 @@ class WithdrawnMethodTest {
 
   private static byte[] leftByAnEarlierLeader() {
     return Schema.decode(withoutNames(1))
-        .withLineage(new Lineage(List.of(1L, 2L, 3L), List.of(), List.of(), List.of(), true, null, List.of()))
+        .withLineage(
+            new Lineage(
+                List.of(1L, 2L, 3L), List.of(), List.of(), List.of(), true, null, List.of()))
         .encode();
   }
 

@@ -85,6 +85,28 @@ class WriteOrderTest {
     }
   }
 
+  /** The two threads need no order, but send what one sender does whose library has swapped two. */
+  @Test
+  @ExpectedToFail(
+      value = "an id does not say which thread made it",
+      with = "expected: <1 2> but was: <1 LATE>")
+  void twoThreadsThatShareAConnectionMayWriteWhileItIsDown() {
+    try (GatewayStory the = new GatewayStory()) {
+      String ofOneThread = the.newId();
+      String ofAnother = the.newId();
+      assertEquals("1 2", the.ask(the.connect(), append(ofAnother), append(ofOneThread)));
+    }
+  }
+
+  @Test
+  void withAfterNoneTheyMay() {
+    try (GatewayStory the = new GatewayStory()) {
+      String ofOneThread = append(the.newId(), "NONE");
+      String ofAnother = append(the.newId(), "NONE");
+      assertEquals("1 2", the.ask(the.connect(), ofAnother, ofOneThread));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"store", "key", "heap"})
   void aWriteThatNamesItsPredecessorRunsOnlyBehindIt(String state) {

@@ -1,8 +1,8 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.state.rows.Miss;
 import dev.understudy.protocol.Effect;
 import dev.understudy.state.rows.Changes;
+import dev.understudy.state.rows.Miss;
 import org.jspecify.annotations.Nullable;
 
 /** One call of a service on a store or with a state for each key, and the memory that it takes. */
