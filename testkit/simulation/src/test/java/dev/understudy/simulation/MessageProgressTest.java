@@ -209,6 +209,47 @@ class MessageProgressTest {
   }
 
   @Test
+  void aSenderFindsAMovedPartitionWithoutTheManagers() {
+    List<String> keys = keys(12);
+    try (HeapRig rig = new HeapRig(RELAY, RELAY, keys.size(), 3)) {
+      for (int node = 3; node < 9; node++) {
+        rig.nodes.add(rig.world.add("node:" + node, node));
+        rig.start(node, RELAY);
+      }
+      rig.run(2);
+      for (int node = 0; node < 3; node++) {
+        rig.ask(new OperatorMessage.Drain(node), OperatorMessage.Reply.class);
+      }
+      rig.run(60);
+      rig.nodes.subList(0, 3).forEach(Machine::kill);
+      keys.forEach(key -> assertEquals(0L, rig.call("taken", key), key));
+      rig.manager.kill();
+      rig.call("send", keys.get(0), keys, 10);
+      rig.run(5);
+
+      keys.forEach(key -> assertEquals(1L, rig.call("taken", key), key));
+    }
+  }
+
+  @Test
+  void theLastMachineGoesOnAfterACrashLoop() {
+    try (HeapRig rig = new HeapRig(RELAY, RELAY)) {
+      rig.restart(0, RELAY);
+      rig.call("take", "ann", "");
+      rig.nodes.get(1).kill();
+      rig.nodes.get(2).kill();
+      for (int crashes = 0; crashes < 40; crashes++) {
+        rig.nodes.get(0).kill();
+        rig.start(0, RELAY);
+        rig.run(2);
+      }
+
+      assertEquals(null, rig.call("take", "ann", ""));
+      assertEquals(2L, rig.call("taken", "ann"));
+    }
+  }
+
+  @Test
   void aWriteThatEndsAtALimitSendsNoneOfItsMessages() {
     try (HeapRig rig = new HeapRig(RELAY, RELAY)) {
       // The second key makes the message too large, or is too long itself.

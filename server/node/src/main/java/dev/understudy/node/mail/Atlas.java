@@ -1,5 +1,9 @@
 package dev.understudy.node.mail;
 
+import dev.understudy.protocol.NodeIds;
+import java.util.TreeSet;
+import java.util.NavigableSet;
+import java.util.Arrays;
 import dev.understudy.env.Address;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.CallMessage;
@@ -27,6 +31,7 @@ final class Atlas implements Directory.Listener {
   private final NodeAddress self;
   private final IntConsumer onNews;
   private final Routes routes = new Routes();
+  private final NavigableSet<Integer> heardOf = new TreeSet<>();
   private final int degree;
   private List<Address> managers = List.of();
   private @Nullable Directory directory;
@@ -74,6 +79,12 @@ final class Atlas implements Directory.Listener {
     directory().wantRoute(partition);
   }
 
+  /** Goes round the nodes that this one has heard of. */
+  int nodeAfter(int node) {
+    Integer next = heardOf.higher(node);
+    return next != null ? next : NodeIds.NONE;
+  }
+
   Ring ring() {
     return ring;
   }
@@ -99,6 +110,7 @@ final class Atlas implements Directory.Listener {
   private boolean learn(CallMessage.Located located, boolean fromManager) {
     boolean isNews = routes.learn(located, fromManager);
     if (isNews) {
+      located.addresses().forEach(each -> heardOf.add(each.node()));
       if (routes.wantsReload(located.partition())) {
         directory().wantPage(RoutePage.pageOf(located.partition()));
       }
@@ -114,7 +126,9 @@ final class Atlas implements Directory.Listener {
 
   @Override
   public void onPagesLoaded() {
-    ring = new Ring(routes.nodes(), degree);
+    int[] nodes = routes.nodes();
+    ring = new Ring(nodes, degree);
+    Arrays.stream(nodes).limit(degree).forEach(heardOf::add);
   }
 
   @Override

@@ -110,6 +110,7 @@ final class Searches {
     final int partition;
     final int firstAsked;
     int rounds;
+    private int bystander = NodeIds.NONE;
     private @Nullable Timer timer;
 
     Search(int partition) {
@@ -130,6 +131,11 @@ final class Searches {
           int detour = isLastResort ? Roads.STRAIGHT : env.random().nextInt(Integer.MAX_VALUE);
           probe(route.primary(), partition, detour);
         }
+      }
+      if (rounds > MANAGERS_ROUNDS) {
+        // All the members that it knows may have left, and the managers may be out of reach.
+        bystander = atlas.nodeAfter(bystander);
+        probe(bystander, partition, Roads.SHORTEST);
       }
       timer =
           env.schedule(rounds < QUICK_ROUNDS ? QUICK_GAP_NANOS : SLOW_GAP_NANOS, this::askAround);
