@@ -36,8 +36,8 @@ final class Registrar {
   /** What a process sent before it died may arrive for so long after its successor's words. */
   private static final long LAST_WORDS_NANOS = 1_000_000_000L;
 
-  /** A member that has restarted more often than this since it was named is merely doubted. */
-  private static final int MAX_PROVEN_BOOTS = 16;
+  /** An earlier boot is kept only while a configuration names it. */
+  private static final int RECENT_BOOTS = 16;
 
   private final Facts facts;
   private final ClusterState state;
@@ -194,7 +194,7 @@ final class Registrar {
             form.rack(),
             form.address(),
             form.earlierBoots(),
-            provenBoots(lastOnDisk(view, life), form),
+            provenBoots(view, lastOnDisk(view, life), form),
             schema,
             Health.UP,
             draining);
@@ -251,13 +251,24 @@ final class Registrar {
   }
 
   /** A proof counts only if it is of the last boot that was registered (rule 2). */
-  private static List<Long> provenBoots(@Nullable KnownDisk last, ReportMessage.Register form) {
+  private List<Long> provenBoots(@Nullable NodeView view, @Nullable KnownDisk last, ReportMessage.Register form) {
     if (last == null || !form.provenBoots().contains(last.record().life().boot())) {
       return List.of();
     }
     List<Long> chain = new ArrayList<>(last.record().provenBoots());
     chain.add(last.record().life().boot());
-    return List.copyOf(chain.subList(Math.max(0, chain.size() - MAX_PROVEN_BOOTS), chain.size()));
+    chain.subList(0, Math.max(0, chain.size() - RECENT_BOOTS)).removeIf(boot -> view == null || !isNamed(view, boot));
+    return List.copyOf(chain);
+  }
+
+  private boolean isNamed(NodeView view, long boot) {
+    for (int partition : view.entry().partitions()) {
+      Member named = state.config(partition).member(view.node());
+      if (named != null && named.boot() == boot) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void judgeDisk(NodeView view, NodeRecord now, ReportMessage.Register form, Round round) {
