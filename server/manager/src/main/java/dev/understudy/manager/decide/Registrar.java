@@ -251,13 +251,16 @@ final class Registrar {
   }
 
   /** A proof counts only if it is of the last boot that was registered (rule 2). */
-  private List<Long> provenBoots(@Nullable NodeView view, @Nullable KnownDisk last, ReportMessage.Register form) {
+  private List<Long> provenBoots(
+      @Nullable NodeView view, @Nullable KnownDisk last, ReportMessage.Register form) {
     if (last == null || !form.provenBoots().contains(last.record().life().boot())) {
       return List.of();
     }
     List<Long> chain = new ArrayList<>(last.record().provenBoots());
     chain.add(last.record().life().boot());
-    chain.subList(0, Math.max(0, chain.size() - RECENT_BOOTS)).removeIf(boot -> view == null || !isNamed(view, boot));
+    chain
+        .subList(0, Math.max(0, chain.size() - RECENT_BOOTS))
+        .removeIf(boot -> view == null || !isNamed(view, boot));
     return List.copyOf(chain);
   }
 

@@ -1,19 +1,19 @@
 package dev.understudy.node.mail;
 
-import dev.understudy.protocol.NodeIds;
-import java.util.TreeSet;
-import java.util.NavigableSet;
-import java.util.Arrays;
 import dev.understudy.env.Address;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.routes.Directory;
 import dev.understudy.protocol.routes.RouteMessage;
 import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.routes.Routes;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -143,8 +143,7 @@ public final class PostOffice {
         desk.sender.onReceipt(receipt);
       }
     } else if (message instanceof MailMessage.Hold hold) {
-      hold.keyHashes()
-          .forEach(key -> jams.hold(hold.target(), key, clock.turnNanos() + hold.nanos()));
+      jams.hold(hold.target(), hold.keyHashes(), clock.turnNanos() + hold.nanos());
     } else if (message instanceof MailMessage.Probe probe) {
       int partition = probe.partition();
       back.send(

@@ -1,8 +1,9 @@
 package dev.understudy.state.mail;
 
 import dev.understudy.protocol.wire.Checksums;
-import java.util.Map;
-import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -12,7 +13,9 @@ import java.util.function.BooleanSupplier;
 public final class Jams {
   private final long limitBytes;
   private final BooleanSupplier isShortOfSpace;
-  private final Map<Long, Long> untilNanos = new ConcurrentSkipListMap<>();
+
+  /** Workers read it, so a change replaces it. */
+  private volatile SortedMap<Long, Long> untilNanos = new TreeMap<>();
 
   public Jams(long limitBytes, BooleanSupplier isShortOfSpace) {
     this.limitBytes = limitBytes;
@@ -35,8 +38,10 @@ public final class Jams {
     return !untilNanos.isEmpty();
   }
 
-  public void hold(int partition, int keyHash, long nanos) {
-    untilNanos.put(idOf(partition, keyHash), nanos);
+  public void hold(int partition, List<Integer> keyHashes, long nanos) {
+    SortedMap<Long, Long> next = new TreeMap<>(untilNanos);
+    keyHashes.forEach(keyHash -> next.put(idOf(partition, keyHash), nanos));
+    untilNanos = next;
   }
 
   /** 0 unless the key is held. */
@@ -45,7 +50,11 @@ public final class Jams {
   }
 
   public void expire(long nowNanos) {
-    untilNanos.values().removeIf(nanos -> nanos <= nowNanos);
+    if (untilNanos.values().stream().anyMatch(nanos -> nanos <= nowNanos)) {
+      SortedMap<Long, Long> next = new TreeMap<>(untilNanos);
+      next.values().removeIf(nanos -> nanos <= nowNanos);
+      untilNanos = next;
+    }
   }
 
   private static long idOf(int partition, int keyHash) {
