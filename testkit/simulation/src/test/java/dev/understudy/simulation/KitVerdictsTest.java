@@ -179,8 +179,12 @@ class KitVerdictsTest {
   public record Overreaching(Store store) implements Tags {
     @Override
     public boolean tag(String key, String tag) {
-      store.own("tags").put(new byte[70_000], new byte[0]);
-      return true;
+      try {
+        store.own("tags").put(new byte[70_000], new byte[0]);
+        return true;
+      } catch (IllegalArgumentException tooLong) {
+        throw new IllegalStateException(tooLong.getMessage());
+      }
     }
 
     @Override
