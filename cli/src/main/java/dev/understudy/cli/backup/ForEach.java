@@ -3,15 +3,12 @@ package dev.understudy.cli.backup;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.process.support.Json;
-import dev.understudy.protocol.wire.Codec;
-import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.Signature;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.state.owners.Owners;
 import dev.understudy.state.reach.KeyJob;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -20,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +25,6 @@ import java.util.stream.IntStream;
 
 /** Lists every key that has rows, and then runs a {@link KeyJob} for them. */
 public final class ForEach implements KeyJob.Listener {
-  private static final Codec<Keys> KEYS = Records.codec(Keys.class);
   private static final int BAR_WIDTH = 20;
 
   private final Partitions partitions;
@@ -47,7 +42,7 @@ public final class ForEach implements KeyJob.Listener {
   /** What waits for a partition to be listed again. */
   private final Map<Integer, Runnable> wanted = new ConcurrentHashMap<>();
 
-  private record Keys(List<String> ascending, List<byte[]> groups) {}
+  private final Map<Integer, KeyLists.Listing> listings = new ConcurrentHashMap<>();
 
   /**
    * What the job has done.
@@ -71,7 +66,13 @@ public final class ForEach implements KeyJob.Listener {
   }
 
   /** No key is called until every partition's keys are known. */
-  public Report run(int copiesAtOnce, int callsPerSecond, boolean startsOver) {
+  public Report run(int copiesAtOnce, int callsPerSecond, boolean startsOver) throws IOException {
+    try (KeyLists lists = new KeyLists(scratch.resolve("keys"))) {
+      return run(lists, copiesAtOnce, callsPerSecond, startsOver);
+    }
+  }
+
+  private Report run(KeyLists lists, int copiesAtOnce, int callsPerSecond, boolean startsOver) {
     // This refuses a standby, or a cluster that is being restored.
     new Sweep(partitions.count)
         .run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::end);
@@ -90,11 +91,11 @@ public final class ForEach implements KeyJob.Listener {
       System.err.println(
           "A new run has begun. If this is interrupted, go on without --start-over.");
     }
-    long keys = listAll(IntStream.range(0, partitions.count).boxed().toList(), copiesAtOnce);
+    long keys = listAll(lists, IntStream.range(0, partitions.count).boxed().toList(), copiesAtOnce);
     partitions.env.execute(begun.join());
     ProgressLine line = new ProgressLine();
     while (failedCalls.copy().completeOnTimeout(-1L, 250, TimeUnit.MILLISECONDS).join() < 0) {
-      listWanted(copiesAtOnce);
+      listWanted(lists, copiesAtOnce);
       long passed = ranNow.get() + ranEarlier.get();
       int filled = (int) (BAR_WIDTH * passed / Math.max(1, keys));
       line.show(
@@ -115,7 +116,7 @@ public final class ForEach implements KeyJob.Listener {
     return method.encodeText(all);
   }
 
-  private long listAll(List<Integer> some, int copiesAtOnce) {
+  private long listAll(KeyLists lists, List<Integer> some, int copiesAtOnce) {
     Sweep sweep = new Sweep(some.size());
     try (Fetcher fetcher = new Fetcher(partitions, scratch, copiesAtOnce, sweep)) {
       return sweep
@@ -123,24 +124,35 @@ public final class ForEach implements KeyJob.Listener {
               "listing the keys",
               copiesAtOnce,
               at ->
-                  list(fetcher.copy(some.get(at), partitions.end(some.get(at)).index(), () -> {})))
+                  list(
+                      lists,
+                      fetcher.copy(some.get(at), partitions.end(some.get(at)).index(), () -> {})))
           .stream()
           .mapToLong(Integer::longValue)
           .sum();
     }
   }
 
-  private void listWanted(int copiesAtOnce) {
+  private void listWanted(KeyLists lists, int copiesAtOnce) {
     List<Integer> due = List.copyOf(wanted.keySet());
     if (!due.isEmpty()) {
-      var unused = listAll(due, copiesAtOnce);
+      var unused = listAll(lists, due, copiesAtOnce);
       due.forEach(each -> partitions.env.execute(Objects.requireNonNull(wanted.remove(each))));
     }
   }
 
-  private int list(SnapshotFile copy) throws IOException {
+  private int list(KeyLists lists, SnapshotFile copy) throws IOException {
+    try (SortedPile groups = new SortedPile(SortedPile.Keep.FIRST)) {
+      findKeys(copy, groups);
+      Files.delete(copy.path());
+      KeyLists.Listing listing = lists.add(groups);
+      listings.put(copy.partition(), listing);
+      return listing.size();
+    }
+  }
+
+  private void findKeys(SnapshotFile copy, SortedPile groups) throws IOException {
     int partition = copy.partition();
-    TreeMap<String, byte[]> groups = new TreeMap<>();
     copy.read(
         (group, row, value) -> {
           // The head of a key's events stays when all else is gone.
@@ -149,21 +161,12 @@ public final class ForEach implements KeyJob.Listener {
           }
           String key = owners.keyOf(group, partition);
           if (key != null
-              && groups.putIfAbsent(key, group) == null
+              && groups.add(KeyLists.rankOf(key), group)
               && !method.key(callFor(key)).equals(key)) {
             throw new IllegalArgumentException(
                 "%s cannot take the key %s".formatted(method, Json.escaped(key)));
           }
         });
-    Files.delete(copy.path());
-    Files.write(
-        fileOf(partition),
-        KEYS.toBytes(new Keys(List.copyOf(groups.keySet()), List.copyOf(groups.values()))));
-    return groups.size();
-  }
-
-  private Path fileOf(int partition) {
-    return scratch.resolve("keys-" + partition);
   }
 
   @Override
@@ -173,12 +176,12 @@ public final class ForEach implements KeyJob.Listener {
 
   @Override
   public List<String> keysOf(int partition) {
-    return listed(partition).ascending;
+    return listed(partition).view(KeyLists.Key::name);
   }
 
   @Override
   public List<byte[]> groupsOf(int partition) {
-    return listed(partition).groups;
+    return listed(partition).view(KeyLists.Key::group);
   }
 
   @Override
@@ -191,12 +194,8 @@ public final class ForEach implements KeyJob.Listener {
     erased.addAndGet(keys);
   }
 
-  private Keys listed(int partition) {
-    try {
-      return KEYS.fromBytes(Files.readAllBytes(fileOf(partition)));
-    } catch (IOException unread) {
-      throw new UncheckedIOException(unread);
-    }
+  private KeyLists.Listing listed(int partition) {
+    return Objects.requireNonNull(listings.get(partition));
   }
 
   @Override

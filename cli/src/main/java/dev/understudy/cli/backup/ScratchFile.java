@@ -1,6 +1,8 @@
 package dev.understudy.cli.backup;
 
+import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardOpenOption;
@@ -16,5 +18,21 @@ final class ScratchFile {
         StandardOpenOption.READ,
         StandardOpenOption.WRITE,
         StandardOpenOption.DELETE_ON_CLOSE);
+  }
+
+  static void append(FileChannel file, ByteBuffer bytes) throws IOException {
+    while (bytes.hasRemaining()) {
+      file.write(bytes);
+    }
+  }
+
+  static byte[] read(FileChannel file, long position, int length) throws IOException {
+    byte[] bytes = new byte[length];
+    for (ByteBuffer into = ByteBuffer.wrap(bytes); into.hasRemaining(); ) {
+      if (file.read(into, position + into.position()) < 0) {
+        throw new EOFException("a scratch file is cut short");
+      }
+    }
+    return bytes;
   }
 }

@@ -2,18 +2,16 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.DueIndex;
+import dev.understudy.service.KeptMessage;
 import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListPutOff;
 import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.ResumeTimers;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** What an operator does about timers and messages that do not run by themselves. */
@@ -27,6 +25,11 @@ public final class StuckCalls {
     NONE,
     RETRY,
     DISCARD
+  }
+
+  @FunctionalInterface
+  private interface Lister {
+    void list(int partition, SortedPile into);
   }
 
   public StuckCalls(Partitions partitions) {
@@ -44,17 +47,15 @@ public final class StuckCalls {
   }
 
   private long treatAll(
-      IntFunction<Collection<ListFailed.Failed>> calls,
-      @Nullable String spelling,
-      Remedy remedy,
-      Consumer<CallLine> viewer) {
+      Lister calls, @Nullable String spelling, Remedy remedy, Consumer<CallLine> viewer) {
     if (spelling != null) {
       String key = partitions.schema.keySpelled(spelling);
       int home = Partitioning.partitionOf(key, partitions.count);
-      return treat(home, calls.apply(home), key, remedy, viewer);
+      return new Sweep(1)
+          .run("asking the primary", 1, only -> treat(home, calls, key, remedy, viewer))
+          .get(0);
     }
-    return sumOverPartitions(
-        "asking the primaries", at -> treat(at, calls.apply(at), null, remedy, viewer));
+    return sumOverPartitions("asking the primaries", at -> treat(at, calls, null, remedy, viewer));
   }
 
   /** Returns in how many partitions they were paused. */
@@ -70,55 +71,98 @@ public final class StuckCalls {
 
   /** It lists them all first, since a call that fails again goes to the end of the list. */
   private long treat(
-      int partition,
-      Collection<ListFailed.Failed> calls,
-      @Nullable String key,
-      Remedy remedy,
-      Consumer<CallLine> viewer) {
-    List<ListFailed.Failed> chosen = new ArrayList<>();
-    for (ListFailed.Failed each : calls) {
-      DueIndex.Item item = each.item();
-      CallLine line =
-          CallLine.of(partitions.schema, partition, item.group(), item.row(), each.timer());
-      if (key == null || key.equals(line.key())) {
-        viewer.accept(line);
-        chosen.add(each);
-      }
+      int partition, Lister calls, @Nullable String key, Remedy remedy, Consumer<CallLine> viewer)
+      throws IOException {
+    try (SortedPile listed = new SortedPile(SortedPile.Keep.LAST)) {
+      calls.list(partition, listed);
+      Treatment treatment = new Treatment(partition, remedy);
+      listed.forEach(
+          (rank, bytes) -> {
+            ListFailed.Failed each = ListFailed.Failed.CODEC.fromBytes(bytes);
+            DueIndex.Item item = each.item();
+            CallLine line =
+                CallLine.of(partitions.schema, partition, item.group(), item.row(), each.timer());
+            if (key == null || key.equals(line.key())) {
+              viewer.accept(line);
+              treatment.add(each);
+            }
+          });
+      treatment.send();
+      return treatment.count;
     }
-    for (int start = 0, end = 0; remedy != Remedy.NONE && start < chosen.size(); start = end) {
-      for (int bytes = 0; end < chosen.size() && bytes < ENOUGH_BYTES; end++) {
-        bytes += chosen.get(end).weightBytes();
-      }
-      partitions.writeCommand(
-          partition, new ResolveFailed(chosen.subList(start, end), remedy == Remedy.RETRY));
-    }
-    return chosen.size();
   }
 
-  private Collection<ListFailed.Failed> failedIn(int partition) {
-    List<ListFailed.Failed> all = new ArrayList<>();
-    byte[] passed = {};
-    while (all.addAll(pageAfter(partition, passed))) {
-      passed = all.get(all.size() - 1).item().key();
+  /** Applies a remedy to one partition's calls, a batch at a time. */
+  private final class Treatment {
+    private final int partition;
+    private final Remedy remedy;
+    private final List<ListFailed.Failed> batch = new ArrayList<>();
+    private int batchBytes;
+    private long count;
+
+    Treatment(int partition, Remedy remedy) {
+      this.partition = partition;
+      this.remedy = remedy;
     }
-    return ListFailed.inFirstOrder(all);
+
+    void add(ListFailed.Failed call) {
+      count++;
+      batch.add(call);
+      batchBytes += call.weightBytes();
+      if (batchBytes >= ENOUGH_BYTES) {
+        send();
+      }
+    }
+
+    void send() {
+      if (remedy != Remedy.NONE && !batch.isEmpty()) {
+        partitions.writeCommand(
+            partition, new ResolveFailed(List.copyOf(batch), remedy == Remedy.RETRY));
+      }
+      batch.clear();
+      batchBytes = 0;
+    }
+  }
+
+  /**
+   * Ranks them by when they were first due. One sender's messages to a key, which are listed
+   * together, keep their order whatever their times say.
+   */
+  private void failedIn(int partition, SortedPile into) {
+    List<ByteBuffer> lastPair = List.of();
+    long millis = 0;
+    long count = 0;
+    for (List<ListFailed.Failed> page = pageAfter(partition, new byte[0]);
+        !page.isEmpty();
+        page = pageAfter(partition, page.get(page.size() - 1).item().key())) {
+      for (ListFailed.Failed each : page) {
+        KeptMessage message = KeptMessage.of(each.item().row());
+        List<ByteBuffer> pair =
+            message == null
+                ? List.of()
+                : List.of(ByteBuffer.wrap(message.from()), ByteBuffer.wrap(each.item().group()));
+        boolean follows = message != null && pair.equals(lastPair);
+        millis = Math.max(follows ? millis : Long.MIN_VALUE, each.timer().atMillis());
+        lastPair = pair;
+        ByteBuffer rank = ByteBuffer.allocate(2 * Long.BYTES);
+        rank.putLong(millis ^ Long.MIN_VALUE).putLong(count++);
+        into.add(rank.array(), ListFailed.Failed.CODEC.toBytes(each));
+      }
+    }
   }
 
   /** Each try moves a call on in the index, so it may be met twice. */
-  private Collection<ListFailed.Failed> putOffIn(int partition) {
-    Map<List<ByteBuffer>, ListFailed.Failed> byRow = new LinkedHashMap<>();
+  private void putOffIn(int partition, SortedPile into) {
     byte[] passed = {};
     do {
       ListPutOff.Page page =
           ListPutOff.Page.CODEC.fromBytes(partitions.read(partition, new ListPutOff(passed)));
       for (ListFailed.Failed each : page.calls()) {
-        byRow.put(
-            List.of(ByteBuffer.wrap(each.item().group()), ByteBuffer.wrap(each.item().row())),
-            each);
+        byte[] name = new DueIndex.Item(0, each.item().group(), each.item().row()).key();
+        into.add(name, ListFailed.Failed.CODEC.toBytes(each));
       }
       passed = page.passed();
     } while (passed.length > 0);
-    return byRow.values();
   }
 
   private List<ListFailed.Failed> pageAfter(int partition, byte[] passed) {

@@ -4,18 +4,13 @@ import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
 import dev.understudy.service.DueIndex;
-import dev.understudy.service.KeptMessage;
 import dev.understudy.service.RowLimits;
 import dev.understudy.service.SystemGroups;
 import dev.understudy.service.SystemRows;
 import dev.understudy.service.TimerRow;
 import dev.understudy.service.TimerTable;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /**
@@ -24,13 +19,15 @@ import java.util.Objects;
  * @param passed the {@link DueIndex.Item#key} of the last that has been read, or empty
  */
 public record ListFailed(byte[] passed) implements SystemCommand {
-  public static final Codec<List<Failed>> RESULT = Records.listOf(Records.codec(Failed.class));
+  public static final Codec<List<Failed>> RESULT = Records.listOf(Failed.CODEC);
 
   private static final int ENOUGH_BYTES = 256 << 10;
   private static final int MOST = 256;
 
   /** A row of a key's {@link TimerTable}. */
   public record Failed(DueIndex.Item item, TimerRow timer) {
+    public static final Codec<Failed> CODEC = Records.codec(Failed.class);
+
     public Failed {
       if (SystemGroups.spaceOf(item.group()) != SystemGroups.Space.TIMERS
           || item.key().length > RowLimits.MAX_KEY_BYTES) {
@@ -41,27 +38,6 @@ public record ListFailed(byte[] passed) implements SystemCommand {
     public int weightBytes() {
       return item.key().length + timer.call().length + timer.failure().length();
     }
-  }
-
-  /**
-   * Sorts calls, given as they are listed, by when they were first due. One sender's messages keep
-   * their order whatever their times say.
-   */
-  public static List<Failed> inFirstOrder(List<Failed> listed) {
-    record Timed(long millis, Failed call) {}
-    Map<List<ByteBuffer>, Long> latestOfPair = new HashMap<>();
-    List<Timed> timed = new ArrayList<>();
-    for (Failed call : listed) {
-      KeptMessage message = KeptMessage.of(call.item.row());
-      long millis = call.timer.atMillis();
-      if (message != null) {
-        List<ByteBuffer> pair =
-            List.of(ByteBuffer.wrap(message.from()), ByteBuffer.wrap(call.item.group()));
-        millis = latestOfPair.merge(pair, millis, Math::max);
-      }
-      timed.add(new Timed(millis, call));
-    }
-    return timed.stream().sorted(Comparator.comparingLong(Timed::millis)).map(Timed::call).toList();
   }
 
   public byte[] runOn(SystemRows store) {
