@@ -29,6 +29,9 @@ public final class SpaceGauge {
    */
   private static final int DATA_PER_RESERVE = 20;
 
+  /** The most that the reserve grows to for the sake of a large replica, as such a divisor. */
+  private static final int LEAST_DATA_PER_RESERVE = 4;
+
   private static final int RESERVES_PER_SMALL_DISK = 3;
   private static final int FULL_PART_OF_RESERVE = 8;
 
@@ -49,6 +52,7 @@ public final class SpaceGauge {
   private Room room = Room.ENOUGH;
   private @Nullable Space space;
   private long reserveBytes;
+  private long largestBytes;
   private volatile boolean isShort;
   private int loops = 1;
   private long readAtNanos;
@@ -86,7 +90,7 @@ public final class SpaceGauge {
     long pauseNanos = Math.min(SECOND_NANOS, free / FASTEST_BYTES_PER_NANO);
     readAtNanos = nowNanos + Math.max(SECOND_NANOS / 10, pauseNanos);
     log.fitBeside(free / loops);
-    reserveBytes = reserveOf(now.usedBytes() * loops, free);
+    reserveBytes = reserveOf(now.usedBytes() * loops, free, largestBytes);
     isShort = free < 2 * reserveBytes;
     if (isShort || nowNanos < reclaimedAtNanos) {
       engine.giveBackSpace();
@@ -111,9 +115,11 @@ public final class SpaceGauge {
     return freeBytes < reserveBytes / 2 && level >= Levels.SECOND ? Room.CRAMPED : Room.NEARLY_FULL;
   }
 
-  private static long reserveOf(long usedBytes, long freeBytes) {
+  /** Deleted rows go only when their replica is rewritten, which may take half of what is free. */
+  static long reserveOf(long usedBytes, long freeBytes, long largestBytes) {
     long least = Math.min(LEAST_RESERVE_BYTES, (usedBytes + freeBytes) / RESERVES_PER_SMALL_DISK);
-    return Math.max(least, usedBytes / DATA_PER_RESERVE);
+    long forRewriting = Math.min(2 * largestBytes, usedBytes / LEAST_DATA_PER_RESERVE);
+    return Math.max(least, Math.max(usedBytes / DATA_PER_RESERVE, forRewriting));
   }
 
   public Room room() {
@@ -138,6 +144,7 @@ public final class SpaceGauge {
       return null;
     }
     List<Size> counted = sizes.get();
+    largestBytes = counted.stream().mapToLong(Size::bytes).max().orElse(0);
     long besideLog = Math.max(0, space.usedBytes() - log.sizeBytes());
     double usual =
         counted.stream().mapToLong(Size::bytes).filter(bytes -> bytes > 0).average().orElse(1);
