@@ -276,6 +276,11 @@ final class Partition implements PartitionLog {
   }
 
   @Override
+  public boolean isOverlong() {
+    return hasEntries() && sections().bytes() > log.trimmer.limitBytes() / 4;
+  }
+
+  @Override
   public void checkpointed(long index) {
     if (index > checkpointedIndex && unansweredAsks > 0) {
       unansweredAsks = 0;

@@ -101,6 +101,9 @@ public interface PartitionLog {
    */
   void checkpointed(long index);
 
+  /** Whether its entries alone take a quarter of what the node's whole log may. */
+  boolean isOverlong();
+
   /**
    * Says about how many bytes a checkpoint of this partition writes. The log then asks for none
    * before the partition has logged as many, unless it nears its size limit.

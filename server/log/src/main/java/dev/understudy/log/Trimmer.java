@@ -102,6 +102,10 @@ final class Trimmer {
     }
   }
 
+  long limitBytes() {
+    return settings.limitBytes();
+  }
+
   void onHandover() {
     handovers++;
   }

@@ -234,6 +234,11 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   }
 
   @Override
+  public boolean isCopyRefused() {
+    return node.copies.isRefused(partition);
+  }
+
+  @Override
   public void repair(Supplier<List<Address>> sources, Runnable done) {
     long minIndex = foreignCall == null ? appliedIndex() : appliedIndex() + 1;
     awaitsRepair = live != null && live.stop() != null && !Stop.isWhole(live.stop());

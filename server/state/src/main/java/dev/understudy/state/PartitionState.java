@@ -118,6 +118,9 @@ public interface PartitionState {
    */
   void copy(long minIndex, Supplier<List<Address>> sources, boolean urgent);
 
+  /** Whether its sources have long been refusing that copy, and it is between two attempts. */
+  boolean isCopyRefused();
+
   /**
    * Replaces a state that has stopped with a copy from beyond the entries that it has been given.
    * It goes on existing until then, since every other replica may have stopped too.

@@ -293,6 +293,36 @@ class DamagedRowsTest {
     }
   }
 
+  @Test
+  void thoseThatWaitForSuchACopyKeepTheirLogsToTheLimitAndTakeALaterOne() {
+    try (Story story = storyWithColdRows()) {
+      spoil(story, 1, HIT, true);
+      spoil(story, 2, HIT, true);
+      story.wipe(0);
+      story.start(0);
+      story.run(ofSeconds(60));
+      for (int round = 0; round < 100; round++) {
+        appendMany(story, 5);
+        story.run(ofSeconds(1));
+      }
+      for (int node : NODES) {
+        long logBytes =
+            story.node(node).drive().list().entrySet().stream()
+                .filter(file -> file.getKey().startsWith("log-"))
+                .mapToLong(file -> file.getValue())
+                .sum();
+        assertTrue(logBytes < 300_000, logBytes + " bytes of log on node " + node);
+      }
+
+      NODES.forEach(node -> story.node(node).drive().heal());
+      story.run(Story.LIMIT);
+      story.awaitWhole(3);
+      List.of(1, 2).forEach(node -> story.stop(node, Machine::kill));
+      assertServed(story, HIT);
+      assertEquals(102L, story.client.send("append", "busy0", "last").result());
+    }
+  }
+
   /** One key's rows fill many blocks. The peer is behind, and the primary has restarted since. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

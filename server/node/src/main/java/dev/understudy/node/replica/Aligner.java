@@ -132,7 +132,29 @@ final class Aligner {
       replica.applyCommitted();
     } else if (!state.exists() && copy != Copy.ON_ITS_WAY) {
       setCopy(Copy.ON_ITS_WAY);
-      state.copy(log.baseIndex(), this::copySources, replica.config().lastingMembers() < 2);
+      fetchCopy(log.baseIndex());
+    }
+  }
+
+  private void fetchCopy(long minIndex) {
+    state.copy(minIndex, this::copySources, replica.config().lastingMembers() < 2);
+  }
+
+  /**
+   * Comes with new entries. A primary may serve for good with a state that it cannot copy, and this
+   * log would then fill the disk. So its older half may go once the node's log is at its limit, and
+   * only a later copy will do. See journal/logs-without-a-state.md.
+   */
+  void limitLog() {
+    if (copy == Copy.ON_ITS_WAY
+        && state.isCopyRefused()
+        && log.isOverlong()
+        && replica.config().isComplete(replica.config().primary().node())
+        && (!state.isInLog() || node.parts.log().shelved(replica.partition) != null)) {
+      node.parts.env().reached("a log that waits for a copy in vain is trimmed");
+      long index = (log.baseIndex() + Math.max(log.baseIndex(), replica.commitIndex())) / 2;
+      fetchCopy(index);
+      log.checkpointed(index);
     }
   }
 

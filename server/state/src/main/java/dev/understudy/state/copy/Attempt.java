@@ -64,6 +64,7 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
   public void onMessage(Channel<CopyMessage> from, CopyMessage message) {
     silentTicks = 0;
     if (message instanceof CopyMessage.Refused refused) {
+      transfer.onRefused();
       onFailed(refused.reason());
     } else if (message instanceof CopyMessage.Offer offered && offer == null) {
       offer = offered;

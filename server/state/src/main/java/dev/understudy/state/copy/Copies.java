@@ -169,6 +169,12 @@ public final class Copies {
     return transfers.containsKey(partition);
   }
 
+  /** Whether the sources of that copy have long been refusing it. */
+  public boolean isRefused(int partition) {
+    Transfer transfer = transfers.get(partition);
+    return transfer != null && transfer.isRefused();
+  }
+
   /** How many copies have been completed here. */
   public long copiesReceived() {
     return copiesReceived;

@@ -18,6 +18,9 @@ final class Transfer {
   /** Longer than a failover of its source, or than most lost links stay lost. */
   private static final long STUCK_NANOS = 20_000_000_000L;
 
+  /** About 20 s of attempts. */
+  private static final int LASTING_REFUSALS = 30;
+
   final long number;
   final int partition;
   final Spool spool;
@@ -49,6 +52,7 @@ final class Transfer {
 
   private boolean resumed;
   private int failures;
+  private int refusals;
   private long totalBytes;
   private long importedAtTick;
   private long bytesPerSecond;
@@ -128,6 +132,7 @@ final class Transfer {
   }
 
   void onStarted(long total, long alreadyBytes, boolean resuming) {
+    refusals = 0;
     totalBytes = total;
     importedBytes = alreadyBytes;
     importedAtTick = alreadyBytes;
@@ -136,6 +141,15 @@ final class Transfer {
       env.reached("copy: resumed");
       env.trace(partition, "resuming the copy");
     }
+  }
+
+  void onRefused() {
+    refusals++;
+  }
+
+  /** Whether sources keep answering that they give none, and no attempt is under way. */
+  boolean isRefused() {
+    return refusals >= LASTING_REFUSALS && pause != null;
   }
 
   void onSecond() {
