@@ -2,15 +2,11 @@ package dev.understudy.manager.decide;
 
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
-import dev.understudy.manager.state.NodeEntry;
 import dev.understudy.protocol.Config;
-import dev.understudy.protocol.Member;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Judges the copies that nodes hold of partitions that do not name them. Such a copy may go only
@@ -51,45 +47,6 @@ final class Leftovers {
           }
         };
     facts.agenda.after(HEARING_NANOS, () -> submit.accept(answer));
-  }
-
-  void ifSpare(int node, Runnable then) {
-    if (!facts.state.isLaidOut() || facts.state.find(node) == null) {
-      return;
-    }
-    long sinceNanos = facts.agenda.now();
-    configsNaming(node)
-        .forEach(config -> config.members().forEach(each -> facts.fleet.probe(facts.view(each))));
-    Consumer<Round> answer =
-        round -> {
-          if (configsNaming(node).allMatch(config -> goesWithout(node, config, sinceNanos))) {
-            round.mustCommit = true;
-            round.afterCommit.add(then);
-          }
-        };
-    facts.agenda.after(HEARING_NANOS, () -> submit.accept(answer));
-  }
-
-  private Stream<Config> configsNaming(int node) {
-    NodeEntry entry = facts.state.find(node);
-    return entry == null
-        ? Stream.empty()
-        : IntStream.of(entry.partitions()).mapToObj(facts.state::config);
-  }
-
-  /**
-   * Members that have restarted, or a takeover that has not ended, may yet need it as a witness.
-   */
-  private boolean goesWithout(int node, Config config, long sinceNanos) {
-    List<Member> heard =
-        config.members().stream()
-            .filter(each -> facts.view(each).life().equals(each))
-            .filter(each -> facts.fleet.wasHeardSince(facts.view(each), sinceNanos))
-            .toList();
-    return config.member(node) == null
-        && !holds.isHeld(config.partition())
-        && config.evidence().floor().term() == config.term()
-        && Config.areTwoCopies(heard, config.filling());
   }
 
   private List<Integer> judge(

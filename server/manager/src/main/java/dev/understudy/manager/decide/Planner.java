@@ -188,11 +188,6 @@ public final class Planner {
     }
   }
 
-  /** Calls back if no partition needs that node's log. */
-  public void ifSpare(int node, Runnable then) {
-    leftovers.ifSpare(node, then);
-  }
-
   public void onStarting(int node) {
     latecomers.onStarting(node);
   }
