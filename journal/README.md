@@ -98,6 +98,8 @@ One file for each design decision: the problem, the options tried with their num
 - [A disk store of our own](store-of-runs.md)
 - [Parity beside each file of runs](parity.md)
 - [A damaged primary is mended from a damaged peer](mending-from-a-damaged-peer.md)
+- [A log that waits for a copy in vain](logs-without-a-state.md)
+- [Results of lagging replicas](results-of-lagging-replicas.md)
 - [A repair may fill a small disk up to its reserve](repairs-on-small-disks.md)
 - [A write for every key](for-each.md)
 - [Readers of the log](log-readers.md)

@@ -15,6 +15,15 @@
 
 **Tests.** `BulkLoadTest.aBatchTakesLittleMoreHeapThanItsEntries`, `EncoderTest` and the two scripts.
 
-**Not fixed.** Writes that change close to 16 MiB still end such a node. It can hold its own entry twice, one from each peer, one in the batch, one being sent, two being read back and two in memtables: 160 MiB with every queue at its bound of one entry. Shenandoah, which does move large arrays, failed too. One run with 320 MB held. Results of 4 MiB ended a node in one run of two, with 81 MB in arrays, as a client's remembered results share one. A fix needs entries that travel and are applied in parts.
+**A second attempt** removed most copies of anything over 2 MiB, with no new format.
+
+- An encoder refers to such an array. Links, the log's batches and the store's runs write it from where it lies.
+- A receiver gathers it into its final array, and so does a read of the log.
+- Entries that are arriving count against the log's share. Past that they are dropped, and sent again.
+- Large results keep arrays of their own, and a [lagging replica](../results-of-lagging-replicas.md) drops old ones. A first form marked them as empty and not as dropped, which would have given a retry an empty result.
+
+Its tests are `PiecesTest`, `BulkLoadTest.aLongEntryIsNotCopiedIntoItsBatch` and `PartitionIdsTest`.
+
+**Not fixed.** Each kind of call now holds by itself, but writes of 16 MiB after a backlog of messages still ended a node. A primary has its own entry twice, and with 100 MB in use Java 17 finds no gap of 17 MB.
 
 **Cost.** Catch-ups of entries of over a quarter of a stretch read fewer at once.

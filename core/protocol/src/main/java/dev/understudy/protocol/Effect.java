@@ -53,7 +53,7 @@ public record Effect(Kind kind, byte[] result, byte[] bytes, int offset, int len
   }
 
   void encode(Encoder out) {
-    out.putByte(kind.ordinal()).putBytes(result).putVar(length).putRaw(bytes, offset, length);
+    out.putByte(kind.ordinal()).putBytes(result).putVar(length).putShared(bytes, offset, length);
   }
 
   /** Decodes an effect whose changes stay in the decoder's array. */

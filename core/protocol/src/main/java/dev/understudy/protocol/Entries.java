@@ -20,6 +20,13 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
 
   private static final int UNCOPIED_BYTES = 512 << 10;
 
+  /** Stands in a message for a run that its receiver had no room for. */
+  public static final Entries DROPPED = new Entries(0, 0, 0, new byte[0]);
+
+  public boolean isDropped() {
+    return count == 0;
+  }
+
   public static Entries of(Entry entry) {
     return of(List.of(entry)).get(0);
   }
@@ -27,14 +34,14 @@ public record Entries(long term, long firstIndex, int count, byte[] bytes) {
   /** Encodes consecutive entries in as few runs as their terms and sizes allow. */
   public static List<Entries> of(List<Entry> entries) {
     List<Entries> runs = new ArrayList<>();
-    Encoder out = new Encoder(256);
+    Encoder out = Encoder.sharing(256);
     for (int next = 0; next < entries.size(); ) {
       Entry first = entries.get(next);
       int start = next;
       out.clear();
       while (next < entries.size()
           && entries.get(next).term() == first.term()
-          && out.length() < FULL_BYTES) {
+          && out.wholeLength() < FULL_BYTES) {
         entries.get(next++).encode(out);
       }
       runs.add(new Entries(first.term(), first.index(), next - start, out.toBytes()));

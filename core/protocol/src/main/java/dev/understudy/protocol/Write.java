@@ -45,7 +45,7 @@ public record Write(
 
   public void encode(Encoder out) {
     out.putLong(client).putVar(sequence).putLong(issuedMillis);
-    out.putVar(sequence - confirmedBelow).putVar(length).putRaw(bytes, offset, length);
+    out.putVar(sequence - confirmedBelow).putVar(length).putShared(bytes, offset, length);
   }
 
   public static Write decode(Decoder in) {

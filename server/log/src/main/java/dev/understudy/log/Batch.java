@@ -86,18 +86,20 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
    * A checksum of another polynomial, which confirms a bit that the first has located. It has the
    * form of a record that every release reads and makes no use of.
    */
-  private static void secondCheck(byte[] bytes, int offset, int length, Encoder into) {
-    CRC32 crc = new CRC32();
-    crc.update(bytes, offset + FIXED_BYTES, length - FIXED_BYTES);
+  private static void secondCheck(CRC32 crc, Encoder into) {
     // The high bit gives the number a fixed length.
     into.putRaw(CHECK_HEAD, 0, CHECK_HEAD.length).putVar(crc.getValue() | 1L << Integer.SIZE);
   }
 
   static void finish(Encoder out) {
-    secondCheck(out.array(), 0, out.length(), out);
-    out.setInt(LENGTH_AT, out.length());
+    CRC32 second = new CRC32();
+    out.feed(second, FIXED_BYTES);
+    secondCheck(second, out);
+    out.setInt(LENGTH_AT, out.wholeLength());
     out.setInt(CHECKSUM_AT, 0);
-    out.setInt(CHECKSUM_AT, checksumDifference(out.array(), 0, out.length()));
+    Check check = new Check(out.array(), 0);
+    out.feed(check.crc, FIXED_BYTES);
+    out.setInt(CHECKSUM_AT, check.difference());
   }
 
   /**
@@ -106,7 +108,7 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
    * spoilt.
    */
   static void putEndMark(Encoder out, long salt, int segment, long batchOffset) {
-    out.putLong(endMark(salt, segment, batchOffset + out.length()));
+    out.putLong(endMark(salt, segment, batchOffset + out.wholeLength()));
   }
 
   /** The position is that of the offset in the file. */
@@ -222,7 +224,9 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
       return false;
     }
     Encoder due = new Encoder(CHECK_BYTES);
-    secondCheck(bytes, offset, checkAt - offset, due);
+    CRC32 crc = new CRC32();
+    crc.update(bytes, offset + FIXED_BYTES, checkAt - offset - FIXED_BYTES);
+    secondCheck(crc, due);
     return Arrays.equals(due.array(), 0, due.length(), bytes, checkAt, end);
   }
 

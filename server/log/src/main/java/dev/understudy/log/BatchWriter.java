@@ -35,7 +35,7 @@ final class BatchWriter {
   private final long salt;
   private final CRC32C crc = new CRC32C();
   private final Runnable flushTask = this::flushAtEndOfTurn;
-  private Encoder out = new Encoder(256);
+  private Encoder out = Encoder.sharing(256);
   private Changes waiting = new Changes();
   private @Nullable Changes writing;
   private Batch.Footprint previous = new Batch.Footprint(true, new int[0]);
@@ -179,7 +179,7 @@ final class BatchWriter {
   }
 
   boolean isFull() {
-    return out.length() >= fullBytes;
+    return out.wholeLength() >= fullBytes;
   }
 
   /**
@@ -188,9 +188,9 @@ final class BatchWriter {
    */
   long putSection(
       int partition, long first, long last, LongFunction<Entries> runs, SectionIndex index) {
-    int start = out.putByte(Batch.ENTRIES).length();
+    int start = out.putByte(Batch.ENTRIES).wholeLength();
     long through = Section.write(out, crc, partition, first, last, runs) - 1;
-    index.add(first, through, address + start, out.length() - start);
+    index.add(first, through, address + start, out.wholeLength() - start);
     return through;
   }
 
@@ -221,9 +221,11 @@ final class BatchWriter {
       carriedBytes += carry.entries.stream().mapToLong(Entry::weightBytes).sum();
     }
     long entryBytes = Math.min(changes.bytes, log.bufferBytes() + changes.largestBytes);
+    entryBytes -=
+        changes.largestBytes > Encoder.SHARED_BYTES + SPARE_BYTES ? changes.largestBytes : 0;
     long bytes = entryBytes + carriedBytes + 2 * manifestBytes + SPARE_BYTES;
     if (bytes > Math.max(heldBytes(), KEPT_BUFFER_BYTES / 4)) {
-      out = new Encoder(Math.toIntExact(bytes));
+      out = Encoder.sharing(Math.toIntExact(bytes));
     }
   }
 
@@ -256,14 +258,14 @@ final class BatchWriter {
       Proof.CODEC.encode(log.proofs.through(position), out.putByte(Batch.STOPPED));
     }
     Batch.finish(out);
-    bytesSinceManifest += out.length();
+    bytesSinceManifest += out.wholeLength();
     previous = new Batch.Footprint(changes.manifest, changed);
   }
 
   /** Returns their numbers. */
   private int[] putPartitions(Changes changes, boolean withManifest) {
     boolean isShort = changes.partitions.size() > 1 && env.rarely("log: a short batch");
-    fullBytes = out.length() + (isShort ? 1 : log.bufferBytes());
+    fullBytes = out.wholeLength() + (isShort ? 1 : log.bufferBytes());
     List<Partition> served = new ArrayList<>(0);
     int[] changed = new int[changes.partitions.size()];
     for (int i = 0; i < changed.length; i++) {
@@ -318,8 +320,9 @@ final class BatchWriter {
   private void onWritten(Changes changes, @Nullable IOException failure) {
     writing = null;
     if (heldBytes() > KEPT_BUFFER_BYTES) {
-      out = new Encoder(256);
+      out = Encoder.sharing(256);
     }
+    out.clear();
     if (failure != null) {
       retryLater(changes);
       return;

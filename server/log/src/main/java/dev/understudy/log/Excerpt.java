@@ -2,6 +2,7 @@ package dev.understudy.log;
 
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +20,9 @@ final class Excerpt {
 
   private final byte[] bytes;
 
+  /** The last section, if it is long. It is then not among the bytes. */
+  private final @Nullable LongSection last;
+
   /** Takes so many slots from that one on, less the entries before the index. */
   Excerpt(Partition owner, int slot, int sections, long fromIndex) {
     SectionIndex index = owner.sections();
@@ -32,7 +36,13 @@ final class Excerpt {
       firstIndexes[i + 1] = index.lastIndex(slot + i) + 1;
       offsets[i + 1] = offsets[i] + index.length(slot + i);
     }
-    bytes = new byte[offsets[sections]];
+    last =
+        length(sections - 1) >= Encoder.SHARED_BYTES ? new LongSection(length(sections - 1)) : null;
+    bytes = new byte[offsets[last == null ? sections : sections - 1]];
+  }
+
+  private @Nullable LongSection apart(int section) {
+    return section == sections() - 1 ? last : null;
   }
 
   int sections() {
@@ -40,7 +50,7 @@ final class Excerpt {
   }
 
   int sizeBytes() {
-    return bytes.length;
+    return offsets[sections()];
   }
 
   long address(int section) {
@@ -60,7 +70,10 @@ final class Excerpt {
     int at = (int) (addresses[section] - readAddress);
     int from = Math.max(0, at);
     int count = Math.min(read.length, at + length(section)) - from;
-    if (count > 0) {
+    LongSection apart = apart(section);
+    if (count > 0 && apart != null) {
+      apart.fill(read, from, from - at, count);
+    } else if (count > 0) {
       System.arraycopy(read, from, bytes, offsets[section] + from - at, count);
     }
   }
@@ -68,13 +81,18 @@ final class Excerpt {
   /** Null if it is damaged. */
   @Nullable Entries entries(int section) {
     try {
-      Section found = Section.parse(new Decoder(bytes, offsets[section], length(section)));
+      LongSection apart = apart(section);
+      Section found =
+          apart != null
+              ? apart.parse()
+              : Section.parse(new Decoder(bytes, offsets[section], length(section)));
       if ((found.partition() | Partition.SHELF) != (partition | Partition.SHELF)
           || found.firstIndex() > firstIndexes[section]
           || found.lastIndex() < lastIndex(section)) {
         return null;
       }
-      return found.run(bytes).from(firstIndexes[section]).through(lastIndex(section));
+      Entries run = apart != null ? apart.run() : found.run(bytes);
+      return run.from(firstIndexes[section]).through(lastIndex(section));
     } catch (MalformedException damaged) {
       return null;
     }

@@ -3,6 +3,7 @@ package dev.understudy.log;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 
@@ -15,10 +16,10 @@ final class LastBlock {
 
   private final byte[] block = new byte[BYTES];
 
-  void onAppended(byte[] batch, int length, long end) {
+  void onAppended(ByteBuffer part, long end) {
     int used = (int) (end % BYTES);
-    int added = Math.min(used, length);
-    System.arraycopy(batch, length - added, block, used - added, added);
+    int added = Math.min(used, part.remaining());
+    part.get(part.limit() - added, block, used - added, added);
   }
 
   /** Puts them back after such a failure. Reads have them from memory in any case. */

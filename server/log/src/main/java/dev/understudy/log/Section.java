@@ -1,7 +1,6 @@
 package dev.understudy.log;
 
 import dev.understudy.protocol.Entries;
-import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
@@ -34,33 +33,39 @@ record Section(
   static long write(
       Encoder out, CRC32C crc, int partition, long first, long last, LongFunction<Entries> runs) {
     int start = out.length();
+    int before = out.wholeLength();
     Entries run = runs.apply(first);
     long term = run.term();
     out.putInt(0).putInt(0).putInt(0).putVar(partition).putVar(first).putVar(term);
     long next = first;
     while (run != null && run.term() == term) {
       byte[] bytes = run.from(next).bytes();
-      out.putRaw(bytes, 0, bytes.length);
+      out.putShared(bytes, 0, bytes.length);
       next = run.lastIndex() + 1;
-      run = next <= last && out.length() - start < FULL_BYTES ? runs.apply(next) : null;
+      run = next <= last && out.wholeLength() - before < FULL_BYTES ? runs.apply(next) : null;
     }
-    int length = out.length() - start;
+    int length = out.wholeLength() - before;
     out.setInt(start + 4, length);
     out.setInt(start + 8, (int) (next - first));
     crc.reset();
-    crc.update(out.array(), start + CHECKSUM_BYTES, length - CHECKSUM_BYTES);
+    out.feed(crc, start + CHECKSUM_BYTES);
     out.setInt(start, (int) crc.getValue());
     return next;
   }
 
   /** Reads the head of a section, and passes over its entries. */
   static Section parse(Decoder in) {
+    Section section = parseHead(in);
+    in.skip(section.length - (in.position() - section.offset));
+    return section;
+  }
+
+  static Section parseHead(Decoder in) {
     int offset = in.skip(CHECKSUM_BYTES);
     int length = in.getInt();
     int count = in.getInt();
     Section section =
         new Section(in.getVarInt(), in.getVar(), in.getVar(), count, offset, length, in.position());
-    in.skip(length - (in.position() - offset));
     if (count < 1 || count > length || section.firstIndex < 1 || section.firstIndex > MAX_INDEX) {
       throw new MalformedException("a section has impossible indexes");
     }
@@ -73,12 +78,19 @@ record Section(
 
   /** Checks the checksum and the entries. */
   Entries run(byte[] bytes) {
-    int checksum = Checksums.of(bytes, offset + CHECKSUM_BYTES, length - CHECKSUM_BYTES);
-    if (new Decoder(bytes, offset, length).getInt() != checksum) {
+    // The copy keeps an entry from pinning all that was read with its section.
+    return run(bytes, Arrays.copyOfRange(bytes, entriesAt, offset + length));
+  }
+
+  /** The same, where the entries have been read apart from the head. */
+  Entries run(byte[] head, byte[] entries) {
+    CRC32C crc = new CRC32C();
+    crc.update(head, offset + CHECKSUM_BYTES, entriesAt - offset - CHECKSUM_BYTES);
+    crc.update(entries);
+    if (new Decoder(head, offset, CHECKSUM_BYTES).getInt() != (int) crc.getValue()) {
       throw new MalformedException("a section fails its checksum");
     }
-    // The copy keeps an entry from pinning all that was read with its section.
-    Entries run = Entries.parse(Arrays.copyOfRange(bytes, entriesAt, offset + length));
+    Entries run = Entries.parse(entries);
     if (run.firstIndex() != firstIndex || run.term() != term || run.count() != count) {
       throw new MalformedException("an entry is not where its section says");
     }

@@ -7,7 +7,9 @@ import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.PartWriter;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -181,17 +183,20 @@ final class Segments {
   /** Writes and syncs a batch after the last. After a failure there is no writable segment. */
   void append(Encoder batch, long salt, Completion done) {
     Segment segment = newest();
-    int length = batch.length();
+    List<ByteBuffer> unmarked = batch.parts(0);
     Batch.putEndMark(batch, salt, segment.number, segment.usedBytes);
     DiskFile target = Objects.requireNonNull(file);
-    target.writeAndSync(
+    PartWriter.write(
+        target,
         segment.usedBytes,
-        batch.array(),
-        batch.length(),
+        batch,
+        true,
         failure -> {
           if (failure == null) {
-            segment.usedBytes += length;
-            lastBlock.onAppended(batch.array(), length, segment.usedBytes);
+            for (ByteBuffer part : unmarked) {
+              segment.usedBytes += part.remaining();
+              lastBlock.onAppended(part, segment.usedBytes);
+            }
             segment.fileBytes = Math.max(segment.fileBytes, segment.usedBytes);
             warned = false;
           } else {

@@ -41,6 +41,24 @@ class BulkLoadTest {
   }
 
   @Test
+  void aLongEntryIsNotCopiedIntoItsBatch() {
+    host.settle();
+    List<Integer> sizes = List.of(100, 16 * MIB, 100, 3 * MIB);
+    sizes.forEach(size -> appendLarge(1, size));
+    host.world.runFor(Duration.ofMillis(1));
+    int heldBytes = ((SharedLog) host.log()).writer.heldBytes();
+    assertTrue(heldBytes < 4 * MIB, heldBytes + " bytes");
+    host.world.await(() -> host.partition(1).durableIndex() == sizes.size(), Host.PATIENCE);
+    host.settle();
+    host.machine.powerLoss();
+
+    assertFalse(host.open().partition(1).isDamaged());
+    for (int index = 1; index <= sizes.size(); index++) {
+      assertEquals(sizes.get(index - 1), host.read(1, index, 1).get(0).write().length());
+    }
+  }
+
+  @Test
   void aSegmentStaysNearItsSizeThoughSyncsAreSlow() {
     host.drive.slow(Duration.ofMillis(300));
     for (int batch = 0; batch < 30; batch++) {

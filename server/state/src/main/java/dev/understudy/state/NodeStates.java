@@ -408,6 +408,11 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
+    public boolean hasTooManyIds() {
+      return NodeStates.this.hasTooManyIds();
+    }
+
+    @Override
     public void onReady(int partition) {
       NodeStates.this.onReady(partition);
     }

@@ -108,7 +108,7 @@ public final class Channel<M> {
 
   /** The other half. */
   public void receivePieces() {
-    pieces = new Pieces();
+    pieces = new Pieces(switchboard.tails);
   }
 
   /** Queues a message for the end of this turn. Does nothing once closed. */
@@ -124,7 +124,7 @@ public final class Channel<M> {
     if (switchboard.env.tracing()) {
       switchboard.env.trace(partitionOf(message), new Passage.Sent(message));
     }
-    if (buffer.length() >= switchboard.fullBytes()) {
+    if (buffer.wholeLength() >= switchboard.fullBytes()) {
       flush();
     }
   }
@@ -134,8 +134,10 @@ public final class Channel<M> {
     Encoder full = buffer;
     if (full != null) {
       buffer = null;
-      if (connection != null && sendsPieces && full.length() > LONG_BYTES) {
-        Pieces.send(connection, full.array(), full.length());
+      if (connection != null && sendsPieces && full.wholeLength() > LONG_BYTES) {
+        Pieces.send(connection, full);
+      } else if (connection != null && full.wholeLength() > full.length()) {
+        connection.send(full.toBytes(), full.wholeLength());
       } else if (connection != null) {
         connection.send(full.array(), full.length());
       }
@@ -189,6 +191,9 @@ public final class Channel<M> {
     if (connection != null) {
       connection.close();
       connection = null;
+    }
+    if (pieces != null) {
+      pieces.clear();
     }
   }
 

@@ -16,4 +16,11 @@ public final class Checksums {
   public static int placed(byte[] bytes, int offset, int length, long place) {
     return of(bytes, offset, length) ^ Long.hashCode(place);
   }
+
+  /** The same of all that follows a position in an encoder. */
+  public static int placed(Encoder out, int from, long place) {
+    CRC32C crc = new CRC32C();
+    out.feed(crc, from);
+    return (int) crc.getValue() ^ Long.hashCode(place);
+  }
 }

@@ -15,6 +15,11 @@ public final class Decoder {
   private int mostItems = Integer.MAX_VALUE;
   private @Nullable Decoder outer;
   private @Nullable Object precedent;
+  private boolean isLent = true;
+  private byte @Nullable [] tail;
+
+  /** Of the tail, until it is read. */
+  private int tailBytes;
 
   public Decoder(byte[] bytes) {
     this(bytes, 0, bytes.length);
@@ -101,6 +106,36 @@ public final class Decoder {
     return Arrays.copyOfRange(bytes, from, position);
   }
 
+  /**
+   * A frame that was gathered from pieces. It may go on with so many bytes that only {@link
+   * #getTail} can read, and that are null if they were dropped.
+   */
+  static Decoder ofPieces(byte[] head, byte @Nullable [] tail, int tailBytes) {
+    Decoder made = new Decoder(head);
+    made.isLent = false;
+    made.tail = tail;
+    made.tailBytes = tailBytes;
+    return made;
+  }
+
+  /** Whether the array may be used again, so that what is kept of it must be copied. */
+  public boolean isLent() {
+    return outer == null ? isLent : outer.isLent();
+  }
+
+  /** Reads what {@link Encoder#putTail} wrote. It is null if the receiver had no room for it. */
+  public byte @Nullable [] getTail() {
+    if (tailBytes > 0) {
+      Decoder ahead = fork();
+      if (ahead.getVar() == tailBytes && ahead.remaining() == 0) {
+        position = end;
+        tailBytes = 0;
+        return tail;
+      }
+    }
+    return getBytes();
+  }
+
   public String getString() {
     int from = skip(getCount());
     return new String(bytes, from, position - from, StandardCharsets.UTF_8);
@@ -108,8 +143,15 @@ public final class Decoder {
 
   /** Passes over a length and so many bytes, and returns a decoder of those. */
   Decoder getSized() {
-    int count = getCount();
+    int count = getVarInt();
+    boolean hasTail = tailBytes > 0 && count == remaining() + tailBytes;
+    count -= hasTail ? tailBytes : 0;
     Decoder part = new Decoder(bytes, skip(count), count);
+    if (hasTail) {
+      part.tail = tail;
+      part.tailBytes = tailBytes;
+      tailBytes = 0;
+    }
     part.outer = this;
     part.mostItems = mostItems;
     return part;

@@ -3,13 +3,20 @@ package dev.understudy.protocol.wire;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.BufferOverflowException;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.zip.Checksum;
 import org.jspecify.annotations.Nullable;
 
 /** A growing buffer of little-endian and variable-length values. */
 public final class Encoder {
+  /** A heap has room for only a few arrays of this length, so they are passed on, not copied. */
+  public static final int SHARED_BYTES = 2 << 20;
+
   private static final int LARGE_BYTES = 1 << 20;
 
   /** The most changes of a write, with the fields around them. */
@@ -24,6 +31,24 @@ public final class Encoder {
   private byte[] bytes;
   private int length;
   private @Nullable Object precedent;
+
+  /** Null unless it is {@link #sharing}. */
+  private @Nullable List<Shared> shared;
+
+  private int sharedBytes;
+
+  /** Bytes that belong before a position of the encoder's own array. */
+  private record Shared(int position, ByteBuffer bytes, boolean isTail) {}
+
+  /**
+   * An encoder whose own array leaves out what is long and {@link #putShared shared}. Only {@link
+   * #parts}, {@link #wholeLength} and {@link #toBytes} tell of that.
+   */
+  public static Encoder sharing(int capacity) {
+    Encoder made = new Encoder(capacity);
+    made.shared = new ArrayList<>(0);
+    return made;
+  }
 
   public Encoder(int capacity) {
     this(capacity, Integer.MAX_VALUE);
@@ -99,18 +124,85 @@ public final class Encoder {
     return this;
   }
 
+  /** As {@link #putRaw}, for bytes that never change. */
+  public Encoder putShared(byte[] value, int offset, int count) {
+    return putShared(value, offset, count, false);
+  }
+
+  private Encoder putShared(byte[] value, int offset, int count, boolean isTail) {
+    if (shared == null || count < SHARED_BYTES) {
+      return putRaw(value, offset, count);
+    }
+    shared.add(new Shared(length, ByteBuffer.wrap(value, offset, count), isTail));
+    sharedBytes += count;
+    return this;
+  }
+
+  /**
+   * As {@link #putBytes}, for an array that never changes and may end its frame. Only {@link
+   * Decoder#getTail} may read it.
+   */
+  public Encoder putTail(byte[] value) {
+    return putVar(value.length).putShared(value, 0, value.length, true);
+  }
+
+  /** Whether the last of its parts is one from {@link #putTail}. */
+  boolean endsWithTail() {
+    Shared last = shared == null || shared.isEmpty() ? null : shared.get(shared.size() - 1);
+    return last != null && last.isTail && last.position == length;
+  }
+
+  /** All that follows a position of its own array, in parts that are not empty. */
+  public List<ByteBuffer> parts(int from) {
+    List<ByteBuffer> parts = new ArrayList<>(1);
+    int at = from;
+    for (Shared each : shared == null ? List.<Shared>of() : shared) {
+      if (each.position >= from) {
+        parts.add(ByteBuffer.wrap(bytes, at, each.position - at));
+        parts.add(each.bytes.duplicate());
+        at = each.position;
+      }
+    }
+    parts.add(ByteBuffer.wrap(bytes, at, length - at));
+    parts.removeIf(part -> !part.hasRemaining());
+    return parts;
+  }
+
+  /** Gives a checksum all that follows a position of its own array. */
+  public void feed(Checksum checksum, int from) {
+    if (sharedBytes == 0) {
+      checksum.update(bytes, from, length - from);
+    } else {
+      parts(from).forEach(checksum::update);
+    }
+  }
+
+  public int wholeLength() {
+    return length + sharedBytes;
+  }
+
   /** Leaves room for the length of what follows, which {@link #endSized} fills in. */
-  int beginSized() {
+  public int beginSized() {
     return putByte(0).length;
   }
 
-  void endSized(int start) {
-    int count = length - start;
+  public void endSized(int start) {
+    int count =
+        sharedBytes == 0
+            ? length - start
+            : parts(start).stream().mapToInt(ByteBuffer::remaining).sum();
     int extra = (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(count | 1)) / 7;
     if (extra > 0) {
       reserve(extra);
-      System.arraycopy(bytes, start, bytes, start + extra, count);
+      System.arraycopy(bytes, start, bytes, start + extra, length - start);
       length += extra;
+      if (shared != null && sharedBytes > 0) {
+        shared.replaceAll(
+            each ->
+                each.position < start
+                    ? each
+                    : new Shared(each.position + extra, each.bytes, each.isTail));
+      }
     }
     for (int i = 0; i <= extra; i++) {
       bytes[start - 1 + i] = (byte) (((count >>> (7 * i)) & 0x7F) | (i < extra ? 0x80 : 0));
@@ -127,12 +219,21 @@ public final class Encoder {
   }
 
   public byte[] toBytes() {
-    return Arrays.copyOf(bytes, length);
+    if (sharedBytes == 0) {
+      return Arrays.copyOf(bytes, length);
+    }
+    ByteBuffer whole = ByteBuffer.allocate(wholeLength());
+    parts(0).forEach(whole::put);
+    return whole.array();
   }
 
   public void clear() {
     length = 0;
     precedent = null;
+    if (shared != null && sharedBytes > 0) {
+      shared.clear();
+      sharedBytes = 0;
+    }
   }
 
   /** A value written earlier, to which later ones may refer: see {@link Decoder#precedent}. */

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class Switchboard {
   private static final int PEER_GREETING_BYTES = Connection.LARGEST_SEGMENT_BYTES;
 
   final Environment env;
+  final TailRoom tails = new TailRoom();
   private final Map<Hello.Purpose, Consumer<Incoming>> acceptors = new TreeMap<>();
   private final ArrayDeque<Channel<?>> unflushed = new ArrayDeque<>();
   private final ArrayDeque<Encoder> spareBuffers = new ArrayDeque<>();
@@ -49,6 +51,11 @@ public final class Switchboard {
     this.env = env;
     this.cluster = cluster;
     this.self = self;
+  }
+
+  /** A {@link Encoder#putTail tail} is dropped while others that are arriving take more. */
+  public void limitTails(LongSupplier mostBytes) {
+    tails.mostBytes = mostBytes;
   }
 
   /** Changes what later handshakes say and demand. */
@@ -192,7 +199,7 @@ public final class Switchboard {
       }
     }
     Encoder spare = spareBuffers.pollLast();
-    return spare == null ? new Encoder(256) : spare;
+    return spare == null ? Encoder.sharing(256) : spare;
   }
 
   void returnBuffer(Encoder buffer) {

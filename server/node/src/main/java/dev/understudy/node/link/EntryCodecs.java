@@ -17,17 +17,22 @@ final class EntryCodecs {
 
   static void encodePrepare(Prepare prepare, Encoder out) {
     out.putVar(prepare.partition()).putVar(prepare.commitIndex());
-    out.putBytes(prepare.entries().bytes());
+    out.putTail(prepare.entries().bytes());
   }
 
   static Prepare decodePrepare(Decoder in) {
-    return new Prepare(in.getVarInt(), in.getVar(), Entries.parse(in.getBytes()));
+    return new Prepare(in.getVarInt(), in.getVar(), decodeRun(in));
+  }
+
+  private static Entries decodeRun(Decoder in) {
+    byte[] bytes = in.getTail();
+    return bytes == null ? Entries.DROPPED : Entries.parse(bytes);
   }
 
   static void encodeMissed(Missed missed, Encoder out) {
     out.putVar(missed.partition()).putVar(missed.runs().size());
     for (Entries run : missed.runs()) {
-      out.putBytes(run.bytes());
+      out.putTail(run.bytes());
     }
   }
 
@@ -35,7 +40,7 @@ final class EntryCodecs {
     int partition = in.getVarInt();
     List<Entries> runs = new ArrayList<>();
     for (int left = in.getCount(); left > 0; left--) {
-      runs.add(Entries.parse(in.getBytes()));
+      runs.add(decodeRun(in));
     }
     return new Missed(partition, runs);
   }
@@ -50,7 +55,10 @@ final class EntryCodecs {
     long ticket = in.getSigned();
     List<Entry> entries = new ArrayList<>();
     for (int left = in.getCount(); left > 0; left--) {
-      // The frame's array is only lent.
+      if (!in.isLent()) {
+        entries.add(Entry.view(in));
+        continue;
+      }
       byte[] own = Arrays.copyOfRange(in.array(), in.position(), in.position() + Entry.skip(in));
       entries.add(Entry.view(new Decoder(own)));
     }

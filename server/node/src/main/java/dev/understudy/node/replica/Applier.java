@@ -126,7 +126,8 @@ final class Applier implements ReadTurns.Reader {
 
   @Override
   public void readBatch(int maxBytes, @Nullable Stretch stretch) {
-    if (replica.node.readBacks.isFull() && state.isBusy()) {
+    if ((replica.node.readBacks.isFull() && state.isBusy())
+        || (replica.node.replays.hasLongBatches() && (state.isBusy() || state.isBehind()))) {
       // It asks again when the state is ready.
       reading = false;
       replica.node.replays.leave(this);

@@ -64,8 +64,7 @@ final class Backup implements Role {
   }
 
   void onMessage(PeerMessage.ToReplica message) {
-    if ((message instanceof Prepare || message instanceof PeerMessage.Missed)
-        && replica.node.isLogFull()) {
+    if (lacksRoomFor(message)) {
       // The primary attaches it again, and goes on from where this log ends.
       replica.stopFollowing();
     } else if (message instanceof Prepare prepare) {
@@ -82,6 +81,14 @@ final class Backup implements Role {
     }
   }
 
+  private boolean lacksRoomFor(PeerMessage.ToReplica message) {
+    if (message instanceof Prepare prepare) {
+      return replica.node.isLogFull() || prepare.entries().isDropped();
+    }
+    return message instanceof PeerMessage.Missed missed
+        && (replica.node.isLogFull() || missed.runs().stream().anyMatch(Entries::isDropped));
+  }
+
   private void onPrepare(Prepare prepare) {
     if (stage != Stage.ALIGNED) {
       return;
@@ -94,6 +101,9 @@ final class Backup implements Role {
     }
     log.append(entries);
     replica.commitNew(Math.min(prepare.commitIndex(), entries.lastIndex()));
+    if (replica.isCopying) {
+      replica.aligner.limitLog();
+    }
     acknowledge();
   }
 

@@ -96,6 +96,11 @@ final class ReadTurns {
     return waiting.size() + reading.size() >= CROWD;
   }
 
+  /** Whether one batch has lately taken all the room, as a long entry does. */
+  boolean hasLongBatches() {
+    return usualBytes > mostBytes;
+  }
+
   boolean isIdle() {
     return waiting.isEmpty() && reading.isEmpty();
   }

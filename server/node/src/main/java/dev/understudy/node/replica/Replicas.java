@@ -70,7 +70,7 @@ public final class Replicas {
   boolean hasLaterCalls;
 
   private final IdWindows idWindows = new IdWindows(this);
-  private Encoder scratch = new Encoder(256);
+  private Encoder scratch = Encoder.sharing(256);
   private long lastTicket;
 
   /**
@@ -89,6 +89,7 @@ public final class Replicas {
     this.provenBoots = provenBoots;
     this.parts = parts;
     this.budget = budget;
+    parts.switchboard().limitTails(() -> budget.fullLogBytes() - parts.log().unsyncedBytes());
     admission = new Admission(budget.requestBytes());
     laterTurns = new LaterTurns(parts.env());
     readBacks = new ReadBacks(budget.shareBytes());
@@ -326,7 +327,7 @@ public final class Replicas {
     byte[] taken = scratch.toBytes();
     scratch.clear();
     if (scratch.array().length > 4 * Entries.FULL_BYTES) {
-      scratch = new Encoder(256);
+      scratch = Encoder.sharing(256);
     }
     return taken;
   }

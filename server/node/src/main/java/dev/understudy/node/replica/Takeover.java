@@ -9,6 +9,7 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Standing;
+import dev.understudy.protocol.wire.Encoder;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -240,6 +241,10 @@ final class Takeover {
     fetch = null;
     if (entries.isEmpty() || entries.get(0).index() != log.lastIndex() + 1) {
       // Its log has changed since it described it.
+      primary.onDetached(from);
+    } else if (replica.node.isLogFull()
+        && entries.get(entries.size() - 1).weightBytes() >= Encoder.SHARED_BYTES) {
+      // Every partition of a dead node may bring such an entry at once. It is fetched again.
       primary.onDetached(from);
     } else {
       entries.stream().filter(entry -> entry.index() <= through).forEach(log::append);

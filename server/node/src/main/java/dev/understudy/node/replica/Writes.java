@@ -351,7 +351,7 @@ final class Writes {
       }
       Encoder out = replica.node.scratch();
       int count = 0;
-      for (; next < entries.size() && out.length() < Entries.FULL_BYTES; count++) {
+      for (; next < entries.size() && out.wholeLength() < Entries.FULL_BYTES; count++) {
         entries.get(next++).encode(out);
       }
       lastLoggedIndex = first + count - 1;

@@ -12,6 +12,7 @@ import dev.understudy.state.Growth;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.ids.Mode;
+import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Miss;
@@ -392,6 +393,10 @@ public final class StoreCalls {
     private final int weightBytes;
 
     private final @Nullable Runner ranBy = runner;
+    private final long oldBeforeMillis =
+        shared.host.events().hasTooManyIds()
+            ? shared.host.events().wallMillis() - RequestIds.SHORTEST_WINDOW_MILLIS
+            : Long.MIN_VALUE;
     private Entry @Nullable [] decoded;
     private long rerunIndex;
     private Mode foundMode = Mode.OPEN;
@@ -436,6 +441,9 @@ public final class StoreCalls {
           throw new IllegalStateException("entry " + entry.index() + " lacks its effect");
         }
         machine.apply(entry);
+        if (entry.wallMillis() < oldBeforeMillis) {
+          machine.shedOldResults();
+        }
         afterApplying(entry, ranBy);
       }
       rerunIndex = machine.takeRerunIndex();

@@ -65,6 +65,11 @@ public record Host(
     /** Request ids take so much more, or less. It is called on any thread. */
     default void onIdsChanged(long bytes) {}
 
+    /** Whether they take more than their share of the heap. Any thread may ask. */
+    default boolean hasTooManyIds() {
+      return false;
+    }
+
     /** The version of a heap service's code that the managers have enabled, if that is known. */
     default long enabledVersion() {
       return Versions.UNNAMED;
@@ -135,6 +140,6 @@ public record Host(
         groups,
         position,
         encodedIds,
-        new IdAccount(events::onIdsChanged));
+        new IdAccount(events::onIdsChanged, events::hasTooManyIds));
   }
 }

@@ -7,6 +7,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a partition remembers of one client, in one array: a floor, below which the client has all
@@ -38,7 +39,6 @@ final class ClientRecord {
   /** In place of the length of a result that has been dropped. */
   private static final int DROPPED = -1;
 
-  private static final int LARGE_RESULT_BYTES = 1024;
   private static final int LARGE_RECORD_BYTES = 64 << 10;
 
   private ClientRecord() {}
@@ -107,6 +107,11 @@ final class ClientRecord {
     return getInt(record, at + APPLIED);
   }
 
+  static ApartResults.Id idAt(byte[] record, int at) {
+    return new ApartResults.Id(
+        client(record), getLong(record, at + SEQUENCE), appliedAt(record, at));
+  }
+
   static boolean hasResultAt(byte[] record, int at) {
     return getInt(record, at + RESULT_LENGTH) != DROPPED;
   }
@@ -146,16 +151,18 @@ final class ClientRecord {
     return head - oldHead;
   }
 
-  /** Adds a result, and returns the record, which may be a new array. */
-  static byte[] add(byte[] old, long sequence, long issued, int elapsed, byte[] result) {
-    int length = weightOf(result);
+  /** Adds a result, which is null if dropped, and returns the record, which may be a new array. */
+  static byte[] add(byte[] old, long sequence, long issued, int elapsed, byte @Nullable [] result) {
+    int length = result == null ? RESULT : weightOf(result);
     byte[] record = old.length - getInt(old, TAIL) < length ? repack(old, length) : old;
     int at = getInt(record, TAIL);
     LONG.set(record, at + SEQUENCE, sequence);
     LONG.set(record, at + ISSUED, issued);
     INT.set(record, at + APPLIED, elapsed);
-    INT.set(record, at + RESULT_LENGTH, result.length);
-    System.arraycopy(result, 0, record, at + RESULT, result.length);
+    INT.set(record, at + RESULT_LENGTH, result == null ? DROPPED : result.length);
+    if (result != null) {
+      System.arraycopy(result, 0, record, at + RESULT, result.length);
+    }
     INT.set(record, TAIL, at + length);
     LONG.set(record, HIGHEST_SEQUENCE, Math.max(sequence, getLong(record, HIGHEST_SEQUENCE)));
     LONG.set(record, LATEST_ISSUE, Math.max(issued, latestIssue(record)));
@@ -192,7 +199,7 @@ final class ClientRecord {
    * Drops the large results that were applied no later than that elapsed time, and keeps their ids.
    * Returns the bytes of the large results that stay.
    */
-  static int dropLargeResults(byte[] record, int appliedThrough) {
+  static int dropLargeResults(byte[] record, int appliedThrough, int smallBytes) {
     int largeBytes = 0;
     int tail = getInt(record, TAIL);
     int kept = HEADER;
@@ -200,11 +207,11 @@ final class ClientRecord {
     while (at < tail) {
       int end = next(record, at);
       int length = end - at - RESULT;
-      if (length > LARGE_RESULT_BYTES && appliedThrough - getInt(record, at + APPLIED) >= 0) {
+      if (length > smallBytes && appliedThrough - getInt(record, at + APPLIED) >= 0) {
         INT.set(record, at + RESULT_LENGTH, DROPPED);
         length = 0;
       }
-      largeBytes += length > LARGE_RESULT_BYTES ? length : 0;
+      largeBytes += length > smallBytes ? length : 0;
       System.arraycopy(record, at, record, kept, RESULT + length);
       kept += RESULT + length;
       at = end;
@@ -224,6 +231,21 @@ final class ClientRecord {
     int head = getInt(record, HEAD);
     int length = getInt(record, TAIL) - head;
     out.putRaw(record, 0, HEAD).putVar(length).putRaw(record, head, length);
+  }
+
+  /** Gives the bytes that the record would, if those results were in it. */
+  static void encode(byte[] record, ApartResults apart, Encoder out) {
+    int start = out.putRaw(record, 0, HEAD).beginSized();
+    for (int at = getInt(record, HEAD); at < getInt(record, TAIL); at = next(record, at)) {
+      byte[] result = hasResultAt(record, at) ? null : apart.get(idAt(record, at));
+      if (result == null) {
+        out.putRaw(record, at, next(record, at) - at);
+      } else {
+        out.putRaw(record, at, RESULT_LENGTH).putInt(result.length);
+        out.putShared(result, 0, result.length);
+      }
+    }
+    out.endSized(start);
   }
 
   /** Reads from a decoder over those bytes. */

@@ -15,21 +15,23 @@ import org.jspecify.annotations.Nullable;
 /**
  * The request ids that one partition remembers, with their results.
  *
- * <p>Every answer is a function of the entries applied so far: only logged times are used, and
- * nothing depends on the layout of the table. An id that was applied is always held, or below its
- * client's floor, or issued at or before its {@linkplain #horizonFor horizon}. So it is never
- * applied again.
+ * <p>But for {@link #dropHugeResults}, every answer is a function of the entries applied so far:
+ * only logged times are used, and nothing depends on the layout of the table. An id that was
+ * applied is always held, or below its client's floor, or issued at or before its {@linkplain
+ * #horizonFor horizon}. So it is never applied again.
  */
 public final class RequestIds {
   /** Above this weight, large results and then ids go before their window is over. */
   static final int CROWDED_BYTES = 16 << 20;
 
   /** However crowded the table is, it holds an id for this long. */
-  static final int SHORTEST_WINDOW_MILLIS = 2000;
+  public static final int SHORTEST_WINDOW_MILLIS = 2000;
 
   /** An id issued further ahead of the logged wall time comes from a wrong clock. */
   private static final int FUTURE_MILLIS = 10_000;
 
+  private static final int LARGE_RESULT_BYTES = 1024;
+  private static final int HUGE_RESULT_BYTES = 64 << 10;
   private static final int SCARCE_ROOM_BYTES = 4 << 10;
   private static final int CROWDED_SWEEP_GAP_MILLIS = 250;
 
@@ -82,6 +84,11 @@ public final class RequestIds {
 
   /** Null unless it has been needed since the last sweep. */
   private @Nullable HeldSequences heldSequences;
+
+  private boolean mayHoldHugeResults;
+
+  /** They count in the weight. Null if there have been none since the last sweep. */
+  private @Nullable ApartResults apart;
 
   /** What to do with a write. */
   public enum Verdict {
@@ -180,7 +187,11 @@ public final class RequestIds {
     findSlot(write.client());
     byte[] record = table[slot];
     if (record != null) {
-      weight -= ClientRecord.confirm(record, confirmedBelow(write));
+      int confirmedBytes = ClientRecord.confirm(record, confirmedBelow(write));
+      weight -= confirmedBytes;
+      if (apart != null && confirmedBytes > 0) {
+        weight -= apart.removeIf(id -> id.client() == write.client() && isForgotten(id));
+      }
       if (record.length > SMALL_RECORD_BYTES) {
         // The array of a large result that has just been confirmed would count for nothing.
         record = ClientRecord.trim(record);
@@ -227,7 +238,9 @@ public final class RequestIds {
     if (record != null) {
       int at = mayHold(record, write.sequence()) ? ClientRecord.find(record, write.sequence()) : -1;
       if (at >= 0) {
-        return ClientRecord.hasResultAt(record, at) ? Verdict.REPEATED : Verdict.EXPIRED;
+        return ClientRecord.hasResultAt(record, at) || apartAt(record, at) != null
+            ? Verdict.REPEATED
+            : Verdict.EXPIRED;
       }
       if (write.sequence() < ClientRecord.floor(record)) {
         return Verdict.EXPIRED;
@@ -262,7 +275,18 @@ public final class RequestIds {
   /** The first result of the write that was just found repeated. */
   public byte[] result(Write write) {
     byte[] record = Objects.requireNonNull(table[slot]);
-    return ClientRecord.resultAt(record, ClientRecord.find(record, write.sequence()));
+    int at = ClientRecord.find(record, write.sequence());
+    byte[] own = apartAt(record, at);
+    return own != null ? own : ClientRecord.resultAt(record, at);
+  }
+
+  private byte @Nullable [] apartAt(byte[] record, int at) {
+    return apart == null ? null : apart.get(ClientRecord.idAt(record, at));
+  }
+
+  private boolean isForgotten(ApartResults.Id id) {
+    byte[] record = table[slotOf(id.client())];
+    return record == null || ClientRecord.find(record, id.sequence()) < 0;
   }
 
   /** The entry that was just taken is the first of its term. */
@@ -301,9 +325,16 @@ public final class RequestIds {
       ClientRecord.confirm(record, confirmedBelow(write));
       weight += ClientRecord.weight(record);
     }
+    byte[] inside = result;
+    if (result.length >= ApartResults.LEAST_BYTES) {
+      apart = apart == null ? new ApartResults() : apart;
+      apart.add(new ApartResults.Id(write.client(), write.sequence(), elapsedMillis), result);
+      inside = null;
+    }
     record =
-        ClientRecord.add(record, write.sequence(), write.issuedMillis(), elapsedMillis, result);
+        ClientRecord.add(record, write.sequence(), write.issuedMillis(), elapsedMillis, inside);
     weight += ClientRecord.weightOf(result);
+    mayHoldHugeResults |= result.length > HUGE_RESULT_BYTES;
     if (heldSequences != null) {
       heldSequences.onAdded(record, write.sequence());
     }
@@ -375,11 +406,15 @@ public final class RequestIds {
 
   /** Equal histories give equal bytes. */
   public byte[] encode() {
-    Encoder out = new Encoder((int) weight + 32);
+    Encoder out = Encoder.sharing((int) (weight - apartBytes()) + 32);
     long[] all = allClients().sorted().toArray();
     out.putLong(horizonMillis).putInt(elapsedMillis).putInt(sweptAtMillis).putVar(all.length);
     for (long client : all) {
-      ClientRecord.encode(recordOf(client), out);
+      if (apart == null) {
+        ClientRecord.encode(recordOf(client), out);
+      } else {
+        ClientRecord.encode(recordOf(client), apart, out);
+      }
     }
     if (closed != null) {
       closed.encode(out.putVar(HAS_FORMAT).putVar(FORMAT_WITH_CLOSED_KEYS));
@@ -407,6 +442,7 @@ public final class RequestIds {
       byte[] record = ClientRecord.decode(in, bytes);
       ids.table[next] = record;
       ids.weight += ClientRecord.weight(record);
+      ids.mayHoldHugeResults |= record.length > HUGE_RESULT_BYTES;
     }
     if (in.remaining() > 0) {
       ids.windowMillis = in.getVarInt();
@@ -458,6 +494,11 @@ public final class RequestIds {
         table[at] = ClientRecord.trim(record);
       }
     }
+    if (apart != null) {
+      apart.removeIf(this::isForgotten);
+      weight += apart.bytes();
+      apart = apart.bytes() == 0 ? null : apart;
+    }
     horizonMillis = Math.max(horizonMillis, latestEvicted);
     if (times != null) {
       times.onForgotten(latestEvicted);
@@ -474,22 +515,45 @@ public final class RequestIds {
     for (int age = Math.max(SHORTEST_WINDOW_MILLIS, windowMillis);
         ;
         age = Math.max(SHORTEST_WINDOW_MILLIS, age / 2)) {
-      long largeBytes = 0;
-      weight = loneWeight();
-      for (int at = 0; at < table.length; at++) {
-        byte[] record = table[at];
-        if (record != null) {
-          largeBytes += ClientRecord.dropLargeResults(record, elapsedMillis - age);
-          weight += ClientRecord.weight(record);
-          table[at] = ClientRecord.trim(record);
-        }
-      }
+      long largeBytes = dropResultsOver(LARGE_RESULT_BYTES, age);
       if (largeBytes <= CROWDED_BYTES / 8
           || weight <= CROWDED_BYTES / 4 * 3
           || age <= SHORTEST_WINDOW_MILLIS) {
         return largeBytes;
       }
     }
+  }
+
+  /**
+   * Keeps only the ids of the results of over 64 KiB, so a retry expires. This alone is not decided
+   * by the log: see journal/results-of-lagging-replicas.md.
+   */
+  public void dropHugeResults() {
+    if (mayHoldHugeResults && usesSecondRules()) {
+      mayHoldHugeResults = false;
+      dropResultsOver(HUGE_RESULT_BYTES, 0);
+    }
+  }
+
+  private long dropResultsOver(int bytes, int ageMillis) {
+    if (apart != null) {
+      apart.removeIf(id -> elapsedMillis - ageMillis - id.appliedMillis() >= 0);
+    }
+    long largeBytes = apartBytes();
+    weight = loneWeight() + largeBytes;
+    for (int at = 0; at < table.length; at++) {
+      byte[] record = table[at];
+      if (record != null) {
+        largeBytes += ClientRecord.dropLargeResults(record, elapsedMillis - ageMillis, bytes);
+        weight += ClientRecord.weight(record);
+        table[at] = ClientRecord.trim(record);
+      }
+    }
+    return largeBytes;
+  }
+
+  private long apartBytes() {
+    return apart == null ? 0 : apart.bytes();
   }
 
   private long loneWeight() {

@@ -68,6 +68,18 @@ public final class PartitionMachine {
     term = position.term();
     ids = encodedIds.length == 0 ? null : RequestIds.decode(encodedIds, idWindowMillis);
     secondIdRules = ids != null && ids.usesSecondRules();
+    shedOldResults();
+  }
+
+  /**
+   * Comes when all its results are older than the shortest window, which only later entries would
+   * show it. Many partitions that lag so would together fill the heap.
+   */
+  public void shedOldResults() {
+    if (ids != null && account.isOverdrawn()) {
+      ids.dropHugeResults();
+      account.set(idBytes());
+    }
   }
 
   /** The random seed of an entry's write: the same on every replica, and in every replay. */

@@ -15,6 +15,19 @@ final class BlockBuilder {
   /** The size of all blocks that its items stand for. */
   long bytesBelow;
 
+  /** Whether the bytes are another's, and never change. */
+  private boolean isBorrowed;
+
+  /** A block of just the item with which that array starts. Nothing may be added to it. */
+  static BlockBuilder around(byte[] item, int length) {
+    BlockBuilder block = new BlockBuilder();
+    block.bytes = item;
+    block.length = length;
+    block.count = 1;
+    block.isBorrowed = true;
+    return block;
+  }
+
   int count() {
     return count;
   }
@@ -70,7 +83,11 @@ final class BlockBuilder {
   void sealInto(Encoder out, int items) {
     int end = startOf(items);
     boolean narrow = end + Character.BYTES * (items + 1) <= Block.LONGEST_NARROW;
-    out.putRaw(bytes, 0, end);
+    if (isBorrowed) {
+      out.putShared(bytes, 0, end);
+    } else {
+      out.putRaw(bytes, 0, end);
+    }
     for (int i = 0; i <= items; i++) {
       int number = i < items ? starts[i] : items;
       if (narrow) {

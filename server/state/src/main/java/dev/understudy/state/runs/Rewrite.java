@@ -1,6 +1,7 @@
 package dev.understudy.state.runs;
 
 import dev.understudy.env.BlockingReads;
+import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.DiskStore;
 import java.io.IOException;
 import java.util.List;
@@ -77,7 +78,7 @@ final class Rewrite {
   }
 
   private boolean copy(Walk from, RunBuilder builder, int fullBytes) {
-    for (int left = ITEMS_A_STEP; left > 0 && builder.output().length() < fullBytes; left--) {
+    for (int left = ITEMS_A_STEP; left > 0 && builder.output().wholeLength() < fullBytes; left--) {
       Merge items = from.items();
       if (!items.next()) {
         builder.endGroup(from.group);
@@ -90,6 +91,10 @@ final class Rewrite {
       }
       pass(itemsEnd, items.near).set(items.far);
       Item item = items.item();
+      if (itemsEnd.bytes.length >= Encoder.SHARED_BYTES) {
+        // Otherwise this row would stay on the heap while the next is read.
+        itemsEnd.set(itemsEnd.copy());
+      }
       if (item.kind == Item.ROW || (item.kind == Item.DELETED && !isLowest)) {
         builder.add(item.kind, item.bytes, item.start, item.end);
       } else if (!isLowest) {

@@ -82,14 +82,18 @@ final class RunBuilder {
   }
 
   void onWritten() {
-    outAt += out.length();
+    outAt += out.wholeLength();
     out.clear();
   }
 
-  /** Adds an encoded item to the present group. */
+  /** Adds an encoded item to the present group. A long one's array must not change. */
   void add(int kind, byte[] item, int from, int to) {
     BlockBuilder block = blockFor(kind, to - from);
-    block.add(item, from, to);
+    if (from == 0 && to >= Encoder.SHARED_BYTES) {
+      rows.addAlone(BlockBuilder.around(item, to));
+    } else {
+      block.add(item, from, to);
+    }
   }
 
   void addRow(Cut key, byte[] value, int valueAt, int valueLength) {
@@ -133,7 +137,9 @@ final class RunBuilder {
     int rootLength = write(root, root.count());
     root.clear();
     long treeBytes = position() - runStart;
-    int idsLength = endBlock(out.putRaw(ids, 0, ids.length).length() - ids.length);
+    int idsAt = out.length();
+    out.putShared(ids, 0, ids.length);
+    int idsLength = endBlock(idsAt, runStart + treeBytes);
     Run.Tally tally = new Run.Tally(rowCount, deletions, coveredBytes, sinceHour);
     Run run = new Run(file, runStart, treeBytes, rootLength, idsLength, tally);
     runStart = position();
@@ -152,23 +158,26 @@ final class RunBuilder {
   }
 
   private long position() {
-    return outAt + out.length();
+    return outAt + out.wholeLength();
   }
 
   private int write(BlockBuilder block, int items) {
     int start = out.length();
+    long offset = position();
     block.sealInto(out, items);
-    if (cache != null) {
-      cache.put(file, outAt + start, out.array(), start, out.length() - start);
+    if (cache != null && position() - offset == out.length() - start) {
+      cache.put(file, offset, out.array(), start, out.length() - start);
     }
-    return endBlock(start);
+    return endBlock(start, offset);
   }
 
-  /** Returns the length of the block that began there in the output, with its checksum. */
-  private int endBlock(int start) {
-    long place = file.placeOf(outAt + start);
-    out.putInt(Checksums.placed(out.array(), start, out.length() - start, place));
-    return out.length() - start;
+  /**
+   * Returns the length, with its checksum, of the block that began there in the output's own array
+   * and in the file.
+   */
+  private int endBlock(int start, long offset) {
+    out.putInt(Checksums.placed(out, start, file.placeOf(offset)));
+    return (int) (position() - offset);
   }
 
   /** The blocks of a tree that are still open. A higher one has earlier keys. */
@@ -200,6 +209,11 @@ final class RunBuilder {
       return block;
     }
 
+    /** Writes a whole leaf, after {@link #roomFor} has closed those before it. */
+    void addAlone(BlockBuilder leaf) {
+      store(leaf, 0, leaf.count(), roomFor(1, 0));
+    }
+
     private void closeFirstLeaf(BlockBuilder leaves) {
       boolean fits = leaves.length() <= blockBytes;
       close(0, fits ? leaves.count() : Math.max(1, leaves.countBefore(blockBytes) - 1));
@@ -207,7 +221,7 @@ final class RunBuilder {
 
     private void close(int level, int items) {
       BlockBuilder parent = roomFor(level + 1, 0);
-      store(level, items, parent);
+      store(levels.get(level), level, items, parent);
     }
 
     /** Up to so many last items go there themselves, if they are small. */
@@ -220,7 +234,11 @@ final class RunBuilder {
         BlockBuilder block = levels.get(level);
         if (block.length() > inlineBytes) {
           int firstSmall = block.countBefore(block.length() - inlineBytes);
-          store(level, Math.max(firstSmall, block.count() - (level == 0 ? lastItems : 0)), top);
+          store(
+              block,
+              level,
+              Math.max(firstSmall, block.count() - (level == 0 ? lastItems : 0)),
+              top);
         }
         top.addAll(block);
         block.clear();
@@ -228,8 +246,7 @@ final class RunBuilder {
     }
 
     /** Writes a level's first items as a block, and gives the pointer to another. */
-    private void store(int level, int items, BlockBuilder parent) {
-      BlockBuilder block = levels.get(level);
+    private void store(BlockBuilder block, int level, int items, BlockBuilder parent) {
       long offset = position();
       int length = write(block, items);
       long total = length + block.bytesBelow;

@@ -7,6 +7,7 @@ import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.protocol.wire.PartWriter;
 import org.jspecify.annotations.Nullable;
 
 /** A new file of runs. Its builder is used beside the loop, and never during a write. */
@@ -35,7 +36,7 @@ final class RunOutput {
   }
 
   long unsyncedBytes() {
-    return builder.outputOffset() + builder.output().length() - syncedLength;
+    return builder.outputOffset() + builder.output().wholeLength() - syncedLength;
   }
 
   /** Writes what the builder has made. It syncs when told to, or when much is unsynced. */
@@ -50,19 +51,17 @@ final class RunOutput {
     DiskFile target = opened == null ? env.disk().open(file.name, lane) : opened;
     opened = target;
     Encoder out = builder.output();
-    writeParity(parity.add(out.array(), out.length()));
+    out.parts(0)
+        .forEach(part -> writeParity(parity.add(PartWriter.atStart(part), part.remaining())));
     Completion written =
         failure -> {
           builder.onWritten();
           done.onComplete(failure);
         };
-    file.length = builder.outputOffset() + out.length();
-    if (sync || unsyncedBytes() >= UNSYNCED_BYTES) {
-      syncedLength = file.length;
-      target.writeAndSync(builder.outputOffset(), out.array(), out.length(), written);
-    } else {
-      target.write(builder.outputOffset(), out.array(), out.length(), written);
-    }
+    file.length = builder.outputOffset() + out.wholeLength();
+    boolean syncs = sync || unsyncedBytes() >= UNSYNCED_BYTES;
+    syncedLength = syncs ? file.length : syncedLength;
+    PartWriter.write(target, builder.outputOffset(), out, syncs, written);
   }
 
   /** Nothing waits for it: the runs are whole without, and wrong parity fails its checksum. */

@@ -25,7 +25,7 @@ final class Scribe {
   private final Lane lane;
   private final BlockingReads reads;
   private final BooleanSupplier mayRest;
-  private Encoder buffer = new Encoder(0);
+  private Encoder buffer = Encoder.sharing(0);
   private boolean busy;
 
   /**
@@ -88,7 +88,7 @@ final class Scribe {
     private void onWritten(boolean isLast, long startNanos, @Nullable IOException failure) {
       if (isLast || failure != null) {
         busy = false;
-        buffer = buffer.array().length > 3 * STEP_BYTES ? new Encoder(0) : buffer;
+        buffer = buffer.array().length > 3 * STEP_BYTES ? Encoder.sharing(0) : buffer;
         done.onComplete(failure);
         output.close();
       } else if (mayRest.getAsBoolean()) {

@@ -31,6 +31,7 @@ class PartitionIdsTest {
   private static final long HOUR = 3_600_000;
 
   private final AtomicLong counted = new AtomicLong();
+  private long mostBytes = Long.MAX_VALUE;
   private PartitionMachine machine = load(Position.EMPTY, new byte[0]);
   private long wall = 1000 * HOUR;
   private long clients;
@@ -59,6 +60,46 @@ class PartitionIdsTest {
 
     runAgain(write, 2);
     assertEquals(machine.position().index(), machine.takeRerunIndex());
+  }
+
+  @Test
+  void resultsInArraysOfTheirOwnAreKeptAsOnAReplicaThatHasJustLoadedThem() {
+    open();
+    Random random = new Random(1);
+    for (int sequence = 1; sequence < 120; sequence++) {
+      PartitionMachine loaded = load(machine.position(), machine.encodeIds());
+      int passed = random.nextInt(40) == 0 ? WINDOW / 2 : random.nextInt(500);
+      wall += passed;
+      int client = random.nextInt(3);
+      Write write = new Write(client, sequence, wall, client == 0 ? sequence - 5 : 0, new byte[1]);
+      byte[] result = new byte[random.nextBoolean() ? 2000 : random.nextInt(3 << 20)];
+      random.nextBytes(result);
+      Entry entry = new Entry(1, machine.position().index() + 1, wall, passed, write);
+      machine.apply(entry.withEffect(new Effect(Kind.RAN, result)));
+      loaded.apply(entry.withEffect(new Effect(Kind.RAN, result)));
+
+      assertArrayEquals(result, machine.preview(write, wall).result());
+      assertEquals(loaded.idBytes(), machine.idBytes());
+      assertArrayEquals(loaded.encodeIds(), machine.encodeIds());
+    }
+  }
+
+  @Test
+  void anOverdrawnNodeKeepsOnlyTheIdsOfOldHugeResults() {
+    open();
+    Write huge = newWrite();
+    Write small = newWrite();
+    offer(huge, 1, 1 << 20);
+    offer(small, 1, 60_000);
+    machine.shedOldResults();
+    assertEquals(Kind.REPEATED, machine.preview(huge, wall).kind());
+
+    mostBytes = 1 << 20;
+    machine.shedOldResults();
+    assertTrue(counted.get() < 70_000, counted + " bytes");
+    reload();
+    assertEquals(Kind.EXPIRED, offer(huge, 1, 0));
+    assertEquals(Kind.REPEATED, offer(small, 1, 0));
   }
 
   @Test
@@ -206,7 +247,7 @@ class PartitionIdsTest {
         () -> rows,
         position,
         ids,
-        new IdAccount(counted::addAndGet));
+        new IdAccount(counted::addAndGet, () -> counted.get() > mostBytes));
   }
 
   private void reload() {
