@@ -8,4 +8,6 @@
 
 **Not chosen.** A class of exception of its own. Logs of earlier releases are run again, and their results hold the old class's name. A service may also catch the old one, and go on.
 
+**What failed.** A second tester showed that I had missed events that cannot be encoded, and that an exception without a stack takes no note (`upgrades/unencodable-event-commits-half-a-write`, `upgrades/stackless-refusal-commits-half-a-write`).
+
 **Tests.** `CodecTest.aRecordThatRefusesItsStoredValuesDropsTheWrite`, `MessageProgressTest.aWriteThatEndsAtALimitSendsNoneOfItsMessages`, `upgrades/large-message-commits-half-a-write` and `upgrades/record-that-checks-itself-commits-half-a-write`.

@@ -8,6 +8,8 @@
 
 **Not chosen.** Asking the managers for the method too. Calls must not need them, and an asynchronous one must not block.
 
+**What failed.** A stage behind that question wrapped the call's failure (`upgrades/early-client-gets-wrapped-failures`).
+
 **Cost.** One more read, with a time-out of its own, for those first calls.
 
 **Tests.** `upgrades/running-client-never-sees-added-events` and `upgrades/early-client-misreads-a-later-method`.

@@ -127,13 +127,16 @@ public final class Remote<S> {
     if (!unchecked.contains(stub)) {
       return cluster.submit(call);
     }
-    return cluster
-        .submit(checkOf(stub, key))
-        .exceptionally(
-            why -> {
-              throw unsent(why, id);
-            })
-        .thenCompose(agreed -> cluster.submit(call));
+    // A stage would wrap the call's failure.
+    var unused =
+        cluster
+            .submit(checkOf(stub, key))
+            .handle(
+                (agreed, why) ->
+                    why == null
+                        ? cluster.submit(call)
+                        : call.future().completeExceptionally(unsent(why, id)));
+    return call.future();
   }
 
   /** A write gets here only if it ran without saying what it can read, as under another's id. */

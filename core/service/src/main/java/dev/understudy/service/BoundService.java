@@ -249,7 +249,8 @@ public final class BoundService implements Service {
             unknown);
       }
       try (ContextLoader unused = inOwnContext()) {
-        byte[] result = method.run(instance, command, rules == Factory.Rules.PRESENT);
+        byte[] result =
+            method.run(instance, command, rules == Factory.Rules.PRESENT ? guard : null);
         heading.requireReadable(result);
         return result;
       } finally {

@@ -1,7 +1,7 @@
 package dev.understudy.service;
 
 import dev.understudy.protocol.wire.MalformedException;
-import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Drops a write that the framework has ended half way, by refusing a value. */
@@ -16,22 +16,32 @@ public final class CutShort extends Error {
   }
 
   /** The refusal keeps its class and text, which a service may catch and earlier logs hold. */
-  static RuntimeException by(RuntimeException refusal, String verb) {
-    if (Arrays.stream(refusal.getSuppressed()).noneMatch(CutShort.class::isInstance)) {
-      refusal.addSuppressed(of(refusal, verb));
-    }
+  static RuntimeException by(RuntimeException refusal) {
+    refusal.addSuppressed(of(refusal, "store"));
     return refusal;
+  }
+
+  static byte[] unlessEncoded(Supplier<byte[]> encoder) {
+    try {
+      return encoder.get();
+    } catch (RuntimeException unfit) {
+      throw by(unfit);
+    }
   }
 
   private static CutShort of(Throwable refusal, String verb) {
     return new CutShort("could not " + verb + " a value: " + refusal.getMessage());
   }
 
-  /** Throws if that is what a method's exception comes from, however the service has wrapped it. */
-  static void throwIfBehind(Throwable thrown) {
+  /**
+   * Throws if that is what a method's exception comes from, however the service has wrapped it.
+   *
+   * @param ofARecord what a record's constructor last threw as the call decoded it
+   */
+  static void throwIfBehind(Throwable thrown, @Nullable Throwable ofARecord) {
     @Nullable Throwable cause = thrown;
     for (int left = MOST_CAUSES; cause != null && left > 0; left--, cause = cause.getCause()) {
-      if (cause instanceof MalformedException) {
+      if (cause instanceof MalformedException || cause.equals(ofARecord)) {
         throw of(cause, "decode");
       }
       for (Throwable note : cause.getSuppressed()) {

@@ -45,12 +45,7 @@ final class LaterCall {
   private @Nullable Object note(Object proxy, Method method, @Nullable Object[] arguments) {
     TypedMethod write = writeOf(method);
     write.signature().parameters().forEach(parameter -> guard.beforeEncoding(parameter.shape()));
-    byte[] command;
-    try {
-      command = write.encode(arguments);
-    } catch (RuntimeException unfit) {
-      throw CutShort.by(unfit, "encode");
-    }
+    byte[] command = CutShort.unlessEncoded(() -> write.encode(arguments));
     RowLimits.requireAtMost(command.length, MOST_BYTES, "a later call");
     commands.add(command);
     return zeroOf(method.getReturnType());

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * versions run side by side during an upgrade.
  */
 final class RowGuard {
+  /** It is known by its identity, since a service's own exception may take no note. */
+  @Nullable RuntimeException recordsRefusal;
+
   /** The records in the rows of which the instance has read only a part, on any thread. */
   private final Set<List<String>> readInPart = Collections.synchronizedSet(new HashSet<>(0));
 
@@ -43,6 +46,7 @@ final class RowGuard {
 
   /** Comes after each call, however that has ended. */
   void requireNoGap() {
+    recordsRefusal = null;
     VersionGap met = gap;
     if (met != null) {
       gap = null;

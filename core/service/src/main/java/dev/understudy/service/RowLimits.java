@@ -27,8 +27,7 @@ public final class RowLimits {
     if (bytes > limit) {
       throw CutShort.by(
           new IllegalArgumentException(
-              what + " may take " + limit + " bytes, but this one takes " + bytes),
-          "store");
+              what + " may take " + limit + " bytes, but this one takes " + bytes));
     }
   }
 }

@@ -25,6 +25,7 @@ record ServiceEvents(
   public void emit(@Nullable Object event) {
     context.requireWrite("events");
     guard.beforeEncoding(type.shape());
-    ((KeyedStore) store).emit(type.encode(event), keepMillis, context.wallMillis(), context.seed());
+    byte[] encoded = CutShort.unlessEncoded(() -> type.encode(event));
+    ((KeyedStore) store).emit(encoded, keepMillis, context.wallMillis(), context.seed());
   }
 }

@@ -201,9 +201,9 @@ public final class TypedMethod {
   /**
    * Calls the method with the arguments that follow on an instance. Only an {@link Error} escapes.
    *
-   * @param dropsCutShort false for a call that an earlier release has logged
+   * @param guard null for a call that an earlier release has logged
    */
-  byte[] run(Object instance, Decoder in, boolean dropsCutShort) {
+  byte[] run(Object instance, Decoder in, @Nullable RowGuard guard) {
     try {
       int end = in.position() + in.remaining();
       Object value = invoker.invoke(instance, JavaType.readFields(parameters, in, end));
@@ -211,8 +211,8 @@ public final class TypedMethod {
     } catch (Error fatal) {
       throw fatal;
     } catch (Throwable thrown) {
-      if (dropsCutShort && signature.write()) {
-        CutShort.throwIfBehind(thrown);
+      if (guard != null && signature.write()) {
+        CutShort.throwIfBehind(thrown, guard.recordsRefusal);
       }
       return Results.threw(thrown);
     }

@@ -16,11 +16,7 @@ record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nu
   public byte[] encode(@Nullable Object value) {
     JavaType type = types.get();
     guard.beforeEncoding(type.shape());
-    try {
-      return type.encode(value);
-    } catch (RuntimeException unfit) {
-      throw CutShort.by(unfit, "encode");
-    }
+    return CutShort.unlessEncoded(() -> type.encode(value));
   }
 
   @Override
@@ -38,7 +34,8 @@ record ValueCodec(Supplier<JavaType> types, RowGuard guard) implements Codec<@Nu
       throw new IllegalArgumentException(
           "those bytes are not a " + type.shape() + ": " + bad.getMessage(), bad);
     } catch (RuntimeException ofARecordsConstructor) {
-      throw CutShort.by(ofARecordsConstructor, "decode");
+      guard.recordsRefusal = ofARecordsConstructor;
+      throw ofARecordsConstructor;
     }
   }
 }

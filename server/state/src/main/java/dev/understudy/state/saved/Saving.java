@@ -82,7 +82,7 @@ final class Saving {
       StateMachine instance, byte[] saved, Supplier<byte[]> ofAnother) {
     byte[] next = save(instance);
     String taken =
-        next.length < saved.length
+        !Arrays.equals(saved, next)
             ? instance.check().change(saved, next, saved, ofAnother.get()).lostValues()
             : null;
     if (taken != null) {
