@@ -47,6 +47,17 @@ for protocol in (2, 3):
     _, between, _ = batch.execute()
     assert [fields["text"] for _, fields in entries(between)] == ["four"], between
 
+    # The manual's loop. TIME errs early, so its key has no earlier events.
+    seconds, micros = reader.time()
+    cursor, seen = seconds * 1000 + micros // 1000, []
+    reader.execute_command("ID", "NONE", "ROOM.POST", f"{key}c", "before the read")
+    threading.Timer(0.2, reader.execute_command, ["ID", "NONE", "ROOM.POST", f"{key}c", "during it"]).start()
+    while "during it" not in seen:
+        if reply := reader.xread({f"{key}c": cursor}, block=2000):
+            for cursor, fields in reply[0][1] if protocol == 2 else reply[f"{key}c"][0]:
+                seen.append(fields["text"])
+    assert seen == ["before the read", "during it"], seen
+
     try:
         reader.xread({key: "5-5"}, block=0)
         raise AssertionError("a cursor that was made up was taken")

@@ -8,6 +8,7 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
 import java.time.Duration;
@@ -47,7 +48,7 @@ class KeptMissTest {
 
     @Override
     public int size(String name) {
-      Error kept = (name.equals("static") ? ALL_ERRORS : ownErrors).get(name);
+      Error kept = (name.startsWith("static") ? ALL_ERRORS : ownErrors).get(name);
       if (kept != null) {
         throw kept;
       }
@@ -77,6 +78,16 @@ class KeptMissTest {
     try (HeapRig rig = withAPageOnTheDisk("own")) {
       assertEquals(PAGE_BYTES, rig.call("size", "own"));
       assertNotNull(Memo.ALL_ERRORS.get("own"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a miss replaces the instance, but not its static fields",
+      with = "expected: <1000> but was: <size threw an error of its store that was kept")
+  void aStaticCacheForgetsItToo() {
+    try (HeapRig rig = withAPageOnTheDisk("static too")) {
+      assertEquals(PAGE_BYTES, rig.call("size", "static too"));
     }
   }
 
