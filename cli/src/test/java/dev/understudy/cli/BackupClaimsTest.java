@@ -1,6 +1,7 @@
 package dev.understudy.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
@@ -92,6 +93,19 @@ class BackupClaimsTest {
     source.run("backup", "--to", backup, "--archive=0", "--resume").exits(0);
     other.up().run("restore", "--from", backup).exits(0);
     assertEquals(List.of("first"), other.inbox("ann"));
+  }
+
+  @Test
+  void earlierReleasesCanTellThatThisOneHasWrittenToADirectory() throws Exception {
+    source.run("backup", "--to", backup, "--archive=0").exits(0);
+    Path manifest = backup.resolve("backup.json");
+    String written = Files.readString(manifest);
+    String released = written.replaceFirst("(\"format\" ?: ?)[0-9]+", "$13");
+    assertNotEquals(released, written);
+
+    Files.writeString(manifest, released);
+    source.run("backup", "--to", backup, "--archive=0", "--resume").exits(0);
+    assertEquals(written, Files.readString(manifest));
   }
 
   @Test

@@ -21,7 +21,7 @@ import java.util.List;
 record Manifest(
     String cluster, String began, byte[] schema, List<Part> parts, List<Position> starts) {
   /** It also fixes how {@link Steps} cuts a file, on which a resumed restore relies. */
-  private static final int FORMAT = 3;
+  private static final int FORMAT = 4;
 
   /**
    * A partition's file. The size and the checksum are 0 and empty while the backup is under way.
@@ -31,7 +31,7 @@ record Manifest(
   private record Sealed(int format, String sha256, Manifest backup) {}
 
   static Manifest read(Path file) throws IOException {
-    JsonNode format = Json.read(file, JsonNode.class).path("format");
+    JsonNode format = formatOf(file);
     if (format.asInt() > FORMAT) {
       throw new IllegalArgumentException(
           file + " has format " + format + ", and this build reads formats up to " + FORMAT);
@@ -43,6 +43,14 @@ record Manifest(
       throw new IllegalArgumentException(file + " is damaged: it fails its checksum");
     }
     return sealed.backup;
+  }
+
+  static boolean isOfEarlierRelease(Path file) throws IOException {
+    return formatOf(file).asInt() < FORMAT;
+  }
+
+  private static JsonNode formatOf(Path file) throws IOException {
+    return Json.read(file, JsonNode.class).path("format");
   }
 
   void write(Path file) throws IOException {

@@ -83,7 +83,9 @@ public final class Saver {
     try (Fetcher fetcher = new Fetcher(partitions, directory.incoming(), atOnce, sweep)) {
       Predecessor.requireSameCluster(partitions, directory);
       Manifest backup = Manifest.read(directory.finished());
-
+      if (Manifest.isOfEarlierRelease(directory.finished())) {
+        raiseFormatOf(backup);
+      }
       directory.unshare(directory.archive(backup));
       Archive earlier = new Archive(directory, backup);
       try (Archiver archiver =
@@ -94,6 +96,18 @@ public final class Saver {
       } finally {
         ending = null;
       }
+    }
+  }
+
+  /** The release that began an archive may be unable to restore what this one adds. */
+  private void raiseFormatOf(Manifest backup) throws IOException {
+    try (DirectoryLock lock = DirectoryLock.tryToReplace(directory)) {
+      if (lock == null) {
+        throw new Failure(
+            "the backup in %s is being read. Run the command again when that has ended."
+                .formatted(directory.path()));
+      }
+      backup.write(directory.finished());
     }
   }
 
