@@ -1,6 +1,8 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.support.Operations;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.wire.Levels;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -11,5 +13,10 @@ final class AcceptClocksCommand extends OperatorCommands.Order {
   @Override
   OperatorMessage.Request request() {
     return new OperatorMessage.AcceptClocks();
+  }
+
+  @Override
+  void requireKnown(Operations operations) {
+    operations.requireLevel(Levels.SECOND);
   }
 }

@@ -31,10 +31,14 @@ final class OperatorCommands {
 
     abstract Request request();
 
+    /** Fails if the managers may not know the request. */
+    void requireKnown(Operations operations) {}
+
     @Override
     public Integer call() {
       Request request = request();
       try (Operations operations = cluster.operations()) {
+        requireKnown(operations);
         Progress done = operations.complete(request);
         System.out.println(output.json() ? Json.line(done) : done.text());
       }

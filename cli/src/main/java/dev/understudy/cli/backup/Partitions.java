@@ -126,6 +126,10 @@ public final class Partitions implements AutoCloseable {
     operations.ask(new OperatorMessage.Inherit(savedSchema), OperatorMessage.Progress.class);
   }
 
+  void requireLevel(int level) {
+    operations.requireLevel(level);
+  }
+
   String clusterId() {
     return "%016x".formatted(cluster);
   }

@@ -75,6 +75,14 @@ public final class Operations implements AutoCloseable {
     return ask(new AskStatus(), Status.class);
   }
 
+  /** For a command that servers of an earlier release would take for garbage. */
+  public void requireLevel(int level) {
+    if (status().featureLevel() < level) {
+      throw new Failure(
+          "this needs feature level " + level + ": upgrade every node and manager first");
+    }
+  }
+
   /** Fails, with the reason, if the managers would refuse a node that hosts this service. */
   public void requireAdmissible(ServiceOptions service) throws IOException {
     // Only the node knows its logged_by, and while that matters no node is running.
