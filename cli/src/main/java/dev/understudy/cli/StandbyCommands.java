@@ -3,6 +3,7 @@ package dev.understudy.cli;
 import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.backup.Regions;
 import dev.understudy.process.support.Json;
+import dev.understudy.protocol.Standby;
 import dev.understudy.state.standby.Stakes;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -147,7 +148,7 @@ final class StandbyCommands {
         if (withoutTriedVersions) {
           regions.doWithoutTriedVersions();
         }
-        return promote(regions, regions.stakes(), cluster.schema.hasOutbox());
+        return promote(regions, regions.stakes(), cluster);
       }
     }
 
@@ -166,11 +167,16 @@ final class StandbyCommands {
       return 0;
     }
 
-    private int promote(Regions regions, Stakes stakes, boolean hasOutbox) {
+    private int promote(Regions regions, Stakes stakes, Partitions cluster) {
+      boolean hasOutbox = cluster.schema.hasOutbox();
       boolean loses = force && stakes.closed() > stakes.unusable().size();
       String through = loses ? Instant.ofEpochMilli(stakes.throughMillis()).toString() : null;
       PrintStream words = json ? System.err : System.out;
-      words.println(describe(stakes, through, hasOutbox));
+      words.println(describe(stakes, through, hasOutbox, cluster.count));
+      long aheadMillis = force ? regions.standing().aheadMillis() : 0;
+      if (aheadMillis != 0) {
+        words.println("WARNING: " + Standby.describeSkew(aheadMillis) + ".");
+      }
       List<Integer> unusable = force ? stakes.unusable() : List.of();
       if (stakes.closed() > 0 && yes) {
         if (force) {
@@ -204,12 +210,17 @@ final class StandbyCommands {
       return yes && !unusable.isEmpty() ? 1 : 0;
     }
 
-    private String describe(Stakes stakes, @Nullable String through, boolean hasOutbox) {
+    private String describe(
+        Stakes stakes, @Nullable String through, boolean hasOutbox, int partitions) {
       if (stakes.closed() == 0) {
         return "This cluster has been promoted already.";
       } else if (!force) {
-        return "No write is lost. %s stops for good, and its clients move here."
-            .formatted(stakes.source());
+        return "No write is lost%s. %s stops for good, and its clients move here."
+            .formatted(
+                stakes.closed() < partitions
+                    ? ", except in partitions that --force has opened"
+                    : "",
+                stakes.source());
       }
       List<String> lines = new ArrayList<>();
       if (through != null) {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.inbox.Inbox;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.remote.Cluster;
+import dev.understudy.state.machine.Transition.Seal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -146,6 +147,21 @@ class StandbyTest {
       Waiting.millis(100);
     }
     assertEquals("1", standby.run("call", "append", "ann", "hi").exits(0));
+  }
+
+  @Test
+  void oneThatMayHoldTheOnlyCopyIsNotEmptied() throws Exception {
+    source.up().run("call", "append", "ann", "hi").exits(0);
+    standby.up().run("standby", "--of", source.address()).exits(0);
+    HalfSwitch.seal(source.address(), Seal.Kind.CLOSE, "");
+    standby.run("restore", "--give-up").refuses(1, "has stopped for");
+    HalfSwitch.seal(source.address(), Seal.Kind.FORWARD, standby.address());
+    standby.run("restore", "--give-up").refuses(1, "has stopped for");
+    source.down();
+    standby.run("restore", "--give-up", "--timeout=5").refuses(1, "only copy");
+
+    standby.run("promote", "--force", "--yes").exits(0);
+    assertEquals(List.of("hi"), standby.inbox("ann"));
   }
 
   @Test

@@ -8,9 +8,11 @@ import dev.understudy.manager.Operator;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.RoleChange;
+import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
+import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.Transition;
@@ -162,14 +164,18 @@ public final class Regions {
                 Switchover.force(canvass, cluster.address, stakes.unusable(), then, failed)));
   }
 
+  /** What the nodes have reported. Without a leader, that is nothing. */
+  public Standby standing() {
+    return cluster.await((then, failed) -> canvass.askStandby(then));
+  }
+
   private void requireNoLiveRival() {
-    if (statusAt(cluster.address, cluster.patience) instanceof OperatorMessage.Status own
-        && !own.standby().rival().isEmpty()
-        && isRunning(
-            own.standby().rival(), rival -> rival.standby().following() < rival.partitions())) {
+    String rival = standing().rival();
+    if (!rival.isEmpty()
+        && isRunning(rival, status -> status.standby().following() < status.partitions())) {
       throw new Failure(
           "the source has handed over to %s, which is running. Both would serve the same keys, so stop that first."
-              .formatted(own.standby().rival()));
+              .formatted(rival));
     }
   }
 
@@ -217,13 +223,44 @@ public final class Regions {
     List<Station> found =
         cluster.await(
             (then, failed) -> canvass.once(unused -> new AskStation(false), then, failed));
-    if (found.stream().anyMatch(Station::isUnpacking)
-        && found.stream().anyMatch(each -> each.mirrored() != null && !each.mode().isClosed)) {
-      throw new Failure(
-          "some partitions are loading a whole copy. Open them with `promote --force` first.");
+    Mirrored copy =
+        found.stream()
+            .filter(each -> each.isPromotable() || each.isUnpacking())
+            .findFirst()
+            .map(Station::mirrored)
+            .orElse(null);
+    if (copy != null) {
+      Role role = cluster.await(canvass::askRole);
+      if (role.mustStop(copy.source()) || found.stream().anyMatch(Station::isPromoted)) {
+        throw new Failure(
+            "a promotion has begun, and some closed partitions have or are loading a whole copy. Open them with `promote` or `promote --force` first.");
+      } else if (standing().rival().isEmpty()) {
+        requireOtherCopy(copy.elderIn(role));
+      }
     }
     cluster.<Role>await(
         (then, failed) -> canvass.changeRole(new RoleChange(RoleChange.Kind.OPEN), then, failed));
+  }
+
+  /** A silent source may be lost, or may have handed over. */
+  private void requireOtherCopy(Role.Elder source) {
+    Canvass ofSource = canvassOf(source.address(), source.partitions());
+    String silence =
+        "the source %s does not answer, so this may be the only copy. Keep it with `promote --force`. To be rid of it, erase this cluster's directories."
+            .formatted(source.address());
+    List<Station> found =
+        cluster.await(
+            (then, failed) ->
+                ofSource.once(
+                    unused -> new AskStation(false), then, reason -> failed.accept(silence)));
+    if (found.stream()
+        .anyMatch(
+            each ->
+                each.mode() == Mode.SEALED
+                    && (each.successor().isEmpty() || each.isSucceededBy(cluster.address)))) {
+      throw new Failure(
+          "the source has stopped for a switch. Finish that with `promote`, or try `promote --give-up` on the source first.");
+    }
   }
 
   /** From now on, no standby may follow the cluster or stop it, until one is enlisted again. */

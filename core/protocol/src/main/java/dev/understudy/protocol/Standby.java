@@ -13,6 +13,8 @@ import java.util.List;
  * @param sealed those that are handing over to a standby, or have done so
  * @param succeeding those that were promoted by force, and have yet to tell the old cluster
  * @param rival the address of another cluster to which the source has handed over, or empty
+ * @param aheadMillis the least by which their time was ahead of their source's when they last heard
+ *     it. It is negative if they were behind, and 0 within {@link #MOST_SKEW_MILLIS}.
  */
 public record Standby(
     int following,
@@ -21,8 +23,20 @@ public record Standby(
     int forked,
     int sealed,
     int succeeding,
-    String rival) {
-  public static final Standby NONE = new Standby(0, 0, 0, 0, 0, 0, "");
+    String rival,
+    long aheadMillis) {
+  public static final Standby NONE = new Standby(0, 0, 0, 0, 0, 0, "", 0);
+
+  /** A cluster follows a step of its own clocks of so much. */
+  public static final long MOST_SKEW_MILLIS = 1000;
+
+  public static String describeSkew(long aheadMillis) {
+    return "the standby's time is %d ms %s the source's, so after a switch %s. Set the wrong clocks right, and run `accept-clocks` there"
+        .formatted(
+            Math.abs(aheadMillis),
+            aheadMillis < 0 ? "behind" : "ahead of",
+            aheadMillis < 0 ? "readers could skip events" : "timers would fire early");
+  }
 
   public Standby plus(Standby other) {
     return new Standby(
@@ -32,12 +46,13 @@ public record Standby(
         forked + other.forked,
         sealed + other.sealed,
         succeeding + other.succeeding,
-        rival.isEmpty() ? other.rival : rival);
+        rival.isEmpty() ? other.rival : rival,
+        Math.abs(aheadMillis) < Math.abs(other.aheadMillis) ? other.aheadMillis : aheadMillis);
   }
 
   /** What is still known of them that much later. */
   public Standby after(long millis) {
-    return following == 0 ? this : plus(new Standby(0, lagMillis + millis, 0, 0, 0, 0, ""));
+    return following == 0 ? this : plus(new Standby(0, lagMillis + millis, 0, 0, 0, 0, "", 0));
   }
 
   /** What an operator should know. The successor is empty unless a cluster has taken over. */
@@ -55,6 +70,9 @@ public record Standby(
       warnings.add(
           "this standby gets no more writes, since its source has handed over to %s. Make a new standby of that cluster"
               .formatted(rival));
+    }
+    if (aheadMillis != 0) {
+      warnings.add(describeSkew(aheadMillis));
     }
     if (!successor.isEmpty()) {
       warnings.add(

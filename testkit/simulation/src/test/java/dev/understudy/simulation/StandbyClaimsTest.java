@@ -14,6 +14,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.manager.Operator;
+import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -26,6 +27,7 @@ import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition.Promote;
 import dev.understudy.state.machine.Transition.Seal;
 import dev.understudy.state.machine.Visit;
 import dev.understudy.state.reach.Primaries;
@@ -415,6 +417,72 @@ class StandbyClaimsTest {
 
       assertEquals(100, saved.size());
       assertEquals(saved, call(regions, regions.clientOf(regions.standby), "list", target, "sent"));
+    }
+  }
+
+  @Test
+  void aPlannedSwitchThatEndsAForcedOneSendsTheKeptMessagesAgain() {
+    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
+      regions.finish(regions.enlist(false));
+      SystemCommand force = new Promote(regions.standby.address, 0);
+      Runnable heal = regions.cutRegions();
+      call(regions, regions.clientOf(regions.source), "send", keyIn(1), keyIn(0), 7L);
+      regions.run(ofSeconds(2));
+      regions.finish(
+          (env, done, failed) ->
+              regions.standby.primaries(env).write(0, force, unused -> done.run(), failed));
+      heal.run();
+      regions.finish(regions.switchOver());
+      regions.run(ofSeconds(5));
+
+      assertEquals(
+          List.of(7L), call(regions, regions.clientOf(regions.standby), "list", keyIn(0), "sent"));
+    }
+  }
+
+  @Test
+  void aForcedSwitchWaitsUntilTheTimeThatTheSourceHasTold() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      setClocks(regions, regions.standby, ofSeconds(-6));
+      regions.finish(regions.enlist(false));
+      regions.run(ofSeconds(3));
+      regions.cutRegions();
+      long cutNanos = regions.world.nanos();
+      regions.finish(regions.force());
+
+      assertEquals(6.3e9, (double) (regions.world.nanos() - cutNanos), 0.3e9);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(value = "the difference of the times is not stored", with = "no warning")
+  void theSkewIsKnownAfterARestartWithoutTheSource() {
+    try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      setClocks(regions, regions.standby, ofSeconds(60));
+      regions.finish(regions.enlist(false));
+      regions.cutRegions();
+      for (Host node : regions.standby.cluster.nodes) {
+        node.hold(Machine::kill);
+        node.release();
+        regions.run(ofSeconds(10));
+      }
+      assertTrue(regions.standby.status().standby().aheadMillis() > 0, "no warning");
+    }
+  }
+
+  @Test
+  void statusWarnsOfAnySkewThatWouldBarAPlannedSwitch() {
+    for (int seconds : List.of(-3, 0, 3)) {
+      try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+        setClocks(regions, regions.standby, ofSeconds(seconds));
+        regions.finish(regions.enlist(false));
+        regions.run(ofSeconds(3));
+        regions.cutRegions();
+        regions.run(ofSeconds(20));
+        String warnings = regions.standby.status().warnings().toString();
+        assertEquals(seconds < 0, warnings.contains("skip events"), warnings);
+        assertEquals(seconds > 0, warnings.contains("fire early"), warnings);
+      }
     }
   }
 

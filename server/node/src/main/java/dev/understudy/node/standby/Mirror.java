@@ -8,7 +8,6 @@ import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Admissions;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.archive.LogMessage;
-import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.MirrorStep;
@@ -31,7 +30,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Mirror {
   private static final long PAUSE_NANOS = 20_000_000;
-  private static final long HARMFUL_SKEW_MILLIS = 10_000;
   private static final long LONG_PAUSE_NANOS = 1_000_000_000;
 
   final int partition;
@@ -192,16 +190,6 @@ final class Mirror {
   /** Every write that the parent acknowledged before that time is committed here. */
   void onReached(long millis) {
     all.onReached(partition, millis);
-  }
-
-  void compareTimes(PollTime time) {
-    long aheadMillis = time.ownMillis() - time.clusterMillis();
-    if (time.clusterMillis() != 0
-        && Math.max(aheadMillis, time.clusterMillis() - wallMillis()) > HARMFUL_SKEW_MILLIS) {
-      all.alarm(
-          "this standby's time and its source's differ by %d s, so `promote --force` would move every timer. Set the wrong clocks right, and run `accept-clocks` there"
-              .formatted(Math.abs(aheadMillis) / 1000));
-    }
   }
 
   /** The next step's rows need that. */

@@ -7,6 +7,7 @@ import dev.understudy.node.replica.Replicas;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Standby;
 import dev.understudy.service.Schema;
+import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.ids.Mode;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,9 @@ public final class Mirrors {
   private long quietUntilNanos;
   private long heldBytes;
   private long roleVersion;
+
+  /** As {@link Standby#aheadMillis}. */
+  private long aheadMillis;
 
   /** Why a partition is not following the log. */
   enum Trouble {
@@ -134,7 +138,7 @@ public final class Mirrors {
   private Standby reportOf(@Nullable Led one, Mode mode) {
     if (mode != Mode.STANDBY) {
       return new Standby(
-          0, 0, 0, 0, mode == Mode.SEALED ? 1 : 0, mode == Mode.SUCCEEDING ? 1 : 0, "");
+          0, 0, 0, 0, mode == Mode.SEALED ? 1 : 0, mode == Mode.SUCCEEDING ? 1 : 0, "", 0);
     }
     long sinceMillis =
         one == null ? 0 : one.reachedMillis == 0 ? one.enlistedMillis : one.reachedMillis;
@@ -147,11 +151,27 @@ public final class Mirrors {
         trouble == Trouble.FORKED ? 1 : 0,
         0,
         0,
-        one == null ? "" : one.rival);
+        one == null ? "" : one.rival,
+        aheadMillis);
   }
 
   Source sourceAt(String address) {
-    return sources.computeIfAbsent(address, absent -> new Source(parts, address));
+    return sources.computeIfAbsent(
+        address, absent -> new Source(parts, address, this::compareTimes));
+  }
+
+  /** The source has read its time between the question and now. */
+  private void compareTimes(PollTime time) {
+    if (time.clusterMillis() == 0) {
+      return;
+    }
+    long leastMillis = time.ownMillis() - time.clusterMillis();
+    long mostMillis = parts.clock().wallMillis() - time.clusterMillis();
+    long provenMillis = leastMillis > 0 ? leastMillis : Math.min(0, mostMillis);
+    aheadMillis = Math.abs(provenMillis) > Standby.MOST_SKEW_MILLIS ? provenMillis : 0;
+    if (aheadMillis != 0) {
+      alarm(Standby.describeSkew(aheadMillis));
+    }
   }
 
   /** Where the sources' own nodes say that they are. */

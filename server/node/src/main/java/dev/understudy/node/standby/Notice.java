@@ -23,7 +23,7 @@ final class Notice {
     this.parts = parts;
     this.elder = elder;
     this.ownAddress = ownAddress;
-    source = new Source(parts, elder.address());
+    source = new Source(parts, elder.address(), time -> {});
     IntStream.range(0, elder.partitions()).forEach(untold::add);
     IntStream.range(0, AT_ONCE).forEach(unused -> tellNext());
   }

@@ -79,7 +79,6 @@ final class Pursuit implements LogTail.Listener {
 
   @Override
   public void onCaughtUp(int partition, PollTime time) {
-    mirror.compareTimes(time);
     long wallMillis = time.earlierMillis();
     if (isLeftBehind) {
       if (received.equals(mirror.stored().position())) {

@@ -8,6 +8,8 @@ import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
+import dev.understudy.state.archive.PollTime;
+import dev.understudy.state.archive.ReaderClock;
 import dev.understudy.state.reach.Whereabouts;
 import java.util.List;
 import java.util.function.Consumer;
@@ -25,13 +27,25 @@ final class Source {
   final Downloads downloads;
   private final LogLinks links;
 
-  Source(NodeParts parts, String address) {
+  private record OwnClock(NodeParts parts, Consumer<PollTime> comparer) implements ReaderClock {
+    @Override
+    public long millis() {
+      return parts.clock().wallMillis();
+    }
+
+    @Override
+    public void onPolled(PollTime time) {
+      comparer.accept(time);
+    }
+  }
+
+  Source(NodeParts parts, String address, Consumer<PollTime> comparer) {
     this.address = address;
     Environment env = parts.env();
     Switchboard switchboard =
         new Switchboard(env, ClusterAddress.idIn(address), parts.log().self());
     whereabouts = new Whereabouts(env, switchboard, Address.parseAll(address));
-    links = new LogLinks(env, switchboard, parts.clock()::wallMillis);
+    links = new LogLinks(env, switchboard, new OwnClock(parts, comparer));
     tail = new LogTail(env, links, POLL_PAUSE_NANOS);
     downloads = new Downloads(env, switchboard, whereabouts, parts.state().space());
   }

@@ -79,6 +79,7 @@ final class LogStream {
 
   private void onPolled(LogMessage.Polled polled, PollTime asked) {
     lastClusterMillis = asked.clusterMillis();
+    clock.onPolled(asked);
     for (long tag : polled.due()) {
       Held due = held.get(tag);
       if (due != null && !due.isDue) {

@@ -7,6 +7,9 @@ import org.jspecify.annotations.Nullable;
 public interface ReaderClock {
   long millis();
 
+  /** A node has just answered the question that was asked then. */
+  default void onPolled(PollTime time) {}
+
   /**
    * Several of the cluster's clocks showed that time, at some moment since those nanos. Returns by
    * how much that has moved this one.

@@ -34,6 +34,16 @@ public record Station(
         && ClusterAddress.idIn(mirrored.source()) == ClusterAddress.idIn(address);
   }
 
+  /** Whether it takes nothing more from its parent. A long outbox may still keep it closed. */
+  public boolean isPromoted() {
+    return mirrored != null && mirrored.phase() == Mirrored.Phase.PROMOTED;
+  }
+
+  /** Whether it is closed, and a promotion would open it. */
+  public boolean isPromotable() {
+    return mode() == Mode.STANDBY && mirrored != null && mirrored.isUsable();
+  }
+
   public boolean isUnpacking() {
     return mode() == Mode.STANDBY && mirrored != null && mirrored.isUnpacking();
   }

@@ -185,7 +185,7 @@ public final class Canvass {
   }
 
   /** Gives what the nodes have reported. Without a leader, that is nothing. */
-  void askStandby(Consumer<Standby> then) {
+  public void askStandby(Consumer<Standby> then) {
     managers.ask(
         new OperatorMessage.AskStatus(),
         reply ->

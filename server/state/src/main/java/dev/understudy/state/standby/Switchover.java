@@ -4,6 +4,7 @@ import dev.understudy.env.ClusterAddress;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.RoleChange;
+import dev.understudy.protocol.Standby;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Mirrored;
@@ -36,8 +37,8 @@ public final class Switchover {
   /** The source is closed only once the standby has caught up in less than this. */
   private static final long CLOSE_BEHIND_NANOS = 3_000_000_000L;
 
-  /** A cluster follows a step of its own clocks of so much. */
-  private static final long MOST_SKEW_MILLIS = 1000;
+  /** A forced switch waits no longer for the source's time, since nobody serves meanwhile. */
+  private static final long LONGEST_SKEW_WAIT_MILLIS = 10_000;
 
   private static final String TAKEN = "the source has handed over to another standby";
   private static final String REOPENED =
@@ -54,6 +55,9 @@ public final class Switchover {
   private final Set<byte[]> inherited = new TreeSet<>(Arrays::compare);
   private Role roleOfSource = Role.UNKNOWN;
   private boolean hasTriedLoading;
+
+  /** An earlier command may have forced a partition open, which then lacks deliveries. */
+  private boolean wasPartlyPromoted;
 
   /**
    * The standby opens this much later, so that it dates no event before a time that the source has
@@ -109,9 +113,26 @@ public final class Switchover {
 
   /**
    * Opens the standby whatever it lacks. Partitions that the operator was told would stay closed do
-   * so, since the time that was named says nothing of them.
+   * so, since the time that was named says nothing of them. One that is behind opens that much
+   * later, so that it dates no event before a time that the source has told.
    */
   public static void force(
+      Canvass standby,
+      String successor,
+      List<Integer> leftClosed,
+      Consumer<List<Station>> then,
+      Consumer<String> failed) {
+    standby.askStandby(
+        told -> {
+          long behindMillis = Math.min(-told.aheadMillis(), LONGEST_SKEW_WAIT_MILLIS);
+          // The figure leaves out how long the source's answer was under way.
+          long waitMillis = behindMillis > 0 ? behindMillis + Standby.MOST_SKEW_MILLIS / 2 : 0;
+          standby.env.schedule(
+              1_000_000 * waitMillis, () -> forceNow(standby, successor, leftClosed, then, failed));
+        });
+  }
+
+  private static void forceNow(
       Canvass standby,
       String successor,
       List<Integer> leftClosed,
@@ -172,7 +193,7 @@ public final class Switchover {
     Set<Integer> left = new TreeSet<>(leftClosed);
     standby.until(
         partition -> left.contains(partition) ? ASK : promote,
-        (partition, station) -> left.contains(partition) || !isPromotable(station),
+        (partition, station) -> left.contains(partition) || !station.isPromotable(),
         then,
         failed);
   }
@@ -207,10 +228,6 @@ public final class Switchover {
   private static IntFunction<SystemCommand> seals(
       Seal.Kind kind, List<Station> found, String address) {
     return partition -> new Seal(kind, Seal.attemptAt(found.get(partition).restoration()), address);
-  }
-
-  private static boolean isPromotable(Station station) {
-    return station.mode() == Mode.STANDBY && Objects.requireNonNull(station.mirrored()).isUsable();
   }
 
   private boolean isOurs(String address) {
@@ -259,17 +276,11 @@ public final class Switchover {
                   long behindMillis = old.leastMillis() - own.mostMillis();
                   long skewMillis = Math.max(behindMillis, own.leastMillis() - old.mostMillis());
                   sourceLeadMillis = Math.max(0, behindMillis);
-                  if (skewMillis <= MOST_SKEW_MILLIS) {
+                  if (skewMillis <= Standby.MOST_SKEW_MILLIS) {
                     then.run();
                   } else {
                     failed.accept(
-                        "the standby's time is %d ms %s the source's, so %s. Set the wrong clocks right, and run `accept-clocks` there."
-                            .formatted(
-                                skewMillis,
-                                behindMillis > 0 ? "behind" : "ahead of",
-                                behindMillis > 0
-                                    ? "readers would skip events"
-                                    : "timers would fire early"));
+                        Standby.describeSkew(behindMillis > 0 ? -skewMillis : skewMillis) + ".");
                   }
                 },
                 failed),
@@ -338,7 +349,10 @@ public final class Switchover {
     return standby.until(
         unused -> new AskStation(true),
         (partition, station) -> hasReached(station, ofSource.get(partition / factor).position()),
-        found -> inheritAll(found, then, otherwise),
+        found -> {
+          wasPartlyPromoted |= found.stream().anyMatch(Station::isPromoted);
+          inheritAll(found, then, otherwise);
+        },
         otherwise);
   }
 
@@ -364,8 +378,8 @@ public final class Switchover {
   private static boolean hasReached(Station station, Position goal) {
     Mirrored mirrored = station.mirrored();
     return mirrored != null
-        && (mirrored.phase() == Mirrored.Phase.PROMOTED
-            || (isPromotable(station)
+        && (station.isPromoted()
+            || (station.isPromotable()
                 && mirrored.position().index() >= goal.index()
                 && mirrored.position().term() >= goal.term()));
   }
@@ -412,8 +426,10 @@ public final class Switchover {
   }
 
   private void open() {
+    Transition promote =
+        wasPartlyPromoted ? new Transition.Promote("", 0) : Transition.Promote.agreed();
     standby.until(
-        unused -> Transition.Promote.agreed(),
+        unused -> promote,
         (partition, station) -> station.mode() != Mode.STANDBY,
         unused -> tellManagers(),
         failed);
