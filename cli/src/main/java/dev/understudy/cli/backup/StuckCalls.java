@@ -1,6 +1,7 @@
 package dev.understudy.cli.backup;
 
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.DueIndex;
 import dev.understudy.service.KeptMessage;
 import dev.understudy.state.machine.ListFailed;
@@ -43,6 +44,7 @@ public final class StuckCalls {
 
   /** The same for those that are tried again and again. */
   public long treatPutOff(@Nullable String key, Remedy remedy, Consumer<CallLine> viewer) {
+    partitions.requireLevel(Levels.SECOND);
     return treatAll(this::putOffIn, key, remedy, viewer);
   }
 
