@@ -15,3 +15,12 @@
 A node whose heap a try has filled now rests for 30 s, and twice as long each time. Its other tries end, and its partitions serve on the old version until their next call after the rest (`StateGuardsTest.aNodeWhoseHeapWasFilledServesBeforeItTriesAnotherPartition`). So a right version that one partition cannot load reaches that node's others later.
 
 Writes then still waited 21, 24 and 28 s. One try takes up to 10 s there, and a partition that fails over meets the first try of each node. Stopping a try sooner [held back right versions](endless-load-fills-every-heap.md).
+
+A try now [holds calls up for 10 s at most](endless-load-holds-up-writes.md). What is left needs no bad version. Each of the script's writes saves and loads 400,000 entries, so on starved cores garbage fills the heap, and each full collection costs a node its roles. These are single runs on three cores of a busy machine.
+
+| Run | Longest wait |
+|---|---|
+| The script, before and after that bound | 8 and 7 s |
+| Beside nine spinning processes, before it | 70 s |
+| The same with a sound new version, after it | 38 s |
+| That run under e2c9c0e7, which forces no collection | 25 s |
