@@ -8,7 +8,7 @@
 
 That left the terms whose primaries the archive never heard. The version at which the managers enable a schema says nothing of them, since the terms of a restart begin on both sides of it. But no term has run code that is admitted after it began. So when the first node comes with more than is enabled, the managers put the schema so far, and their version, into the lineage. A reader takes that as one more cover.
 
-**What is left.** Only the latest upgrade is noted. If an archive misses two, or a whole term in the midst of one, those writes count as the later version's.
+**What is left.** Only the latest upgrade is noted, and none of a class in `lib/`, which has no versions. If an archive misses two, or a whole term in the midst of one, those writes count as the later version's.
 
 **Cost.** An idle partition's answer carries the schema too. After an upgrade that adds to it, the enabled schema is about twice as long.
 

@@ -16,7 +16,6 @@ import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.archive.PollTime;
-import dev.understudy.state.archive.Sequel;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.CopySettings;
 import dev.understudy.state.copy.Snapshots;
@@ -248,13 +247,10 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
   }
 
   /** A cluster of e2c9c0e7 refuses marks of any format but the first. */
-  private static Sequel.RowTaker forAnyRelease(Sequel.RowTaker taker) {
-    return (group, key, value) -> {
-      if (Marks.isGroup(group)) {
-        assertEquals(1, value[0], "the format of a restored mark");
-      }
-      taker.accept(group, key, value);
-    };
+  private static void assertFitsAnyRelease(byte[] group, byte[] key, byte[] value) {
+    if (Marks.isGroup(group)) {
+      assertEquals(1, value[0], "the format of a restored mark");
+    }
   }
 
   /** The steps that a restore sends to each partition, and the time that it names. */
@@ -270,9 +266,13 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
         for (int partition = 0; partition < partitions; partition++) {
           List<RestoreStep> own = new ArrayList<>(List.of(RestoreStep.bare(id, 0, false)));
           Steps steps = new Steps(id, (step, bytes) -> own.add(step));
-          long last = steps.end(rows.read(partition, cuts, forAnyRelease(steps)));
+          long last = steps.end(rows.read(partition, cuts, steps));
           own.add(RestoreStep.bare(id, last, true));
           all.add(own);
+        }
+        rows.leaveOutTermEnds();
+        for (int partition = 0; partition < partitions; partition++) {
+          rows.read(partition, cuts, EmulatedBackup::assertFitsAnyRelease);
         }
         return new Restore(all, RestoredRows.through(cuts).toEpochMilli());
       } catch (CompletionException failed) {

@@ -15,7 +15,9 @@ import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.Admissions;
+import dev.understudy.service.Schema;
 import dev.understudy.service.Schemas;
+import dev.understudy.service.Versions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -368,11 +370,15 @@ final class Registrar {
         .toList();
   }
 
-  /** A term ends with its primary's process, so none so far has run code that is admitted later. */
+  /**
+   * A term ends with its primary's process, so none so far has run code that is admitted later.
+   * Code without a version has no lineage to note that in.
+   */
   private void noteIfUpgradeBegins(byte[] arriving, Round round) {
     byte[] enabled = state.enabledSchema();
     if (enabled.length > 0
         && round.batch.enabledSchema.length == 0
+        && Schema.decode(arriving).version() != Versions.UNNAMED
         && !Admissions.isAllEnabled(arriving, enabled)
         && committedSchemas().stream().allMatch(each -> Admissions.isAllEnabled(each, enabled))) {
       enable(Admissions.beforeUpgrade(withAllAdmitted(round), state.version()), round);
