@@ -24,6 +24,6 @@
 
 Its tests are `PiecesTest`, `BulkLoadTest.aLongEntryIsNotCopiedIntoItsBatch` and `PartitionIdsTest`.
 
-**Not fixed.** Each kind of call now holds by itself, but writes of 16 MiB after a backlog of messages still ended a node. A primary has its own entry twice, and with 100 MB in use Java 17 finds no gap of 17 MB.
+**Not fixed.** Writes of 16 MiB alone held in three runs, but both later runs of the whole script lost a node. One ended in the phase of reads, which was not traced. The other ended on such writes, after a backlog of messages. A primary has its own entry twice, and with 100 MB in use Java 17 finds no gap of 17 MB.
 
 **Cost.** Catch-ups of entries of over a quarter of a stretch read fewer at once.
