@@ -8,7 +8,7 @@
 
 **Fix.** `Slack` chooses the check that throws. It prefers a loop to the start of a method, and lets the checks before and after the first error pass for a while. A stream looks at the leash of the thread that reads it.
 
-**Wrong guesses.** Slack after each error would never end a loop that catches them all. Slack only after the error fails a call that its interrupt unwinds, whose first check is in `close()`.
+**Wrong guesses.** Slack after each error would never end a loop that catches them all. Slack only after the error fails a call that its interrupt unwinds, whose first check is in `close()`. A second tester showed two more: a bound of 1,000 turns cut a `finally` block that the store's error had started, and the interrupt failed a `put` in one (`upgrades/dropped-call-stops-halfway-through-its-finally`, `upgrades/dropped-call-never-returns-to-its-pool`).
 
 **Not covered.** Cleaning up that takes over 0.3 s or 4 MiB, and an error that falls into a loop of the cleaning up itself.
 

@@ -8,8 +8,8 @@
 
 **Not chosen.** Asking the managers for the method too. Calls must not need them, and an asynchronous one must not block.
 
-**What failed.** A stage behind that question wrapped the call's failure (`upgrades/early-client-gets-wrapped-failures`).
+**What failed.** A stage behind that question wrapped the call's failure (`upgrades/early-client-gets-wrapped-failures`). And I had missed a draft of a new field (`upgrades/early-client-misreads-a-later-field`), so a method now counts if the cluster lacks any part of it.
 
-**Cost.** One more read, with a time-out of its own, for those first calls.
+**Cost.** One more read, with a time-out of its own, for each such call while the client is ahead of its cluster.
 
 **Tests.** `upgrades/running-client-never-sees-added-events` and `upgrades/early-client-misreads-a-later-method`.

@@ -44,7 +44,7 @@ public final class Remote<S> {
   private final ThreadLocal<Recorder<S>> recorders = new ThreadLocal<>();
   private final S blocking;
 
-  /** Methods that the cluster lacked. It may get them with another result than this client's. */
+  /** Methods of which the cluster lacked a part. It may get that with another type than here. */
   private final Set<Stub> unchecked = new CopyOnWriteArraySet<>();
 
   /** A method, and the value that stands for its result while a call is recorded. */
@@ -80,11 +80,16 @@ public final class Remote<S> {
       TypedMethod sent = hosted.takesStatedResults() ? method.statingItsResults() : method;
       Stub stub = new Stub(sent, body -> decode(method, body), placeholder);
       stubs.put(method.javaMethod(), stub);
-      if (theirs == null) {
+      if (!hasAllOf(hosted, method.signature())) {
         unchecked.add(stub);
       }
     }
     blocking = proxy(type, new Blocking(null));
+  }
+
+  private static boolean hasAllOf(Schema schema, Signature own) {
+    Signature theirs = schema.counterpart(own);
+    return theirs != null && theirs.hasAllOf(own);
   }
 
   private static String mismatch(Signature theirs, TypedMethod own) {
@@ -101,12 +106,13 @@ public final class Remote<S> {
         key,
         Schema.question(),
         answer -> {
-          Signature theirs = Schema.decode(answer).counterpart(own);
+          Schema atPrimary = Schema.decode(answer);
+          Signature theirs = atPrimary.counterpart(own);
           if (theirs != null && !theirs.agreesWith(own)) {
             throw new CallFailedException(Outcome.REFUSED, mismatch(theirs, stub.method()));
-          } else if (theirs != null && cluster.schema().counterpart(own) != null) {
+          } else if (hasAllOf(atPrimary, own) && hasAllOf(cluster.schema(), own)) {
             unchecked.remove(stub);
-          } else if (theirs != null) {
+          } else if (hasAllOf(atPrimary, own)) {
             cluster.runOnLoop(cluster.client()::refreshSchema);
           }
           return answer;

@@ -91,6 +91,12 @@ public final class Leash extends Thread implements LeftThread {
       return;
     }
     if (!hasSlack || slack.endsAt(isLoop, System.nanoTime(), allocatedBytes())) {
+      if (hasSlack && slack.isCleaningUp()) {
+        // A finally block may use a call that an interrupt fails, as to give a buffer back.
+        var unused = interrupted();
+      } else {
+        interrupt();
+      }
       throw new Pulled();
     } else if (isLoop && !slack.hasThrown()) {
       // A loop that has swallowed its interrupt must not go back to sleep.

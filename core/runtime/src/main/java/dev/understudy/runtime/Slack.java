@@ -11,7 +11,6 @@ final class Slack {
   private static final long NANOS_BEFORE = 100_000_000;
   private static final long NANOS_AFTER = 300_000_000;
   private static final long BYTES = 4 << 20;
-  private static final int TURNS_BEFORE = 1000;
 
   /** The start of a method may be that of a close(), so only work without loops ends there. */
   private static final int MOST_LATE_METHODS = 1000;
@@ -22,7 +21,6 @@ final class Slack {
   private boolean hasBegun;
   private long beganNanos;
   private long beganBytes;
-  private int turns;
   private int lateMethods;
 
   /** Whether this check is to throw. Only the work's thread asks. */
@@ -37,9 +35,7 @@ final class Slack {
     }
     long bytes = allocatedBytes - beganBytes;
     long nanos = nowNanos - beganNanos;
-    turns += isLoop ? 1 : 0;
-    boolean hasTime =
-        hasThrown() ? nanos < NANOS_AFTER : nanos < NANOS_BEFORE && turns < TURNS_BEFORE;
+    boolean hasTime = nanos < (hasThrown() ? NANOS_AFTER : NANOS_BEFORE);
     if ((hasTime && bytes < BYTES)
         || (!isLoop && ++lateMethods < MOST_LATE_METHODS && bytes < MOST_BYTES_WITHOUT_A_LOOP)) {
       return false;
@@ -47,6 +43,10 @@ final class Slack {
     errors++;
     hasBegun = false;
     return true;
+  }
+
+  boolean isCleaningUp() {
+    return errors == 1;
   }
 
   boolean hasThrown() {

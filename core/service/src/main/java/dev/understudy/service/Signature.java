@@ -166,6 +166,12 @@ public record Signature(
         : null;
   }
 
+  /** Whether it has every parameter, field and constant that another version has. */
+  public boolean hasAllOf(Signature other) {
+    Signature shared = other.common(this);
+    return shared != null && shared.equals(other.common(other));
+  }
+
   /** Whether a parameter's name stands in another place in the other version. */
   boolean hasMovedParameter(Signature other) {
     List<String> theirs = other.parameters.stream().map(Field::name).toList();
