@@ -85,7 +85,9 @@ final class Saving {
         !Arrays.equals(saved, next)
             ? instance.check().change(saved, next, saved, ofAnother.get()).lostValues()
             : null;
-    if (taken != null) {
+    // A count of saves moves on each time, whereas what was taken stays gone.
+    if (taken != null
+        && instance.check().change(saved, next, next, save(instance)).lostValues() != null) {
       throw new UnreadableState(
           new IllegalStateException("save takes values of " + taken + " out of the state"));
     }
