@@ -10,4 +10,6 @@
 
 **What stays.** The last machine with such a history does not stand in. That would trade acknowledged writes which can still be served for a second copy of new ones.
 
+**What failed.** We let that last machine set its copy aside too. It then stood in, but no node reads a `given-up-N` file, so `recover` could no longer go back to those writes, and `status` stopped naming them. `anOperatorCanGoBackToTheLastConflictingCopyAfterThat` fails with that change. To have both, a node needs two states of one partition, or a way to serve such a file. We built neither.
+
 **Test.** `RebuildMemoryTest.oneOfSeveralNodesWithAConflictingCopyStandsIn`. `aNodeWithAConflictingCopyStandsIn` has only one, and is marked.

@@ -211,7 +211,8 @@ public record Config(
       return true;
     }
     Config kept = forcedAt > end.term() && end.index() > 0 ? stored.get() : null;
-    return kept != null && hasForgotten(node, kept.version());
+    // One that was told of this recovery holds only what that has kept or given up.
+    return kept != null && kept.forcedAt != forcedAt && hasForgotten(node, kept.version());
   }
 
   /** Whether a log on that node, which ends in that term, is of a forgotten history (rule 7). */

@@ -18,6 +18,8 @@ import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.protocol.operations.OperatorMessage.Recover;
+import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.protocol.wire.Checksums;
@@ -333,16 +335,52 @@ class RebuildMemoryTest {
     assertOneStandsInAmong(1);
   }
 
+  /** Whatever lets it stand in must leave this possible. */
+  @Test
+  void anOperatorCanGoBackToTheLastConflictingCopyAfterThat() {
+    try (Story story = new Story(1, "fleet.nodes", 6)) {
+      loseTheBackupsBeside(1, story);
+      story.run(ofSeconds(10));
+      story.stop(story.primary(), Machine::powerLoss);
+
+      new StoryOperator(story).recover();
+      assertEquals(List.of("new history"), story.client.bodies());
+    }
+  }
+
+  /** A rebuild makes a voucher of that learner, and its log is the longer one. */
+  @Test
+  void aLearnerOfARecoveryThatHasYetToBeginBringsNothingBack() {
+    try (Story story =
+        new Story(
+            1, "fleet.managers", 4, "fleet.replicas", 2, "fleet.racks", 2, "fleet.nodes", 2)) {
+      story.client.append("kept");
+      int ahead = story.primary();
+      int source = story.backups().get(0);
+      story.stop(source, Machine::powerLoss);
+      story.client.append("given up");
+      story.stop(ahead, Machine::powerLoss);
+      story.start(source);
+      story.run(ofSeconds(10));
+      StoryOperator operator = new StoryOperator(story);
+      long dryRun = operator.ask(new Recover(0, 0), Recovery.class).version();
+      operator.send(new Recover(0, dryRun));
+      story.await(() -> story.config().isRecovering());
+      story.stop(source, Machine::powerLoss);
+      story.start(ahead);
+      story.await(() -> story.config().isHolder(ahead));
+      story.run(ofMillis(100));
+
+      rebuild(story, 2, List.of(source));
+
+      story.client.append("after");
+      assertEquals(List.of("kept", "after"), story.client.bodies());
+    }
+  }
+
   private static void assertOneStandsInAmong(int conflicting) {
     try (Story story = new Story(1, "fleet.nodes", 6)) {
-      List<Integer> late = forgetARecovery(story);
-      new StoryOperator(story).recover();
-      story.awaitWhole(3);
-      late.subList(0, conflicting).forEach(story::start);
-      story.run(ofSeconds(5));
-
-      story.backups().forEach(node -> story.stop(node, Machine::kill));
-      story.client.append("on two machines");
+      List<Integer> late = loseTheBackupsBeside(conflicting, story);
       assertTrue(story.config().members().size() > 1, "it went on alone");
 
       story.run(ofSeconds(10));
@@ -353,6 +391,18 @@ class RebuildMemoryTest {
           new StoryOperator(story)
               .status().warnings().stream().anyMatch(each -> each.contains("[0]")));
     }
+  }
+
+  private static List<Integer> loseTheBackupsBeside(int conflicting, Story story) {
+    List<Integer> late = forgetARecovery(story);
+    new StoryOperator(story).recover();
+    story.awaitWhole(3);
+    late.subList(0, conflicting).forEach(story::start);
+    story.run(ofSeconds(5));
+
+    story.backups().forEach(node -> story.stop(node, Machine::kill));
+    story.client.append("on two machines");
+    return late;
   }
 
   /** The first format has no schema, so with no manager left the nodes must agree on one. */

@@ -61,6 +61,11 @@ final class StoryOperator {
     return assertInstanceOf(expected, replies.get(0), replies.get(0).toString());
   }
 
+  /** Does not wait for the answer. */
+  void send(Request request) {
+    operator.ask(request, Duration.ofSeconds(10).toNanos(), reply -> {});
+  }
+
   Status status() {
     return ask(new OperatorMessage.AskStatus(), Status.class);
   }

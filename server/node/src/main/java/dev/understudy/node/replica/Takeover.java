@@ -110,7 +110,10 @@ final class Takeover {
     List<Integer> vouchers = replica.config().evidence().vouchers();
     int self = replica.node.self.node();
     boolean votes = replica.isMember() || (vouchers.contains(self) && !isLost(self));
-    LogSummary best = votes ? log.summary() : null;
+    BestLog heard = new BestLog(replica.config());
+    if (votes) {
+      heard.add(log.summary(), replica.isMember());
+    }
     int members = replica.isMember() ? 1 : 0;
     int answers = votes ? 1 : 0;
     boolean sure = false;
@@ -125,7 +128,7 @@ final class Takeover {
         continue;
       }
       Opened answer = follower.opened();
-      best = best == null || answer.log().isBetterThan(best) ? answer.log() : best;
+      heard.add(answer.log(), member);
       sure |= member && answer.standing() == Standing.SURE;
       if (answer.endBeforeDamage() != null) {
         lostEnds.add(answer.endBeforeDamage());
@@ -135,6 +138,7 @@ final class Takeover {
       answers++;
       members += member ? 1 : 0;
     }
+    LogSummary best = heard.best();
     for (EntryId end : lostEnds) {
       missing |= best == null || best.endsBefore(end);
     }
