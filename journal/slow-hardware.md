@@ -29,7 +29,7 @@ TCP carries about 1.22 segments a round trip, divided by the square root of the 
 
 A pair of nodes has one connection for its writes. Many would carry more, but only by defeating the congestion control, which takes loss for a full link.
 
-The strict case `OpenScenariosTest.aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks` is the second row. On 8430bd27, 4 of 200 other seeds failed it, so any change of timing fails its 40 about every second time. In the three whose flow we counted, the link was busy throughout, and moved 3.3 MB or more of commands at 200 to 300 KB/s. With the fixes for slow disks, and with a node slower to call itself deaf on a congested link, 8 of those 200 failed. The latter was taken out again.
+The case `OpenScenariosTest.aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks` is the second row. On 8430bd27, 4 of 200 other seeds failed it, so any change of timing fails its 40 about every second time. In the three whose flow we counted, the link was busy throughout, and moved 3.3 MB or more of commands at 200 to 300 KB/s. With the fixes for slow disks, and with a node slower to call itself deaf on a congested link, 8 of those 200 failed. The latter was taken out again. [Three fixes](bugs/copies-delay-a-backlog-on-lossy-links.md) later, 5 of 400 fail, and the test is marked.
 
 ## A stall of a second
 

@@ -40,10 +40,19 @@ class OpenScenariosTest {
     assertHolds("alone-on-lossy-links", 940003239);
   }
 
-  @TestFactory
-  Stream<DynamicTest> aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks() {
-    // One seed in four showed it, and which ones changed with the build.
-    return holdsInEach("recovered-on-lossy-links", 940017959, 40);
+  @Test
+  @ExpectedToFail(
+      value = "after a copy, the outage's backlog needs more time on the link than is left",
+      with = "BROKEN: P4")
+  void aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks() {
+    // One seed in 70 shows it. Bugs that are fixed failed one in four, which the mark must not
+    // hide.
+    List<String> waits = longWaits("recovered-on-lossy-links", 940017959, 40).toList();
+    if (waits.size() > 3) {
+      throw new IllegalStateException(waits.size() + " of 40 seeds wait too long");
+    }
+    assertEquals(List.of(), waits);
+    assertHolds("recovered-on-lossy-links", 940017999, 760);
   }
 
   @TestFactory

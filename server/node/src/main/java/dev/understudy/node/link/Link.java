@@ -148,6 +148,12 @@ public final class Link implements Channel.Handler<PeerMessage> {
     return links.clock.turnNanos() - Math.max(openedNanos, leases.answeredNanos());
   }
 
+  /** Whether what is sent now would wait long behind what has been sent. */
+  public boolean isBackedUp() {
+    return backlogBytes() > Channel.FULL_BYTES
+        || (isCongested() && lagNanos() > links.timing.setbackNanos());
+  }
+
   /** Makes this node complain of the peer for as long as the link stays congested. */
   public void onTooSlow() {
     congestion.markHarmful();

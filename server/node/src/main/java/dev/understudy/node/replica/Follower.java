@@ -152,8 +152,24 @@ final class Follower {
   /** Whether its node has other partitions to catch up on, or to join first. */
   boolean isBusyElsewhere() {
     CatchUps catchUps = replica.node.catchUps;
-    boolean isPatient = replica.node.parts.clock().awakeNanos() - alignedAt < CROWDED_NANOS;
-    return (isPatient && catchUps.isCrowded(this)) || !catchUps.isTurnToJoin(this);
+    return (isPatient() && (catchUps.isCrowded(this) || link.isBackedUp()))
+        || !catchUps.isTurnToJoin(this);
+  }
+
+  private boolean isPatient() {
+    return replica.node.parts.clock().awakeNanos() - alignedAt < CROWDED_NANOS;
+  }
+
+  /** Whether it should leave a full link to the entries that callers wait for. */
+  private boolean givesWay() {
+    return !isAwaited() && link.isBackedUp() && isPatient();
+  }
+
+  /** Asks for its next batch, once it has all that it was sent. */
+  void resumeCatchUp() {
+    if (catchUp != null && ackedIndex == nextIndex - 1 && !givesWay()) {
+      catchUp.queue();
+    }
   }
 
   /** Whether it follows, or is about to, and no long backlog keeps it from standing in. */
@@ -368,7 +384,9 @@ final class Follower {
     nextIndex = index + 1;
     sentCommitIndex = -1;
     noteProgress();
-    if (!sendCachedTail()) {
+    if (index < log.lastIndex() && givesWay()) {
+      catchUp = new CatchUp(this);
+    } else if (!sendCachedTail()) {
       catchUp = new CatchUp(this);
       catchUp.queue();
     }
@@ -388,7 +406,8 @@ final class Follower {
       noteProgress();
     } else if (!isRequired()
         && (nextIndex - ackedIndex > MAX_UNACKED_ENTRIES
-            || link.backlogBytes() > MAX_BACKLOG_BYTES)) {
+            || link.backlogBytes() > MAX_BACKLOG_BYTES
+            || givesWay())) {
       replica.node.parts.env().reached("learner falls behind");
       stage = Stage.CATCHING_UP;
       catchUp = new CatchUp(this);
@@ -409,9 +428,7 @@ final class Follower {
       fitness = ack.fitness();
     }
     behindCommits = behindCommits && ackedIndex < replica.commitIndex();
-    if (catchUp != null && ackedIndex == nextIndex - 1) {
-      catchUp.queue();
-    }
+    resumeCatchUp();
   }
 
   private void endCatchUp() {

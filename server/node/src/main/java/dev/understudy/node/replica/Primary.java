@@ -463,6 +463,7 @@ final class Primary implements Role {
     }
     for (Follower follower : followers) {
       follower.open();
+      follower.resumeCatchUp();
     }
     advance();
     if (isLeading()) {

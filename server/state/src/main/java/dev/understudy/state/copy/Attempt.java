@@ -167,7 +167,11 @@ final class Attempt implements Channel.Handler<CopyMessage>, Assembler.Listener 
         && !allArrived
         && assembler != null
         && !assembler.isBehind()
-        && ((credits == 1 && isSmall()) ? !window.hasCredit() : window.hasRoom(copies.receiving));
+        && ((credits == 1 && isSmall()) ? !window.hasCredit() : hasRoom());
+  }
+
+  private boolean hasRoom() {
+    return window.hasRoom(copies.receiving) || (transfer.urgent && window.leavesThePathIdle());
   }
 
   /** Whether one piece should be enough. More credit would be charged for, and never used. */

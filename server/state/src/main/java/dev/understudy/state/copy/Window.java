@@ -18,6 +18,8 @@ final class Window {
   /** A node's copies may always have this much between them. It takes 1 ms at 1 Gbit/s. */
   private static final int NODE_FLOOR_BYTES = 4 * PIECE_BYTES;
 
+  private static final long LONG_TRIP_NANOS = 20_000_000;
+  private static final int URGENT_FLOOR_BYTES = 4 * PIECE_BYTES;
   private static final int MOST_BYTES = 64 * PIECE_BYTES;
 
   private final Path path;
@@ -28,6 +30,10 @@ final class Window {
   /** What is known of the way from one source. A copy that starts amid others cannot learn it. */
   static final class Path {
     private long quickestNanos = Long.MAX_VALUE;
+
+    private boolean isLong() {
+      return quickestNanos != Long.MAX_VALUE && quickestNanos >= LONG_TRIP_NANOS;
+    }
   }
 
   Window(Path path) {
@@ -41,6 +47,14 @@ final class Window {
   boolean hasRoom(int runningCopies) {
     return creditBytes <= 0
         || creditBytes + PIECE_BYTES <= Math.max(limitBytes, NODE_FLOOR_BYTES / runningCopies);
+  }
+
+  /**
+   * Lost packets make pieces late as a queue does, and shrink the window until a long path stands
+   * idle for a round trip after each piece. A copy for which writes wait cannot afford that.
+   */
+  boolean leavesThePathIdle() {
+    return path.isLong() && creditBytes + PIECE_BYTES <= URGENT_FLOOR_BYTES;
   }
 
   void grantPiece(long now) {
