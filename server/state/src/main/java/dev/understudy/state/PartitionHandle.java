@@ -385,7 +385,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
 
   /** As {@link Engine#storedBytes}. An engine that writes whole states tells it with each. */
   long storedBytes() {
-    return checkpointBytes > 0 ? checkpointBytes : node.engine.storedBytes(partition);
+    return Math.max(checkpointBytes, node.engine.storedBytes(partition));
   }
 
   void checkpointAnew() {

@@ -29,9 +29,6 @@ public final class SpaceGauge {
    */
   private static final int DATA_PER_RESERVE = 20;
 
-  /** The most that the reserve grows to for the sake of a large replica, as such a divisor. */
-  private static final int LEAST_DATA_PER_RESERVE = 4;
-
   private static final int RESERVES_PER_SMALL_DISK = 3;
   private static final int FULL_PART_OF_RESERVE = 8;
 
@@ -52,7 +49,6 @@ public final class SpaceGauge {
   private Room room = Room.ENOUGH;
   private @Nullable Space space;
   private long reserveBytes;
-  private long largestBytes;
   private volatile boolean isShort;
   private int loops = 1;
   private long readAtNanos;
@@ -90,7 +86,7 @@ public final class SpaceGauge {
     long pauseNanos = Math.min(SECOND_NANOS, free / FASTEST_BYTES_PER_NANO);
     readAtNanos = nowNanos + Math.max(SECOND_NANOS / 10, pauseNanos);
     log.fitBeside(free / loops);
-    reserveBytes = reserveOf(now.usedBytes() * loops, free, largestBytes);
+    reserveBytes = reserveOf(now.usedBytes() * loops, free);
     isShort = free < 2 * reserveBytes;
     if (isShort || nowNanos < reclaimedAtNanos) {
       engine.giveBackSpace();
@@ -115,11 +111,9 @@ public final class SpaceGauge {
     return freeBytes < reserveBytes / 2 && level >= Levels.SECOND ? Room.CRAMPED : Room.NEARLY_FULL;
   }
 
-  /** Deleted rows go only when their replica is rewritten, which may take half of what is free. */
-  static long reserveOf(long usedBytes, long freeBytes, long largestBytes) {
+  private static long reserveOf(long usedBytes, long freeBytes) {
     long least = Math.min(LEAST_RESERVE_BYTES, (usedBytes + freeBytes) / RESERVES_PER_SMALL_DISK);
-    long forRewriting = Math.min(2 * largestBytes, usedBytes / LEAST_DATA_PER_RESERVE);
-    return Math.max(least, Math.max(usedBytes / DATA_PER_RESERVE, forRewriting));
+    return Math.max(least, usedBytes / DATA_PER_RESERVE);
   }
 
   public Room room() {
@@ -144,7 +138,6 @@ public final class SpaceGauge {
       return null;
     }
     List<Size> counted = sizes.get();
-    largestBytes = counted.stream().mapToLong(Size::bytes).max().orElse(0);
     long besideLog = Math.max(0, space.usedBytes() - log.sizeBytes());
     double usual =
         counted.stream().mapToLong(Size::bytes).filter(bytes -> bytes > 0).average().orElse(1);

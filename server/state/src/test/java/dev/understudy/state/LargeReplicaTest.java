@@ -20,13 +20,6 @@ class LargeReplicaTest {
   private static final long GB = 1_000_000_000;
   private static final byte[] GROUP = {1};
 
-  @Test
-  void theReserveHasRoomToRewriteTheLargestReplica() {
-    assertEquals(5 * GB, SpaceGauge.reserveOf(100 * GB, GB, GB));
-    assertEquals(20 * GB, SpaceGauge.reserveOf(100 * GB, GB, 10 * GB));
-    assertEquals(25 * GB, SpaceGauge.reserveOf(100 * GB, GB, 100 * GB));
-  }
-
   @ParameterizedTest
   @EnumSource
   void aReplicaShrinksIfTwiceItsSizeIsFree(StateRig.Kind kind) {
@@ -45,7 +38,15 @@ class LargeReplicaTest {
     assertShrinks(StateRig.Kind.DISK, 0.5);
   }
 
-  private static void assertShrinks(StateRig.Kind kind, double freeShare) {
+  @ParameterizedTest
+  @EnumSource
+  void aSavedReplicaIsAsLargeAsItsRows(StateRig.Kind kind) {
+    long bytes = ((PartitionHandle) withTwoMegabytes(kind).states.partition(0)).storedBytes();
+
+    assertEquals(2e6, (double) bytes, 0.5e6);
+  }
+
+  private static StateRig withTwoMegabytes(StateRig.Kind kind) {
     StateRig rig = new StateRig(new World(1), kind);
     change(
         rig,
@@ -56,6 +57,11 @@ class LargeReplicaTest {
         });
     rig.checkpoint(0);
     rig.world.runFor(Duration.ofSeconds(60));
+    return rig;
+  }
+
+  private static void assertShrinks(StateRig.Kind kind, double freeShare) {
+    StateRig rig = withTwoMegabytes(kind);
     Drive drive = rig.machine.drive();
     long stored = storedBytes(drive);
     drive.resize(GB);
