@@ -576,3 +576,33 @@ Judged by reading, up to 552e81ba. Nothing was run.
 | `ReplayRulesTest` | The three classes may only make and read two kinds of atomics. |
 | `ArchiveCheck` | It reads its note. |
 | A new version restarted the clock of a voucher that is kept | Each voucher and ended boot has its own clock. |
+
+## Since 23b0fe58
+
+Judged by reading, up to 8f6eabac, with the three commits between 552e81ba and that review. The runs were made on 7361702e.
+
+| Change | Verdict |
+|---|---|
+| The planted `kept-writes-overlooked` is deleted (595ea0a9) | **Against the rule, and not declared.** It still applies, and in a run with it its guard passed. Nothing replaces it, no reason is given, and the note that exploration missed it went too. |
+| `aBusyClusterOnLossyLinksServesInTimeAfterLosingDisks` is marked as expected to fail | **Looser, and [not fixed](bugs/copies-delay-a-backlog-on-lossy-links.md).** In a run, one of its 40 seeds missed (940017974), so the old test fails. The mark is allowed: fixes were tried, it is a known issue, and the 15 s, workload and seeds stay. But it accepts three misses of any length, so a return to 4% would pass in nine builds of ten. |
+| `aSlowStandInServesInTimeJustAfterARecovery` tries up to 940 more seeds until one fails | **As strict.** Its 60 seeds stay. It was changed as they all passed, which fails a marked test, but the bug is still there. |
+| `BadSectorTest` and `FailedReadsTest` no longer demand that a node gets over an unreadable end of its log | **Looser on availability, stricter on data.** They demanded a fix that [lost writes and was undone](bugs/passing-read-error-erases-a-sound-disk.md). The story and a script now restart the stopped node, and a test and a script are marked again. The script for that fix's endless wait went with it. |
+| `store/bulk-load-fills-disks-for-good` joins `checks/bugs/open` | **Looser, and [no fix was tried](bugs/bulk-load-fills-disks-for-good.md).** It failed on busy cores. The script is unchanged and a known issue, but only unit tests now guard its three mended causes. |
+| `KitVerdictsTest`'s overreaching service catches the store's refusal | **Looser, and changed to pass,** as such a write is now [dropped on purpose](bugs/refused-value-commits-half-a-write.md). Model and node must still refuse alike. The kit's verdict on the old service lost its test. |
+| `ArchiveCheck` lets an archive change history at a copy | **Looser, and right,** as the last review asked. A new test shows that a join without a copy still fails. |
+| `EmulatedBackup` restores with the terms' ends, and checks the marks' format on a second read | **As strict.** The rig demanded level 1's format at level 2. In a run its 16 seeds passed, and its two planted bugs failed 2 and 16 of them, on the data. Rows for level 1 are now only read there, and not restored. |
+| `LargeReplicaTest` loses its test of a larger reserve | Deleted with that reserve, which was [undone](bugs/large-replica-cannot-shrink.md). |
+| `log-never-syncs`, `skip-best-log` and `standby-keeps-old-rows` follow moved code | **As strict.** They plant the same bugs, and were not run. |
+| `SlowCallTest` drains a semaphore; `CodecTest` expects a renamed error; steps move into shared methods; emulated segments take their limit from the runtime's rule | **As strict.** Assertions and limits stay. |
+| `recover-beside-a-stand-in` has 100 MB and a slow link, not 3 GB | **Stricter.** Its planted bug [shows in 28 seeds of 100](planted-bugs-of-recover.md), not 4 of 82. |
+| The check for storms leaves out 3 events for a piece of ballast, not 7 | **Stricter.** |
+| Three new scripts in `checks/bugs/open`, a case in `checks/audit/known-issues`, and new marked tests | **Open bugs.** None of them replaces a passing test. |
+| All other changes | **Stricter.** They remove a mark, or add cases and a check of `status`. `DamagedWitnessTest` keeps its two cases and gains two. |
+
+### Were the easings undone?
+
+Yes: all nine rows of [Undone since](#undone-since) are true. `UpgradeTableUnderLoadTest` differs from the old test only in its name and comment.
+In a run, the story of jumbo frames passed, and failed with `jumbo-frames-sent` planted. The rest were read.
+
+The three excuses, for a damaged log, a slow copy and a connection that backs off, are narrower but remain. The row on `ArchiveCheck` turns an excuse on.
+Two easings are not in that table, and stand: `FeedOffersTest` still expects the feed to fail for three ways to wait, and a read of a clock inside the JDK still leaves a wrong key undecided.
