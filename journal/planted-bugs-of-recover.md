@@ -7,10 +7,10 @@ Each bug that testers found in `recover` and rebuilds was put back from `checks/
 | `late-answer-is-no-copy` | Seed 111, which passes without it | Not run |
 | `stand-in-log-given-up` | Not found | 4 of 82 seeds. None of 69 failed without it. |
 | `unacknowledged-tail-preferred`, `only-members-logs-joined` | Not found | Not found in 69 |
-| `let-go-copy-overlooked` | Not found | Not run |
+| `let-go-copy-overlooked`, `kept-writes-overlooked` | Not found | Not run |
 | `succeeded-history-taken-up`, `two-rebuilds-share-a-term` | Not found | Not run |
 
-The first needed a new rare branch, in which a node is asked late. The second needs a stand-in without the state, which takes a copy of over 8 s, so it got a scenario. The rest are guarded by stories alone.
+The first needed a new rare branch, in which a node is asked late. The second needs a stand-in without the state, which takes a copy of over 8 s, so it got a scenario. The rest are guarded by stories alone, but for `kept-writes-overlooked`, which **nothing catches**: the story that was meant to passes with it.
 
 ## With slower copies
 

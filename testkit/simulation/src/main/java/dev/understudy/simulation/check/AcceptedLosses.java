@@ -238,8 +238,8 @@ final class AcceptedLosses {
     }
   }
 
-  boolean hasLostUndated(String id) {
-    return lostIds.contains(id);
+  boolean isGone(String undatedId) {
+    return lostIds.contains(undatedId) && !redoneIds.contains(undatedId);
   }
 
   boolean hasLost(String id) {

@@ -327,7 +327,7 @@ public final class Checkers {
       messages.onForked(partition, left, all.subList(left.size(), all.size()));
     }
     recovery.fork(first).forEach(kept -> once.remember(partition, kept.idDigest(), kept.result()));
-    order.forget(recovery::hasLostUndated);
+    order.forget(recovery::isGone);
   }
 
   private static long idDigestOf(Write write) {
