@@ -1,0 +1,67 @@
+package dev.understudy.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import dev.understudy.marks.ExpectedToFail;
+import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.service.BoundService;
+import dev.understudy.service.Lineage;
+import dev.understudy.service.NamedService;
+import dev.understudy.service.Schema;
+import dev.understudy.service.Services;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A version that a backup names must still show that its {@code load} loses nothing. */
+class InheritedVersionsTest {
+  private static final BoundService SOUND = Services.bind(StateGuardsTest.KeepingKeys.class);
+  private static final BoundService LOSSY = Services.bind(StateGuardsTest.UnstarringKeys.class);
+
+  private static Schema withLineage(Schema own, Lineage lineage) {
+    return new Schema(
+        own.name(),
+        own.methods(),
+        own.state(),
+        own.settings(),
+        own.versions(),
+        own.codecs(),
+        own.statesSameOrder(),
+        lineage,
+        own.groupsAreKeys());
+  }
+
+  /** The cluster gets what a restore gives it: a state of version 1, and the backup's lineage. */
+  private static void assertLossIsRefusedAfterInheriting(Lineage saved) {
+    NamedService first = new NamedService(SOUND, 1, true);
+    NamedService second = new NamedService(LOSSY, 2, true);
+    try (HeapRig rig = new HeapRig(SOUND, first)) {
+      assertNull(rig.call("add", "ann", "three"));
+      rig.restartAll(second);
+      byte[] schema = withLineage(Schema.decode(second.schema()), saved).encode();
+      rig.ask(new OperatorMessage.Inherit(schema), OperatorMessage.Progress.class);
+      rig.run(2);
+
+      // This note itself comes through the lossy load, so only the upgrade's check can object.
+      rig.call("add", "ann", "x");
+      rig.restartAll(first);
+
+      assertEquals("three5", ((List<?>) rig.call("all", "ann")).get(0));
+    }
+  }
+
+  @Test
+  void aLossyLoadIsRefusedAfterARestore() {
+    assertLossIsRefusedAfterInheriting(
+        new Lineage(List.of(1L, 2L), List.of(), List.of(), List.of(2L), false, null, List.of()));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "an unsettled lineage is inherited as unchecked",
+      with = "but was: <three1>")
+  void soItIsIfAManagerOfAnEarlierReleaseLedDuringTheBackup() {
+    assertLossIsRefusedAfterInheriting(
+        new Lineage(List.of(1L, 2L), List.of(), List.of(), List.of(), true, null, List.of()));
+  }
+}
