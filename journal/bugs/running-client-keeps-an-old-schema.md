@@ -8,7 +8,7 @@
 
 **Not chosen.** Asking the managers for the method too. Calls must not need them, and an asynchronous one must not block.
 
-**What failed.** A stage behind that question wrapped the call's failure (`upgrades/early-client-gets-wrapped-failures`). And I had missed a draft of a new field (`upgrades/early-client-misreads-a-later-field`), so a method now counts if the cluster lacks any part of it.
+**What failed.** A stage behind that question wrapped the call's failure (`upgrades/early-client-gets-wrapped-failures`). And I had missed a draft of a new field (`upgrades/early-client-misreads-a-later-field`), so a method now counts if the cluster lacks any part of it. A third tester found that calls which waited for the question were outside the client's limit on memory.
 
 **Cost.** One more read, with a time-out of its own, for each such call while the client is ahead of its cluster.
 

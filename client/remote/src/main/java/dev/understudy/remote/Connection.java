@@ -252,9 +252,31 @@ public final class Connection implements AutoCloseable {
 
   /** The caller's thread runs none of the client's code, which an error of its own could break. */
   <R> CompletableFuture<R> submit(Submission<R> call) {
-    if (!call.admit(allowance, env.nanos())) {
-      return call.future();
+    return call.admit(allowance, env.nanos()) ? start(call) : call.future();
+  }
+
+  /** The call counts, and its time runs, while it waits for the check. */
+  <R> CompletableFuture<R> submitAfter(Submission<?> check, Submission<R> call) {
+    if (call.admit(allowance, env.nanos())) {
+      var unused =
+          submit(check)
+              .whenComplete(
+                  (agreed, why) -> {
+                    if (why == null) {
+                      var unusedToo = start(call);
+                    } else {
+                      call.refuse(reasonIn(why));
+                    }
+                  });
     }
+    return call.future();
+  }
+
+  static String reasonIn(Throwable failure) {
+    return failure instanceof CallFailedException failed ? failed.reason() : failure.toString();
+  }
+
+  private <R> CompletableFuture<R> start(Submission<R> call) {
     if (env.inLoop() && !stopping) {
       call.startOn(client);
     } else {

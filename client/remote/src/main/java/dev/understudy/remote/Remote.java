@@ -122,27 +122,16 @@ public final class Remote<S> {
   /** An earlier attempt under a caller's id may have run. */
   private static CallFailedException unsent(Throwable why, @Nullable RequestId id) {
     return new CallFailedException(
-        id == null ? Outcome.REFUSED : Outcome.UNKNOWN,
-        why instanceof CallFailedException failed ? failed.reason() : why.toString());
+        id == null ? Outcome.REFUSED : Outcome.UNKNOWN, Connection.reasonIn(why));
   }
 
   private CompletableFuture<?> submit(Recorder<S> recorder, @Nullable RequestId id) {
     Stub stub = recorder.stub();
     String key = recorder.key;
     Submission<?> call = recorder.finish(id);
-    if (!unchecked.contains(stub)) {
-      return cluster.submit(call);
-    }
-    // A stage would wrap the call's failure.
-    var unused =
-        cluster
-            .submit(checkOf(stub, key))
-            .handle(
-                (agreed, why) ->
-                    why == null
-                        ? cluster.submit(call)
-                        : call.future().completeExceptionally(unsent(why, id)));
-    return call.future();
+    return unchecked.contains(stub)
+        ? cluster.submitAfter(checkOf(stub, key), call)
+        : cluster.submit(call);
   }
 
   /** A write gets here only if it ran without saying what it can read, as under another's id. */

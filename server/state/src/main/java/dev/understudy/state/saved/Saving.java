@@ -85,9 +85,10 @@ final class Saving {
         !Arrays.equals(saved, next)
             ? instance.check().change(saved, next, saved, ofAnother.get()).lostValues()
             : null;
-    // A count of saves moves on each time, whereas what was taken stays gone.
+    // A count of saves moves on each time, and never gets shorter.
     if (taken != null
-        && instance.check().change(saved, next, next, save(instance)).lostValues() != null) {
+        && (next.length < saved.length
+            || instance.check().change(saved, next, next, save(instance)).lostValues() != null)) {
       throw new UnreadableState(
           new IllegalStateException("save takes values of " + taken + " out of the state"));
     }
