@@ -32,6 +32,12 @@ class OpenSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "status shows it as a failover", with = "it needs an operator")
+  void statusNamesEveryWaitForAnOperator() {
+    assertNeverShows("it needs an operator", 10_400_003_476L, 20);
+  }
+
+  @Test
   void aFullClusterTakesWritesSoonAfterNodesJoin() {
     assertHoldsWithOtherTimingsToo(2_100_042_194);
   }
