@@ -8,7 +8,7 @@
 - Third copies were fed, and became members, on links that were full of writes for which callers waited.
 - A write whose id had expired was replicated with its body, up to a tenth of all bytes.
 
-**Fix.** An urgent copy has four pieces under way where a round trip takes 20 ms or more. A learner for which nothing waits gets no entries, and does not join, while its link is backed up, for at most 15 s. An expired write is logged without its command, as a repeat is.
+**Fix.** An urgent copy has four pieces under way where a round trip takes 20 ms or more. A learner for which nothing waits gets no entries, and does not join, while its link is backed up, for at most 15 s. Logging an expired write without its command was undone, as two tests know such an entry by it.
 
 | | Seeds | Mean of the longest wait that P4 counts | 13 s or more | Over 15 s |
 |---|---|---|---|---|

@@ -10,6 +10,8 @@
 
 **What failed.** A stage behind that question wrapped the call's failure (`upgrades/early-client-gets-wrapped-failures`). And I had missed a draft of a new field (`upgrades/early-client-misreads-a-later-field`), so a method now counts if the cluster lacks any part of it. A third tester found that calls which waited for the question were outside the client's limit on memory.
 
+**Still open** for a draft field of an event (`upgrades/early-client-misreads-a-later-field-of-events`). No fix was tried. The reader would have to ask again when an event holds more than the schema that it compared.
+
 **Cost.** One more read, with a time-out of its own, for each such call while the client is ahead of its cluster.
 
 **Tests.** `upgrades/running-client-never-sees-added-events` and `upgrades/early-client-misreads-a-later-method`.

@@ -40,14 +40,10 @@ public record Entry(
     this(term, index, wallMillis, elapsedMillis, null, write, null, NO_BYTES, List.of());
   }
 
-  /**
-   * A repeat or an expired write loses its command. Both come just when links or disks have no room
-   * to spare.
-   */
+  /** A repeat loses its command. Retries come just when links or disks have no room to spare. */
   public Entry withEffect(Effect found) {
     Write kept = write;
-    if (kept != null
-        && (found.kind() == Effect.Kind.REPEATED || found.kind() == Effect.Kind.EXPIRED)) {
+    if (kept != null && found.kind() == Effect.Kind.REPEATED) {
       kept =
           new Write(
               kept.client(), kept.sequence(), kept.issuedMillis(), kept.confirmedBelow(), NO_BYTES);

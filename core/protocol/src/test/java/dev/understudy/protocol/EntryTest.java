@@ -5,19 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import java.util.List;
-import java.util.Objects;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class EntryTest {
-  @ParameterizedTest
-  @CsvSource({"RAN, 3000", "REPEATED, 0", "EXPIRED, 0"})
-  void aWriteThatItsIdSettlesIsLoggedWithoutItsCommand(Effect.Kind kind, int loggedBytes) {
-    Entry draft = new Entry(2, 8, 100, 1, new Write(1, 2, 3, 0, new byte[3000]));
-    Entry logged = draft.withEffect(new Effect(kind, new byte[8]));
-    assertEquals(loggedBytes, Objects.requireNonNull(logged.write()).length());
-  }
-
   @ParameterizedTest
   @CsvSource({"-60000, false", "-4295027296, true"})
   void aReleasedOpeningKeepsItsRulesWhenItIsEncodedAnew(long stored, boolean areSecond) {

@@ -64,7 +64,7 @@ public class Narrator implements Observer {
           + command.getClass().getSimpleName()
           + (call == null ? "" : " of " + describe(schema, call));
     }
-    return (write.length() == 0 ? "a repeated or expired write" : describe(schema, write.command()))
+    return (write.length() == 0 ? "a repeat" : describe(schema, write.command()))
         + " with id "
         + new RequestId(write.client(), write.sequence(), write.issuedMillis());
   }
