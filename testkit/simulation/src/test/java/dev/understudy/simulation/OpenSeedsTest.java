@@ -38,6 +38,12 @@ class OpenSeedsTest {
   }
 
   @Test
+  @ExpectedToFail(value = "the cause is unknown", with = "came 1 ms early")
+  void noTimerIsEarlyAfterOneClockHasJumpedAmidRestarts() {
+    assertNeverShows("came 1 ms early", 10_400_012_187L, 200);
+  }
+
+  @Test
   void aFullClusterTakesWritesSoonAfterNodesJoin() {
     assertHoldsWithOtherTimingsToo(2_100_042_194);
   }
