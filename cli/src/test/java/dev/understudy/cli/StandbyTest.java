@@ -165,6 +165,24 @@ class StandbyTest {
   }
 
   @Test
+  void oneThatWasLeftBehindIsEmptiedOnlyWhileTheSuccessorAnswers() throws Exception {
+    source.up().run("call", "append", "ann", "hi").exits(0);
+    standby.up().run("standby", "--of", source.address()).exits(0);
+    third.up().run("standby", "--of", source.address()).exits(0);
+    third.run("promote", "--yes").exits(0);
+    while (!standby.run("status").ends().contains("has handed over")) {
+      Waiting.millis(100);
+    }
+    source.down();
+    third.down();
+    standby.run("restore", "--give-up").refuses(1, "only copy");
+
+    assertEquals(List.of("hi"), third.up().inbox("ann"));
+    standby.run("restore", "--give-up").exits(0);
+    assertEquals("", standby.run("export").exits(0));
+  }
+
+  @Test
   void oneThatDoesNotFitIsRefusedAndOneThatIsGivenUpIsEmpty() throws Exception {
     Path classes = Run.compile(scratch, ForEachTest.counters("", "rows(key)"));
     source.up("--service=Impl", "--classpath", classes).run("call", "add", 5, 1).exits(0);

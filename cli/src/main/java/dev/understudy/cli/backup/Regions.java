@@ -234,20 +234,27 @@ public final class Regions {
       if (role.mustStop(copy.source()) || found.stream().anyMatch(Station::isPromoted)) {
         throw new Failure(
             "a promotion has begun, and some closed partitions have or are loading a whole copy. Open them with `promote` or `promote --force` first.");
-      } else if (standing().rival().isEmpty()) {
+      }
+      String rival = standing().rival();
+      if (rival.isEmpty()) {
         requireOtherCopy(copy.elderIn(role));
+      } else if (!isRunning(rival, any -> true)) {
+        throw new Failure(silenceOf("the source's successor " + rival));
       }
     }
     cluster.<Role>await(
         (then, failed) -> canvass.changeRole(new RoleChange(RoleChange.Kind.OPEN), then, failed));
   }
 
+  private static String silenceOf(String holder) {
+    return holder
+        + " does not answer, so this may be the only copy. Keep it with `promote --force`. To be rid of it, erase this cluster's directories.";
+  }
+
   /** A silent source may be lost, or may have handed over. */
   private void requireOtherCopy(Role.Elder source) {
     Canvass ofSource = canvassOf(source.address(), source.partitions());
-    String silence =
-        "the source %s does not answer, so this may be the only copy. Keep it with `promote --force`. To be rid of it, erase this cluster's directories."
-            .formatted(source.address());
+    String silence = silenceOf("the source " + source.address());
     List<Station> found =
         cluster.await(
             (then, failed) ->

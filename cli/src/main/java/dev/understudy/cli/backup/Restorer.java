@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,8 +90,10 @@ public final class Restorer {
   }
 
   Report restore(List<ArchiveCut> cuts) {
+    List<byte[]> told =
+        Stream.concat(Stream.of(backup.schema()), cuts.stream().map(ArchiveCut::schema)).toList();
     partitions.inherit(
-        cuts.stream().map(ArchiveCut::schema).reduce(backup.schema(), Admissions::inheriting));
+        Admissions.reconciled(told).stream().reduce(Admissions::inheriting).orElseThrow());
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed = closeAll();
     List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, cuts, closed.get(at)));

@@ -235,9 +235,30 @@ public final class Admissions {
     if (Arrays.equals(known, other)) {
       return known;
     }
+    List<byte[]> both = reconciled(List.of(known, other));
     return Schemas.objectionToData(known, other) == null
-        ? inheriting(known, other)
-        : inheriting(other, known);
+        ? inheriting(both.get(0), both.get(1))
+        : inheriting(both.get(1), both.get(0));
+  }
+
+  /**
+   * What one cluster has told its readers, with each version checked if any of them says so. A
+   * process of e2c9c0e7 names versions, but cannot tell which are checked.
+   */
+  public static List<byte[]> reconciled(List<byte[]> told) {
+    List<Long> checked =
+        told.stream()
+            .filter(each -> each.length > 0)
+            .flatMap(each -> Schema.decode(each).lineage().checked().stream())
+            .distinct()
+            .toList();
+    return told.stream().map(each -> each.length == 0 ? each : checking(each, checked)).toList();
+  }
+
+  private static byte[] checking(byte[] encoded, List<Long> versions) {
+    Schema schema = Schema.decode(encoded);
+    Lineage next = schema.lineage().checking(versions);
+    return next.equals(schema.lineage()) ? encoded : schema.withLineage(next).encode();
   }
 
   private static byte[] extended(byte[] enabledSchema, UnaryOperator<Lineage> extension) {

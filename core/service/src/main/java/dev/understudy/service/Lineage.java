@@ -47,6 +47,13 @@ public record Lineage(
     return new Lineage(versions, codecs, writes, checked, isUnsettled, other, withdrawn);
   }
 
+  /** With those of its own versions checked too. */
+  Lineage checking(List<Long> more) {
+    List<Long> all = union(checked, more.stream().filter(versions::contains).toList());
+    return new Lineage(
+        versions, codecs, writes, all, isUnsettled && all.isEmpty(), earlier, withdrawn);
+  }
+
   Lineage withdrawing(List<Long> more) {
     return new Lineage(
         versions, codecs, writes, checked, isUnsettled, earlier, union(withdrawn, more));

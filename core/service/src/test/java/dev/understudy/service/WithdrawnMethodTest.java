@@ -155,6 +155,29 @@ class WithdrawnMethodTest {
   }
 
   @Test
+  void aPrimaryOfAnEarlierReleaseDoesNotTurnOffACheckForTheReadersOfItsLog() {
+    byte[] old = leftByAnEarlierLeader();
+    byte[] settled = Admissions.noting(old, List.of(withoutNames(2), arrivedChecked(3).encode()));
+
+    for (byte[] heard : List.of(Admissions.newer(old, settled), Admissions.newer(settled, old))) {
+      assertTrue(Schema.decode(heard).lineage().checksLoadsOf(3));
+      assertFalse(Schema.decode(heard).lineage().checksLoadsOf(2));
+    }
+  }
+
+  @Test
+  void aPartitionThatHeardOnlyAnEarlierReleaseDoesNotTurnOffACheck() {
+    byte[] old = leftByAnEarlierLeader();
+    byte[] settled = Admissions.noting(old, List.of(withoutNames(2), arrivedChecked(3).encode()));
+    byte[] promoted =
+        Admissions.reconciled(List.of(old, new byte[0], settled)).stream()
+            .reduce(withoutNames(3), Admissions::inheriting);
+
+    assertTrue(Schema.decode(promoted).lineage().checksLoadsOf(3));
+    assertFalse(Schema.decode(promoted).lineage().checksLoadsOf(2));
+  }
+
+  @Test
   void aNewDiskDoesNotChangeWhatIsSettled() {
     byte[] settled = Admissions.noting(leftByAnEarlierLeader(), List.of(withoutNames(3)));
 

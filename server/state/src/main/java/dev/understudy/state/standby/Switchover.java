@@ -358,14 +358,14 @@ public final class Switchover {
 
   /** The source's service may change until it has closed. */
   private void inheritAll(List<Station> found, Runnable then, Consumer<String> otherwise) {
-    for (Station each : found) {
-      if (each.schema().length > 0 && inherited.add(each.schema())) {
+    for (byte[] schema : Stakes.schemasOf(found)) {
+      if (schema.length > 0 && inherited.add(schema)) {
         Consumer<String> refused =
             reason ->
                 otherwise.accept("the standby has not taken on the source's service: " + reason);
-        String unfit = objection.apply(each.schema());
+        String unfit = objection.apply(schema);
         if (unfit == null) {
-          standby.inherit(each.schema(), () -> inheritAll(found, then, otherwise), refused);
+          standby.inherit(schema, () -> inheritAll(found, then, otherwise), refused);
         } else {
           refused.accept(unfit);
         }
