@@ -6,6 +6,6 @@
 
 **Fix.** Stored calls are read without those limits, so such timers run.
 
-**Test.** `FailedCallsTest`.
+**Test.** `FailedCallsTest`. `checks/bugs/upgrades/released-cluster-with-a-fatal-timer-comes-back` takes such timers of a real e2c9c0e7 through a restart, `failed`, `export`, a restore and a switch.
 
 **Cost.** None.
