@@ -12,6 +12,9 @@ import dev.understudy.node.link.PeerMessage.Heartbeat;
  */
 record ClockReading(
     long leastMicros, long mostMicros, boolean isAgreed, boolean isCorrected, long leadMicros) {
+  /** A lead is told in whole milliseconds, by a node that knows its own clock to within one. */
+  private static final long LEAD_ROUNDING_MICROS = 2000;
+
   /** Of a wall clock that showed that time at some moment between those two. */
   static ClockReading between(long wallMillis, long fromNanos, long toNanos) {
     return new ClockReading(
@@ -42,7 +45,11 @@ record ClockReading(
   /** The time that its node goes by, which a drifting clock has left. */
   ClockReading keptTime() {
     return new ClockReading(
-        leastMicros - leadMicros, mostMicros - leadMicros, isAgreed, isCorrected, 0);
+        leastMicros - leadMicros - LEAD_ROUNDING_MICROS,
+        mostMicros - leadMicros,
+        isAgreed,
+        isCorrected,
+        0);
   }
 
   /** The nearest offset that the clock may have. */

@@ -12,6 +12,8 @@ import java.util.TreeSet;
  *
  * <p>Those are corrected clocks. Each node leaves the jumps of its wall clock out, and one that
  * starts sets itself by the peers that already run. Only if there are none do wall clocks decide.
+ *
+ * <p>Wall clocks show whole milliseconds. Whatever that leaves open makes the time late, not early.
  */
 public final class ClusterTime {
   /** A longer step of a clock is a jump, and clocks that are further apart disagree. */
@@ -24,7 +26,10 @@ public final class ClusterTime {
   private static final long ACCEPTING_NANOS = 5_000_000_000L;
 
   private ClockReading wall;
+
+  /** The least offset that the wall clock can have, by all readings since its last step. */
   private long wallMicros;
+
   private long readNanos;
   private long acceptsUntilNanos;
 
@@ -63,9 +68,10 @@ public final class ClusterTime {
   }
 
   void onWallClock(ClockReading next, long nowNanos) {
-    long stepMicros = next.nearest(wallMicros) - wallMicros;
+    boolean isStillTrue = next.nearest(wallMicros) == wallMicros;
+    long stepMicros = isStillTrue ? 0 : next.leastMicros() - wallMicros;
     if (Math.abs(stepMicros) > STEP_MICROS + (nowNanos - readNanos) / 1000 / DRIFT_DIVISOR) {
-      setError(1000 * errorMillis + stepMicros);
+      setError(1000 * errorMillis + next.mostMicros() - wallMicros);
     }
     wall = next;
     wallMicros += stepMicros;
@@ -155,7 +161,7 @@ public final class ClusterTime {
     long aheadMicros = wallMicros - 1000 * errorMillis - offsetMicros;
     if (peers.size() > 1 && Math.abs(aheadMicros) > STEP_MICROS && readNanos >= acceptsUntilNanos) {
       // It is outvoted, and must not mislead a peer that starts and hears no other.
-      setError(wallMicros - offsetMicros);
+      setError(wall.mostMicros() - offsetMicros);
     }
   }
 
@@ -175,7 +181,7 @@ public final class ClusterTime {
     moveTo(isFarAhead ? middle.later.leastMicros() : middle.later.nearest(ownMicros), middle);
     if (mayAgree && middle.later.mostMicros() - middle.earlier.leastMicros() <= STEP_MICROS) {
       isAgreed = true;
-      setError(wallMicros - offsetMicros);
+      setError(wall.mostMicros() - offsetMicros);
     }
   }
 
