@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * and one that is down delays no other. Use it only on the client's loop.
  */
 public final class FeedReader {
+  public static final String CLOSED = "the feed is closed";
+
   /** About the most that it holds, unless there are many partitions. */
   private static final int HELD_EVENTS = 64_000;
 
@@ -110,7 +112,7 @@ public final class FeedReader {
   }
 
   public void close() {
-    end(reader -> reader.onFailed("the feed is closed"));
+    end(reader -> reader.onFailed(CLOSED));
   }
 
   private void follow(int partition) {

@@ -85,7 +85,7 @@ public final class Cluster implements AutoCloseable {
                           Outcome.REFUSED,
                           "the service had no events, and no manager has said whether it has any now"));
     }
-    return new RemoteEvents<>(connection, EventType.of(hosted).decoderAs(type));
+    return new RemoteEvents<>(connection, EventDecoder.of(connection, type, EventType.of(hosted)));
   }
 
   /** An id that can be written down, and retried from any process until it expires. */

@@ -108,7 +108,7 @@ public final class Connection implements AutoCloseable {
 
   /** For a tool that has no class for them. */
   public RemoteEvents<byte[]> encodedEvents() {
-    return new RemoteEvents<>(this, Function.identity());
+    return new RemoteEvents<>(this, EventDecoder.leavingEncoded(this));
   }
 
   /** See {@link dev.understudy.client.Watches#outset}. */
@@ -158,9 +158,9 @@ public final class Connection implements AutoCloseable {
   }
 
   /** Makes a call and waits for it. */
-  <R> R await(Submission<R> call) throws InterruptedException, ExecutionException {
+  @Nullable Object await(Supplier<CompletableFuture<?>> call) throws InterruptedException, ExecutionException {
     checkMayBlock();
-    CompletableFuture<R> result = submit(call);
+    CompletableFuture<?> result = call.get();
     spinUntilDone(result);
     return result.get();
   }
@@ -196,11 +196,15 @@ public final class Connection implements AutoCloseable {
 
   /** Empty if no manager that is up to date answers soon, and on the loop, which cannot wait. */
   public Optional<Schema> freshSchema() {
-    CompletableFuture<Boolean> answered = new CompletableFuture<>();
-    refreshSchema(() -> answered.complete(true));
-    return !env.inLoop() && answered.completeOnTimeout(false, 3, TimeUnit.SECONDS).join()
-        ? Optional.of(schema())
-        : Optional.empty();
+    CompletableFuture<Optional<Schema>> answer = schemaAtManagers();
+    return env.inLoop() ? Optional.empty() : answer.join();
+  }
+
+  /** Empty if no manager that is up to date answers soon. */
+  CompletableFuture<Optional<Schema>> schemaAtManagers() {
+    CompletableFuture<Optional<Schema>> answer = new CompletableFuture<>();
+    refreshSchema(() -> answer.complete(Optional.of(decodedSchema())));
+    return answer.completeOnTimeout(Optional.empty(), 3, TimeUnit.SECONDS);
   }
 
   /**
@@ -270,6 +274,11 @@ public final class Connection implements AutoCloseable {
                   });
     }
     return call.future();
+  }
+
+  /** For a question about a call's result, which has only what is left of that call's time. */
+  <R> CompletableFuture<R> submitWithin(Submission<?> call, Submission<R> question) {
+    return question.admit(allowance, call.madeNanos()) ? start(question) : question.future();
   }
 
   static String reasonIn(Throwable failure) {

@@ -7,6 +7,7 @@ import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.StoredEvent;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events of all keys, as for a search index. Each key's come in order, and none is left out.
@@ -16,6 +17,10 @@ public final class Feed<E> implements AutoCloseable {
   private final RemoteEvents<E> events;
   private final FeedReader reader;
   private final FeedOffers<E> offers;
+  private final boolean waits;
+
+  /** The last that the reader has served. Its events may still wait to be decoded. */
+  private @Nullable Delivery served;
 
   /**
    * At least one event, until a feed that does not wait has ended. But a batch of {@link #next()}
@@ -33,6 +38,7 @@ public final class Feed<E> implements AutoCloseable {
 
   Feed(RemoteEvents<E> events, FeedCursor after, boolean waits) {
     this.events = events;
+    this.waits = waits;
     Connection cluster = events.cluster;
     requireFits(after, events);
     reader = cluster.onLoop(() -> new FeedReader(cluster.client().watches(), after, waits));
@@ -85,7 +91,12 @@ public final class Feed<E> implements AutoCloseable {
   /** Fails the batch that is awaited, and all later ones. */
   @Override
   public void close() {
-    events.cluster.runOnLoop(reader::close);
+    events.cluster.runOnLoop(() -> {
+      reader.close();
+      if (served != null) {
+        served.onFailed(FeedReader.CLOSED);
+      }
+    });
   }
 
   private final class Delivery implements FeedReader.Reader {
@@ -93,7 +104,8 @@ public final class Feed<E> implements AutoCloseable {
 
     @Override
     public void onEvents(List<StoredEvent> found, FeedCursor cursor) {
-      RemoteEvents.settle(future, () -> new Batch<>(events.decode(found), cursor));
+      served = this;
+ events.decoder.settle(future, found, waits, decoded -> new Batch<>(decoded, cursor));
     }
 
     @Override

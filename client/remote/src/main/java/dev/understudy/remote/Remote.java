@@ -13,6 +13,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -42,10 +43,8 @@ public final class Remote<S> {
   private final Class<S> type;
   private final Map<Method, Stub> stubs = new HashMap<>();
   private final ThreadLocal<Recorder<S>> recorders = new ThreadLocal<>();
+  private final IdentityHashMap<Stub, EarlyMethod> early = new IdentityHashMap<>();
   private final S blocking;
-
-  /** Methods of which the cluster lacked a part. It may get that with another type than here. */
-  private final Set<Stub> unchecked = new CopyOnWriteArraySet<>();
 
   /** A method, and the value that stands for its result while a call is recorded. */
   private record Stub(
@@ -71,67 +70,33 @@ public final class Remote<S> {
           "the cluster hosts " + hosted.name() + ", not " + type.getSimpleName());
     }
     for (TypedMethod method : contract.methods()) {
-      Signature theirs = hosted.counterpart(method.signature());
-      if (theirs != null && !theirs.agreesWith(method.signature())) {
-        throw new IllegalArgumentException(mismatch(theirs, method));
+      String mismatch = EarlyMethod.mismatch(hosted, method.signature());
+      if (mismatch != null) {
+        throw new IllegalArgumentException(mismatch);
       }
       Class<?> result = method.javaMethod().getReturnType();
       Object placeholder = result == void.class ? null : Array.get(Array.newInstance(result, 1), 0);
       TypedMethod sent = hosted.takesStatedResults() ? method.statingItsResults() : method;
       Stub stub = new Stub(sent, body -> decode(method, body), placeholder);
       stubs.put(method.javaMethod(), stub);
-      if (!hasAllOf(hosted, method.signature())) {
-        unchecked.add(stub);
+      if (!EarlyMethod.isAllIn(hosted, method.signature())) {
+        early.put(stub, new EarlyMethod(cluster, method.signature(), stub.decoder()));
       }
     }
     blocking = proxy(type, new Blocking(null));
   }
 
-  private static boolean hasAllOf(Schema schema, Signature own) {
-    Signature theirs = schema.counterpart(own);
-    return theirs != null && theirs.hasAllOf(own);
-  }
-
-  private static String mismatch(Signature theirs, TypedMethod own) {
-    return "the cluster has '%s', which is incompatible with '%s'"
-        .formatted(theirs, own.signature());
-  }
-
-  /** Asks the key's primary, which needs no manager. Only an enabled version ends the checks. */
-  private Submission<?> checkOf(Stub stub, String key) {
-    Signature own = stub.method().signature();
-    return new Submission<>(
-        false,
-        null,
-        key,
-        Schema.question(),
-        answer -> {
-          Schema atPrimary = Schema.decode(answer);
-          Signature theirs = atPrimary.counterpart(own);
-          if (theirs != null && !theirs.agreesWith(own)) {
-            throw new CallFailedException(Outcome.REFUSED, mismatch(theirs, stub.method()));
-          } else if (hasAllOf(atPrimary, own) && hasAllOf(cluster.schema(), own)) {
-            unchecked.remove(stub);
-          } else if (hasAllOf(atPrimary, own)) {
-            cluster.runOnLoop(cluster.client()::refreshSchema);
-          }
-          return answer;
-        });
-  }
-
-  /** An earlier attempt under a caller's id may have run. */
-  private static CallFailedException unsent(Throwable why, @Nullable RequestId id) {
-    return new CallFailedException(
-        id == null ? Outcome.REFUSED : Outcome.UNKNOWN, Connection.reasonIn(why));
-  }
-
   private CompletableFuture<?> submit(Recorder<S> recorder, @Nullable RequestId id) {
     Stub stub = recorder.stub();
     String key = recorder.key;
-    Submission<?> call = recorder.finish(id);
-    return unchecked.contains(stub)
-        ? cluster.submitAfter(checkOf(stub, key), call)
-        : cluster.submit(call);
+    return submit(stub, id, key, recorder.finish());
+  }
+
+  private CompletableFuture<?> submit(Stub stub, @Nullable RequestId id, String key, byte[] command) {
+    EarlyMethod ahead = early.get(stub);
+    return ahead == null || ahead.isEnabled()
+        ? cluster.submit(stub.submission(id, key, command))
+        : ahead.call(id, key, command);
   }
 
   /** A write gets here only if it ran without saying what it can read, as under another's id. */
@@ -139,9 +104,7 @@ public final class Remote<S> {
     try {
       return method.decode(result);
     } catch (MalformedException unknown) {
-      throw new CallFailedException(
-          method.signature().write() ? Outcome.UNKNOWN : Outcome.REFUSED,
-          "this client's version cannot read the result: " + unknown.getMessage());
+      throw EarlyMethod.unreadable(method.signature(), unknown.getMessage());
     }
   }
 
@@ -231,8 +194,9 @@ public final class Remote<S> {
       proxy = proxy(type, this);
     }
 
-    Submission<?> finish(@Nullable RequestId id) {
-      Submission<?> call = stub().submission(id, key, command);
+    /** Returns the command. */
+    byte[] finish() {
+      byte[] call = command;
       key = "";
       command = NONE;
       inUse = false;
@@ -280,10 +244,7 @@ public final class Remote<S> {
       byte[] command = stub.method().encode(arguments);
       String key = stub.method().key(arguments);
       try {
-        if (unchecked.contains(stub)) {
-          check(stub, key);
-        }
-        return cluster.await(stub.submission(id, key, command));
+        return cluster.await(() -> submit(stub, id, key, command));
       } catch (ExecutionException failed) {
         // The loop's stack would tell the caller nothing.
         throw failed.getCause() instanceof CallFailedException unanswered
@@ -293,14 +254,6 @@ public final class Remote<S> {
         Thread.currentThread().interrupt();
         Outcome outcome = stub.method().signature().write() ? Outcome.UNKNOWN : Outcome.REFUSED;
         throw new CallFailedException(outcome, "the wait was interrupted");
-      }
-    }
-
-    private void check(Stub stub, String key) throws InterruptedException {
-      try {
-        cluster.await(checkOf(stub, key));
-      } catch (ExecutionException failed) {
-        throw unsent(Objects.requireNonNull(failed.getCause()), id);
       }
     }
 

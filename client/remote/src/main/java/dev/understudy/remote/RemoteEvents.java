@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -34,17 +35,16 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Each stage passes its failure on itself.
 public final class RemoteEvents<E> {
   final Connection cluster;
+  final EventDecoder<E> decoder;
 
-  private final Function<byte[], E> decoder;
-
-  RemoteEvents(Connection cluster, Function<byte[], E> decoder) {
+  RemoteEvents(Connection cluster, EventDecoder<E> decoder) {
     this.cluster = cluster;
     this.decoder = decoder;
   }
 
   /** The cursor behind all that the key has emitted so far. It is a read, and can time out. */
   public CompletableFuture<Cursor> now(String key) {
-    return ask(key, null, (watches, then) -> watches.read(key, null, 1, then), EventPage::latest);
+    return ask(key, null, (watches, then) -> watches.read(key, null, 1, then), RemoteEvents::giveLatest);
   }
 
   /**
@@ -54,7 +54,7 @@ public final class RemoteEvents<E> {
    * @param limit from 1 to 1,000. Large events come in fewer at a time.
    */
   public CompletableFuture<List<Event<E>>> read(String key, Cursor after, int limit) {
-    return ask(key, after, (watches, then) -> watches.read(key, after, limit, then), this::decode);
+    return ask(key, after, (watches, then) -> watches.read(key, after, limit, then), givingEvents(false));
   }
 
   /** Waits for events behind a cursor, through any outage, until the future is cancelled. */
@@ -63,7 +63,7 @@ public final class RemoteEvents<E> {
         key,
         after,
         (watches, then) -> watches.await(key, after, EventQuery.MOST_EVENTS, then),
-        this::decode);
+        givingEvents(true));
   }
 
   /**
@@ -95,7 +95,7 @@ public final class RemoteEvents<E> {
         null,
         null,
         (watches, then) -> watches.readFeed(partition, null, 1, then),
-        EventPage::latest);
+        RemoteEvents::giveLatest);
   }
 
   private CompletableFuture<FeedCursor> feedEndsOf(int partitions) {
@@ -125,14 +125,14 @@ public final class RemoteEvents<E> {
       @Nullable String key,
       @Nullable Cursor after,
       BiFunction<Watches, Watches.Reader, Watches.Request> start,
-      Function<EventPage, R> result) {
+      BiConsumer<EventPage, CompletableFuture<R>> settle) {
     CompletableFuture<R> future = new CompletableFuture<>();
     Watches.Reader reader =
         new Watches.Reader() {
           @Override
           public void onPage(EventPage page) {
             if (page.verdict() == EventPage.Verdict.HOLDS) {
-              settle(future, () -> result.apply(page));
+              settle.accept(page, future);
             } else {
               String cursor = "the cursor %s of '%.60s'".formatted(after, key);
               future.completeExceptionally(new CursorException(cursor, page.verdict()));
@@ -156,26 +156,12 @@ public final class RemoteEvents<E> {
     return future;
   }
 
-  /** A record's constructor is the caller's code, and must fail only the caller. */
-  static <R> void settle(CompletableFuture<R> future, Supplier<R> result) {
-    try {
-      future.complete(result.get());
-    } catch (MalformedException unknown) {
-      String reason = "this client's version cannot read an event: " + unknown.getMessage();
-      future.completeExceptionally(new CallFailedException(Outcome.REFUSED, reason));
-    } catch (RuntimeException | Error thrown) {
-      future.completeExceptionally(thrown);
-    }
+  private static void giveLatest(EventPage page, CompletableFuture<Cursor> future) {
+    future.complete(page.latest());
   }
 
-  private List<Event<E>> decode(EventPage page) {
-    return decode(page.events());
-  }
-
-  List<Event<E>> decode(List<StoredEvent> events) {
-    return events.stream()
-        .map(each -> new Event<>(each.key(), each.cursor(), decoder.apply(each.value())))
-        .toList();
+  private BiConsumer<EventPage, CompletableFuture<List<Event<E>>>> givingEvents(boolean waits) {
+    return (page, future) -> decoder.settle(future, page.events(), waits, Function.identity());
   }
 
   private final class Watch {

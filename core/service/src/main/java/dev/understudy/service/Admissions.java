@@ -2,6 +2,8 @@ package dev.understudy.service;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -246,19 +248,23 @@ public final class Admissions {
    * process of e2c9c0e7 names versions, but cannot tell which are checked.
    */
   public static List<byte[]> reconciled(List<byte[]> told) {
+    List<Optional<Schema>> schemas =
+        told.stream().map(each -> Optional.of(each).filter(it -> it.length > 0).map(Schema::decode)).toList();
     List<Long> checked =
-        told.stream()
-            .filter(each -> each.length > 0)
-            .flatMap(each -> Schema.decode(each).lineage().checked().stream())
+        schemas.stream()
+            .flatMap(Optional::stream)
+            .flatMap(each -> each.lineage().checked().stream())
             .distinct()
             .toList();
-    return told.stream().map(each -> each.length == 0 ? each : checking(each, checked)).toList();
+    return IntStream.range(0, told.size())
+        .mapToObj(at -> schemas.get(at).flatMap(each -> checking(each, checked)).orElse(told.get(at)))
+        .toList();
   }
 
-  private static byte[] checking(byte[] encoded, List<Long> versions) {
-    Schema schema = Schema.decode(encoded);
+  /** Empty if that changes nothing. */
+  private static Optional<byte[]> checking(Schema schema, List<Long> versions) {
     Lineage next = schema.lineage().checking(versions);
-    return next.equals(schema.lineage()) ? encoded : schema.withLineage(next).encode();
+    return next.equals(schema.lineage()) ? Optional.empty() : Optional.of(schema.withLineage(next).encode());
   }
 
   private static byte[] extended(byte[] enabledSchema, UnaryOperator<Lineage> extension) {

@@ -51,13 +51,10 @@ public final class EventType {
     return shape.holdsAllOf(event);
   }
 
-  /** That of another version of the service, if it has all that this one has. */
+  /** The fullest that another schema knows of, if it has all that this one has. */
   public EventType orLater(Schema other) {
-    return Schemas.codecsOf(other).stream()
-        .filter(stored -> stored.isEvents() && shape.isContinuedBy(stored.shape()))
-        .map(stored -> new EventType(stored.shape()))
-        .findAny()
-        .orElse(this);
+    EventType fullest = isIn(other) ? of(other) : this;
+    return shape.isContinuedBy(fullest.shape) ? fullest : this;
   }
 
   /**
@@ -101,13 +98,30 @@ public final class EventType {
    */
   @SuppressWarnings("unchecked")
   public <E> Function<byte[], E> decoderAs(Class<E> type) {
-    JavaType own = JavaTypes.ofCodec(new Bare(type));
-    if (own.shape().common(shape) == null || !own.shape().agreesWith(shape)) {
-      throw new IllegalArgumentException(
-          "the cluster's events are %s, which is incompatible with %s"
-              .formatted(shape, own.shape()));
+    String objection = objectionTo(type);
+    if (objection != null) {
+      throw new IllegalArgumentException(objection);
     }
+    JavaType own = JavaTypes.ofCodec(new Bare(type));
     return event -> (E) Objects.requireNonNull(own.decode(event));
+  }
+
+  /** Why a class is no version of the events' type, or null if it is one. */
+  public @Nullable String objectionTo(Class<?> type) {
+    Shape own = shapeOf(type);
+    return own.common(shape) != null && own.agreesWith(shape)
+        ? null
+        : "the cluster's events are %s, which is incompatible with %s".formatted(shape, own);
+  }
+
+  /** Whether it has every field and constant of a class. */
+  public boolean hasAllOf(Class<?> type) {
+    Shape own = shapeOf(type);
+    return own.equals(own.common(shape));
+  }
+
+  private static Shape shapeOf(Class<?> type) {
+    return JavaTypes.ofCodec(new Bare(type)).shape();
   }
 
   /** A class where a declared type is expected. */

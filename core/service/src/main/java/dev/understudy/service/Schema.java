@@ -210,6 +210,11 @@ public record Schema(
     }
   }
 
+  /** Why nodes refuse a call while this schema is the enabled one, or null if they take it. */
+  public @Nullable String objectionTo(byte[] command, boolean write) {
+    return new SchemaGate(this, 1).objection(command, write, 0);
+  }
+
   int positionOf(Heading heading) {
     for (int i = 0; i < methods.size(); i++) {
       if (methods.get(i).id() == heading.methodId()) {

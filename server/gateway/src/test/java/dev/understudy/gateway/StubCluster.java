@@ -24,6 +24,15 @@ import dev.understudy.service.Schema;
 import dev.understudy.service.Shape;
 import dev.understudy.service.TypedMethod;
 import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import dev.understudy.api.Cursor;
+import dev.understudy.remote.Cluster;
+import dev.understudy.service.Services;
+import dev.understudy.service.events.EventPage;
+import dev.understudy.service.events.EventQuery;
+import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.events.WatchMessage;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -43,6 +52,12 @@ final class StubCluster implements AutoCloseable {
   /** The calls that have come, unless {@link #script} is replaced. */
   final BlockingQueue<Call> calls = new LinkedBlockingQueue<>();
 
+  /** The deadlines of the questions for the node's schema. */
+  final BlockingQueue<Long> questions = new LinkedBlockingQueue<>();
+
+  /** The node answers those once this is done. */
+  volatile CompletableFuture<?> mayTellSchema = CompletableFuture.completedFuture(true);
+
   volatile Consumer<Call> script = calls::add;
   volatile boolean managerAnswers = true;
   volatile boolean managerHasLeader = true;
@@ -60,6 +75,7 @@ final class StubCluster implements AutoCloseable {
   /** The results of the writes that their client has not confirmed, by client and sequence. */
   private final Map<Long, TreeMap<Long, byte[]>> results = new HashMap<>();
 
+  private final List<StoredEvent> events = new CopyOnWriteArrayList<>();
   private volatile Schema schema;
   private volatile Schema nodesSchema;
 
@@ -70,15 +86,18 @@ final class StubCluster implements AutoCloseable {
     /** The client part of its request id, or 0 for a read. */
     final long idClient;
 
+    final long deadline;
+
     private final Channel<CallMessage> channel;
     private final long tag;
     private final long idSequence;
 
     private Call(
-        Channel<CallMessage> channel, long tag, byte[] command, long idClient, long idSequence) {
+        Channel<CallMessage> channel, CallMessage.Request request, byte[] command, long idClient, long idSequence) {
       this.idSequence = idSequence;
       this.channel = channel;
-      this.tag = tag;
+      tag = request.tag();
+ deadline = request.deadline();
       this.idClient = idClient;
       arguments = schema.methodOf(command).plainArguments(command);
     }
@@ -124,6 +143,9 @@ final class StubCluster implements AutoCloseable {
   }
 
   private static Schema schemaOf(Class<?> service) {
+    if (!service.isInterface()) {
+      return Services.bind(service).description();
+    }
     return new Schema(
         service.getSimpleName(),
         Contract.of(service).methods().stream().map(TypedMethod::signature).toList(),
@@ -138,6 +160,16 @@ final class StubCluster implements AutoCloseable {
   /** The node runs it, but the manager has not enabled it. */
   void restartNodeWith(Class<?> service) {
     nodesSchema = schemaOf(service);
+  }
+
+  void emit(String key, Consumer<Encoder> event) {
+    Encoder value = new Encoder(16);
+    event.accept(value);
+    events.add(new StoredEvent(key, new Cursor(env.wallMillis(), events.size() + 1), value.toBytes()));
+  }
+
+  Cluster connectProgram(ClientSettings settings) {
+    return Cluster.connect(List.of(address), Security.LOOPBACK, settings);
   }
 
   Call nextCall() throws InterruptedException {
@@ -174,6 +206,7 @@ final class StubCluster implements AutoCloseable {
     Switchboard switchboard = new Switchboard(env, 7, new Member(0, 1, 1));
     switchboard.accept(Hello.Purpose.ROUTES, RouteMessage.CODEC, Manager::new);
     switchboard.accept(Hello.Purpose.CALLS, CallMessage.CODEC, Node::new);
+    switchboard.accept(Hello.Purpose.WATCHES, WatchMessage.CODEC, Watched::new);
     return true;
   }
 
@@ -198,6 +231,19 @@ final class StubCluster implements AutoCloseable {
     public void onClosed(Channel<RouteMessage> channel, Channel.Ending ending, String reason) {}
   }
 
+  /** It pushes nothing, so events must be there before they are awaited. */
+  private static final class Watched implements Channel.Handler<WatchMessage> {
+    @Override
+    public void onMessage(Channel<WatchMessage> channel, WatchMessage message) {
+      if (message instanceof WatchMessage.Watch watch) {
+        channel.send(new WatchMessage.Watching(0, watch.serial(), WatchMessage.Answer.TAKEN));
+      }
+    }
+
+    @Override
+    public void onClosed(Channel<WatchMessage> channel, Channel.Ending ending, String reason) {}
+  }
+
   private final class Node implements Channel.Handler<CallMessage> {
     @Override
     public void onMessage(Channel<CallMessage> channel, CallMessage message) {
@@ -206,23 +252,37 @@ final class StubCluster implements AutoCloseable {
       } else if (message instanceof CallMessage.AskEarlierTime) {
         channel.send(new CallMessage.EarlierTime(env.wallMillis() + clockStepMillis));
       } else if (message instanceof CallMessage.WriteRequest write && isNew(write)) {
-        onWrite(channel, write.tag(), write.write());
+        onWrite(channel, write);
       } else if (message instanceof CallMessage.ReadRequest read
           && Schema.isQuestion(read.command())) {
-        channel.send(new CallMessage.Response(read.tag(), Status.OK, nodesSchema.encode()));
+        if (isNew(read)) {
+ questions.add(read.deadline());
+}
+        var answer = new CallMessage.Response(read.tag(), Status.OK, nodesSchema.encode());
+        var unused = mayTellSchema.thenRunAsync(() -> channel.send(answer), env::execute);
+      } else if (message instanceof CallMessage.ReadRequest read && EventQuery.isIn(read.command())) {
+        List<EventPage> pages = EventQuery.decode(read.command()).parts().stream().map(this::pageFor).toList();
+        channel.send(new CallMessage.Response(read.tag(), Status.OK, EventPage.ANSWER.toBytes(pages)));
       } else if (message instanceof CallMessage.ReadRequest read && isNew(read)) {
-        script.accept(new Call(channel, read.tag(), read.command(), 0, 0));
+        script.accept(new Call(channel, read, read.command(), 0, 0));
       }
     }
 
-    private void onWrite(Channel<CallMessage> channel, long tag, Write write) {
+    private EventPage pageFor(EventQuery.Part part) {
+      Cursor latest = events.isEmpty() ? Cursor.OLDEST : events.get(events.size() - 1).cursor();
+      Cursor after = Objects.requireNonNullElse(part.after(), latest);
+      return new EventPage(EventPage.Verdict.HOLDS, events.stream().filter(event -> event.cursor().isAfter(after)).toList(), latest);
+    }
+
+    private void onWrite(Channel<CallMessage> channel, CallMessage.WriteRequest request) {
+      Write write = request.write();
       TreeMap<Long, byte[]> known = resultsOf(write.client());
       known.headMap(write.confirmedBelow()).clear();
       byte[] first = known.get(write.sequence());
       if (first == null) {
-        script.accept(new Call(channel, tag, write.command(), write.client(), write.sequence()));
+        script.accept(new Call(channel, request, write.command(), write.client(), write.sequence()));
       } else {
-        channel.send(new CallMessage.Response(tag, Status.OK, first));
+        channel.send(new CallMessage.Response(request.tag(), Status.OK, first));
       }
     }
 
