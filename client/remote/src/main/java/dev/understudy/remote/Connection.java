@@ -158,7 +158,8 @@ public final class Connection implements AutoCloseable {
   }
 
   /** Makes a call and waits for it. */
-  @Nullable Object await(Supplier<CompletableFuture<?>> call) throws InterruptedException, ExecutionException {
+  @Nullable Object await(Supplier<CompletableFuture<?>> call)
+      throws InterruptedException, ExecutionException {
     checkMayBlock();
     CompletableFuture<?> result = call.get();
     spinUntilDone(result);

@@ -101,7 +101,8 @@ final class EventDecoder<E> {
       cluster
           .schemaAtPrimaryOf(event.key())
           .whenComplete(
-              (schema, unanswered) -> onAnswer(schema, event, () -> askManagers(event, unanswered)));
+              (schema, unanswered) ->
+                  onAnswer(schema, event, () -> askManagers(event, unanswered)));
     }
 
     /** They know every version that has run, whereas an earlier one may lead by now. */

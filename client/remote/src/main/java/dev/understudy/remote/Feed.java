@@ -91,12 +91,13 @@ public final class Feed<E> implements AutoCloseable {
   /** Fails the batch that is awaited, and all later ones. */
   @Override
   public void close() {
-    events.cluster.runOnLoop(() -> {
-      reader.close();
-      if (served != null) {
-        served.onFailed(FeedReader.CLOSED);
-      }
-    });
+    events.cluster.runOnLoop(
+        () -> {
+          reader.close();
+          if (served != null) {
+            served.onFailed(FeedReader.CLOSED);
+          }
+        });
   }
 
   private final class Delivery implements FeedReader.Reader {
@@ -105,7 +106,7 @@ public final class Feed<E> implements AutoCloseable {
     @Override
     public void onEvents(List<StoredEvent> found, FeedCursor cursor) {
       served = this;
- events.decoder.settle(future, found, waits, decoded -> new Batch<>(decoded, cursor));
+      events.decoder.settle(future, found, waits, decoded -> new Batch<>(decoded, cursor));
     }
 
     @Override

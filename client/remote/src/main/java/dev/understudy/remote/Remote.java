@@ -6,7 +6,6 @@ import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.Contract;
 import dev.understudy.service.Schema;
-import dev.understudy.service.Signature;
 import dev.understudy.service.TypedMethod;
 import java.lang.reflect.Array;
 import java.lang.reflect.InvocationHandler;
@@ -16,9 +15,7 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -92,7 +89,8 @@ public final class Remote<S> {
     return submit(stub, id, key, recorder.finish());
   }
 
-  private CompletableFuture<?> submit(Stub stub, @Nullable RequestId id, String key, byte[] command) {
+  private CompletableFuture<?> submit(
+      Stub stub, @Nullable RequestId id, String key, byte[] command) {
     EarlyMethod ahead = early.get(stub);
     return ahead == null || ahead.isEnabled()
         ? cluster.submit(stub.submission(id, key, command))

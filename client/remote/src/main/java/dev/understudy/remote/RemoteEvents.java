@@ -4,10 +4,8 @@ import dev.understudy.api.Cursor;
 import dev.understudy.client.FeedCursor;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.Watches;
-import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
-import dev.understudy.service.events.StoredEvent;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -16,7 +14,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +41,8 @@ public final class RemoteEvents<E> {
 
   /** The cursor behind all that the key has emitted so far. It is a read, and can time out. */
   public CompletableFuture<Cursor> now(String key) {
-    return ask(key, null, (watches, then) -> watches.read(key, null, 1, then), RemoteEvents::giveLatest);
+    return ask(
+        key, null, (watches, then) -> watches.read(key, null, 1, then), RemoteEvents::giveLatest);
   }
 
   /**
@@ -54,7 +52,8 @@ public final class RemoteEvents<E> {
    * @param limit from 1 to 1,000. Large events come in fewer at a time.
    */
   public CompletableFuture<List<Event<E>>> read(String key, Cursor after, int limit) {
-    return ask(key, after, (watches, then) -> watches.read(key, after, limit, then), givingEvents(false));
+    return ask(
+        key, after, (watches, then) -> watches.read(key, after, limit, then), givingEvents(false));
   }
 
   /** Waits for events behind a cursor, through any outage, until the future is cancelled. */

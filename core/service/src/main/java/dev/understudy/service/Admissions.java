@@ -3,9 +3,9 @@ package dev.understudy.service;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.function.BiPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -249,7 +249,9 @@ public final class Admissions {
    */
   public static List<byte[]> reconciled(List<byte[]> told) {
     List<Optional<Schema>> schemas =
-        told.stream().map(each -> Optional.of(each).filter(it -> it.length > 0).map(Schema::decode)).toList();
+        told.stream()
+            .map(each -> Optional.of(each).filter(it -> it.length > 0).map(Schema::decode))
+            .toList();
     List<Long> checked =
         schemas.stream()
             .flatMap(Optional::stream)
@@ -257,14 +259,17 @@ public final class Admissions {
             .distinct()
             .toList();
     return IntStream.range(0, told.size())
-        .mapToObj(at -> schemas.get(at).flatMap(each -> checking(each, checked)).orElse(told.get(at)))
+        .mapToObj(
+            at -> schemas.get(at).flatMap(each -> checking(each, checked)).orElse(told.get(at)))
         .toList();
   }
 
   /** Empty if that changes nothing. */
   private static Optional<byte[]> checking(Schema schema, List<Long> versions) {
     Lineage next = schema.lineage().checking(versions);
-    return next.equals(schema.lineage()) ? Optional.empty() : Optional.of(schema.withLineage(next).encode());
+    return next.equals(schema.lineage())
+        ? Optional.empty()
+        : Optional.of(schema.withLineage(next).encode());
   }
 
   private static byte[] extended(byte[] enabledSchema, UnaryOperator<Lineage> extension) {

@@ -1,6 +1,7 @@
 package dev.understudy.gateway;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -145,7 +146,10 @@ public class EarlyClientTest {
     assertFails(Outcome.REFUSED, "incompatible", draftEvents.read("ann", Cursor.OLDEST, 1));
     assertFails(Outcome.REFUSED, "incompatible", draftEvents.next("ann", Cursor.OLDEST));
     assertFails(Outcome.REFUSED, "incompatible", draftEvents.feed(FeedCursor.OLDEST).next());
-    assertFails(Outcome.REFUSED, "incompatible", draftEvents.watch("ann", Cursor.OLDEST, Runnable::run, event -> {}));
+    assertFails(
+        Outcome.REFUSED,
+        "incompatible",
+        draftEvents.watch("ann", Cursor.OLDEST, Runnable::run, event -> {}));
   }
 
   @Test
@@ -176,7 +180,8 @@ public class EarlyClientTest {
   @Test
   void aWaitOutlastsQuestionsThatTimeOut() throws Exception {
     cluster.mayTellSchema = new CompletableFuture<>();
-    try (Cluster hasty = cluster.connectProgram(ClientSettings.DEFAULTS.withTimeoutNanos(3_000_000_000L))) {
+    try (Cluster hasty =
+        cluster.connectProgram(ClientSettings.DEFAULTS.withTimeoutNanos(3_000_000_000L))) {
       emitInUpgradedNode();
       var next = hasty.events(Deployed.Account.class).next("ann", Cursor.OLDEST);
       cluster.questions.take();
@@ -207,11 +212,17 @@ public class EarlyClientTest {
     cluster.restartNodeWith(Deployed.Ledger.class);
     cluster.upgradeTo(Deployed.Ledger.class);
     assertFails(Outcome.REFUSED, "incompatible", draft.async(bank -> bank.open("ann")));
-    assertFails(Outcome.REFUSED, "incompatible", draft.async(bank -> bank.raise("ann", new byte[1])));
-    assertFails(Outcome.UNKNOWN, "incompatible", draft.async(program.newId(), bank -> bank.open("ann")));
+    assertFails(
+        Outcome.REFUSED, "incompatible", draft.async(bank -> bank.raise("ann", new byte[1])));
+    assertFails(
+        Outcome.UNKNOWN, "incompatible", draft.async(program.newId(), bank -> bank.open("ann")));
     Draft.Bank retrying = draft.blocking(program.newId());
-    assertEquals(Outcome.REFUSED, assertThrows(CallFailedException.class, () -> draft.blocking().open("ann")).outcome());
-    assertEquals(Outcome.UNKNOWN, assertThrows(CallFailedException.class, () -> retrying.open("ann")).outcome());
+    assertEquals(
+        Outcome.REFUSED,
+        assertThrows(CallFailedException.class, () -> draft.blocking().open("ann")).outcome());
+    assertEquals(
+        Outcome.UNKNOWN,
+        assertThrows(CallFailedException.class, () -> retrying.open("ann")).outcome());
     assertEquals(ACCOUNT, right.blocking().open("ann"));
   }
 
@@ -220,7 +231,10 @@ public class EarlyClientTest {
     // The upgrade comes between the node's answer and the call.
     cluster.upgradeTo(Deployed.Ledger.class);
     cluster.script = call -> call.returns("high");
-    assertFails(Outcome.REFUSED, "once every node runs it", draft.async(bank -> bank.raise("ann", new byte[1])));
+    assertFails(
+        Outcome.REFUSED,
+        "once every node runs it",
+        draft.async(bank -> bank.raise("ann", new byte[1])));
   }
 
   @Test
@@ -237,10 +251,35 @@ public class EarlyClientTest {
   }
 
   @Test
+  void callsThatWaitForTheirQuestionCountTowardTheLimit() {
+    cluster.mayTellSchema = new CompletableFuture<>();
+    ClientSettings usual = ClientSettings.DEFAULTS;
+    try (Cluster small =
+        cluster.connectProgram(
+            new ClientSettings(
+                usual.timeoutNanos(),
+                usual.maxOpenCalls(),
+                1000,
+                usual.maxConnections(),
+                usual.loadAllRoutes(),
+                usual.cluster()))) {
+      Remote<Draft.Bank> bank = small.service(Draft.Bank.class);
+      var first = bank.async(each -> each.raise("ann", new byte[600]));
+      assertFails(
+          Outcome.REFUSED,
+          "too many open calls",
+          bank.async(each -> each.raise("ann", new byte[600])));
+      assertFalse(first.isDone());
+    }
+  }
+
+  @Test
   void aBlockingCallAndItsQuestionShareOneTimeOut() throws Exception {
     long delayMillis = 2000;
     cluster.mayTellSchema = new CompletableFuture<>();
-    var result = CompletableFuture.supplyAsync(() -> right.blocking().open("ann"), task -> new Thread(task).start());
+    var result =
+        CompletableFuture.supplyAsync(
+            () -> right.blocking().open("ann"), task -> new Thread(task).start());
     long ofQuestion = cluster.questions.take();
     Thread.sleep(delayMillis);
     cluster.mayTellSchema.complete(null);

@@ -2,6 +2,7 @@ package dev.understudy.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.understudy.api.Cursor;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
 import dev.understudy.protocol.CallMessage;
@@ -15,24 +16,21 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.remote.Cluster;
 import dev.understudy.remote.Connection;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.Contract;
 import dev.understudy.service.Schema;
+import dev.understudy.service.Services;
 import dev.understudy.service.Shape;
 import dev.understudy.service.TypedMethod;
-import java.io.IOException;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
-import dev.understudy.api.Cursor;
-import dev.understudy.remote.Cluster;
-import dev.understudy.service.Services;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.events.WatchMessage;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
@@ -43,6 +41,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -93,11 +93,15 @@ final class StubCluster implements AutoCloseable {
     private final long idSequence;
 
     private Call(
-        Channel<CallMessage> channel, CallMessage.Request request, byte[] command, long idClient, long idSequence) {
+        Channel<CallMessage> channel,
+        CallMessage.Request request,
+        byte[] command,
+        long idClient,
+        long idSequence) {
       this.idSequence = idSequence;
       this.channel = channel;
       tag = request.tag();
- deadline = request.deadline();
+      deadline = request.deadline();
       this.idClient = idClient;
       arguments = schema.methodOf(command).plainArguments(command);
     }
@@ -165,7 +169,8 @@ final class StubCluster implements AutoCloseable {
   void emit(String key, Consumer<Encoder> event) {
     Encoder value = new Encoder(16);
     event.accept(value);
-    events.add(new StoredEvent(key, new Cursor(env.wallMillis(), events.size() + 1), value.toBytes()));
+    events.add(
+        new StoredEvent(key, new Cursor(env.wallMillis(), events.size() + 1), value.toBytes()));
   }
 
   Cluster connectProgram(ClientSettings settings) {
@@ -256,13 +261,16 @@ final class StubCluster implements AutoCloseable {
       } else if (message instanceof CallMessage.ReadRequest read
           && Schema.isQuestion(read.command())) {
         if (isNew(read)) {
- questions.add(read.deadline());
-}
+          questions.add(read.deadline());
+        }
         var answer = new CallMessage.Response(read.tag(), Status.OK, nodesSchema.encode());
-        var unused = mayTellSchema.thenRunAsync(() -> channel.send(answer), env::execute);
-      } else if (message instanceof CallMessage.ReadRequest read && EventQuery.isIn(read.command())) {
-        List<EventPage> pages = EventQuery.decode(read.command()).parts().stream().map(this::pageFor).toList();
-        channel.send(new CallMessage.Response(read.tag(), Status.OK, EventPage.ANSWER.toBytes(pages)));
+        var unused = mayTellSchema.thenRunAsync(() -> channel.send(answer), env);
+      } else if (message instanceof CallMessage.ReadRequest read
+          && EventQuery.isIn(read.command())) {
+        List<EventPage> pages =
+            EventQuery.decode(read.command()).parts().stream().map(this::pageFor).toList();
+        channel.send(
+            new CallMessage.Response(read.tag(), Status.OK, EventPage.ANSWER.toBytes(pages)));
       } else if (message instanceof CallMessage.ReadRequest read && isNew(read)) {
         script.accept(new Call(channel, read, read.command(), 0, 0));
       }
@@ -271,7 +279,10 @@ final class StubCluster implements AutoCloseable {
     private EventPage pageFor(EventQuery.Part part) {
       Cursor latest = events.isEmpty() ? Cursor.OLDEST : events.get(events.size() - 1).cursor();
       Cursor after = Objects.requireNonNullElse(part.after(), latest);
-      return new EventPage(EventPage.Verdict.HOLDS, events.stream().filter(event -> event.cursor().isAfter(after)).toList(), latest);
+      return new EventPage(
+          EventPage.Verdict.HOLDS,
+          events.stream().filter(event -> event.cursor().isAfter(after)).toList(),
+          latest);
     }
 
     private void onWrite(Channel<CallMessage> channel, CallMessage.WriteRequest request) {
@@ -280,7 +291,8 @@ final class StubCluster implements AutoCloseable {
       known.headMap(write.confirmedBelow()).clear();
       byte[] first = known.get(write.sequence());
       if (first == null) {
-        script.accept(new Call(channel, request, write.command(), write.client(), write.sequence()));
+        script.accept(
+            new Call(channel, request, write.command(), write.client(), write.sequence()));
       } else {
         channel.send(new CallMessage.Response(request.tag(), Status.OK, first));
       }
