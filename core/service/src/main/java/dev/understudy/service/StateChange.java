@@ -25,15 +25,15 @@ public final class StateChange {
   private List<FieldValues> before;
   private List<FieldValues> after;
 
-  /** Two saves of one instance show which fields change by themselves, and are not judged. */
-  StateChange(Shape shape, byte[] given, byte[] result, byte[] oneSave, byte[] nextSave) {
+  StateChange(Shape shape, byte[] given, byte[] result, byte[] oneSave, List<byte[]> otherSaves) {
     this.shape = shape;
     before = fieldsOf(given);
     after = fieldsOf(result);
-    if (!Arrays.equals(oneSave, nextSave)) {
+    if (otherSaves.stream().noneMatch(other -> Arrays.equals(oneSave, other))) {
       List<FieldValues> one = fieldsOf(oneSave);
-      List<FieldValues> next = fieldsOf(nextSave);
-      steady(i -> !one.get(i).isLike(next.get(i))).forEach(unsteady::set);
+      List<List<FieldValues>> others = otherSaves.stream().map(this::fieldsOf).toList();
+      steady(i -> others.stream().noneMatch(other -> one.get(i).isLike(other.get(i))))
+          .forEach(unsteady::set);
     }
     leftOut.or(unsteady);
     steady(i -> !before.get(i).identifiesItemsIn(after.get(i))).forEach(leftOut::set);

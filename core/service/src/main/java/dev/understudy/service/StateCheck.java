@@ -1,6 +1,7 @@
 package dev.understudy.service;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,12 @@ public final class StateCheck {
     return codec == null || codec.sameContent(one, other);
   }
 
-  /** Takes a state, what became of it, and two saves of one instance. */
-  public StateChange change(byte[] given, byte[] result, byte[] oneSave, byte[] nextSave) {
-    return new StateChange(Objects.requireNonNull(codec).shape(), given, result, oneSave, nextSave);
+  /**
+   * Takes a state, what became of it, and saves that might be expected to agree. A field in which
+   * each of the others differs from the one changes by itself, and is not judged.
+   */
+  public StateChange change(byte[] given, byte[] result, byte[] oneSave, byte[]... otherSaves) {
+    Shape shape = Objects.requireNonNull(codec).shape();
+    return new StateChange(shape, given, result, oneSave, List.of(otherSaves));
   }
 }

@@ -2,7 +2,6 @@ package dev.understudy.service;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
 
 /**
  * One partition of a service, in bytes. Calls never overlap. An exception from the service is
@@ -40,15 +39,5 @@ public interface StateMachine {
   /** From now on a heap service's calls run as they did in the releases that logged them. */
   default ReleasedMachine asReleased() {
     throw new UnsupportedOperationException("no release has stored this machine");
-  }
-
-  /**
-   * Follows every load. If the instance saves something else, that is loaded in its turn. That
-   * turns back a queue which load has reversed, and does no harm to a list of what a hash table
-   * holds.
-   */
-  static StateMachine inOrder(
-      StateMachine first, byte[] loaded, byte[] savedAgain, Function<byte[], StateMachine> load) {
-    return Arrays.equals(loaded, savedAgain) ? first : load.apply(savedAgain);
   }
 }

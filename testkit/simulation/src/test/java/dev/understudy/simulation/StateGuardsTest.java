@@ -419,6 +419,65 @@ class StateGuardsTest {
 
   static final class DrainingHeap extends Draining implements HeapState<Page> {}
 
+  /** Each save gives every value, and then takes a star from each note. */
+  static class Fading extends Keeping {
+    @Override
+    public Page save() {
+      Page all = new Page(List.copyOf(notes), clockMillis(), title);
+      notes.replaceAll(note -> new Note(note.text, note.stars - 1));
+      return all;
+    }
+  }
+
+  static final class FadingKeys extends Fading implements KeyState<Page> {}
+
+  static final class FadingHeap extends Fading implements HeapState<Page> {}
+
+  static final class FadedHeap extends Fading implements HeapState<Page> {
+    @Override
+    public Page save() {
+      var unused = super.save();
+      return super.save();
+    }
+  }
+
+  static final class DrainingAndSkippingHeap extends Draining implements HeapState<Page> {
+    @Override
+    public void load(Page saved) {
+      saved.notes.stream().skip(1).forEach(notes::add);
+    }
+  }
+
+  static final class DrainingAndSortingHeap extends Draining implements HeapState<Page> {
+    @Override
+    public void load(Page saved) {
+      super.load(saved);
+      notes.sort(Comparator.comparing(Note::text));
+    }
+  }
+
+  @Test
+  void whatASaveDoesToItsInstanceIsNeitherServedNorStored() {
+    assertEquals("null [abc3, z1]", afterUpgrade(KeepingHeap.class, FadingHeap.class, "abc"));
+    assertEquals("null [abc3, z1]", afterUpgrade(KeepingKeys.class, FadingKeys.class, "abc"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {FadingHeap.class, FadingKeys.class, DrainingHeap.class, DrainingKeys.class})
+  void norIsItInAFirstVersion(Class<?> kind) {
+    try (HeapRig rig = withOneNote(kind)) {
+      rig.call("add", "ann", "z");
+
+      assertEquals(List.of("abc3", "z1"), rig.call("all", "ann"));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(classes = {FadedHeap.class, DrainingAndSkippingHeap.class, DrainingAndSortingHeap.class})
+  void aSaveThatChangesItsInstanceHidesNoLoss(Class<?> next) {
+    assertEquals("null [b1, abc3, z1]", afterUpgrade(KeepingHeap.class, next, "b", "abc"));
+  }
+
   static final class KeepingHeap extends Keeping implements HeapState<Page> {}
 
   static final class UnstarringHeap extends Unstarring implements HeapState<Page> {}
@@ -519,10 +578,10 @@ class StateGuardsTest {
 
     try (HeapRig rig = withOneNote(KeepingKeys.class)) {
       rig.restartAll(lastOf(KeepingKeys.class, DrainingKeys.class));
-      String answer = String.valueOf(rig.call("add", "ann", "d"));
-      assertTrue(answer.contains("save takes values of notes"), answer);
+      assertNull(rig.call("add", "ann", "d"));
+      assertEquals(List.of("abc3", "d1"), rig.call("all", "ann"));
       rig.restartAll(lastOf(KeepingKeys.class));
-      assertEquals(List.of("abc3"), rig.call("all", "ann"));
+      assertEquals(List.of("abc3", "d1"), rig.call("all", "ann"));
     }
   }
 

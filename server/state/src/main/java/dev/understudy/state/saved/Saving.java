@@ -6,12 +6,17 @@ import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
 import dev.understudy.state.work.Invocation;
 import java.util.Arrays;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a state from one instance to the next. Going on only with what has been loaded makes every
  * write a rehearsal of a failover, so a real one changes nothing.
+ *
+ * <p>A save may change its instance, so one that has saved serves no call. The one that does has
+ * loaded what that saved. That also turns back a queue which load has reversed, and does no harm to
+ * a list of what a hash table holds.
  */
 final class Saving {
   private Saving() {}
@@ -66,32 +71,12 @@ final class Saving {
       return new Restored(first, null);
     }
     byte[] again = save(first);
-    if (mayBeOfOtherCode) {
-      requireUnspent(first, again, () -> save(load(instances.get(), saved)));
-    }
-    if (Arrays.equals(saved, again)) {
-      return new Restored(first, null);
-    }
-    RoundTrip trip = new RoundTrip(saved, first, again, state -> load(instances.get(), state));
-    return new Restored(
-        trip.instance, mayBeOfOtherCode && !check.migrates ? trip.lostField() : null);
-  }
-
-  /** Another instance's first save shows which values differ each time, as a noted time does. */
-  private static void requireUnspent(
-      StateMachine instance, byte[] saved, Supplier<byte[]> ofAnother) {
-    byte[] next = save(instance);
-    String taken =
-        !Arrays.equals(saved, next)
-            ? instance.check().change(saved, next, saved, ofAnother.get()).lostValues()
+    Function<byte[], StateMachine> load = state -> load(instances.get(), state);
+    String lostField =
+        mayBeOfOtherCode && !check.migrates && !Arrays.equals(saved, again)
+            ? new RoundTrip(saved, first, again, load).lostField()
             : null;
-    // A count of saves moves on each time, and never gets shorter.
-    if (taken != null
-        && (next.length < saved.length
-            || instance.check().change(saved, next, next, save(instance)).lostValues() != null)) {
-      throw new UnreadableState(
-          new IllegalStateException("save takes values of " + taken + " out of the state"));
-    }
+    return new Restored(load.apply(again), lostField);
   }
 
   private static StateMachine load(StateMachine fresh, byte[] saved) {
@@ -118,19 +103,19 @@ final class Saving {
     } catch (Exception thrown) {
       throw new Failed("left a state that cannot be loaded and saved again", thrown);
     }
-    if (Arrays.equals(saved, again)) {
-      return first;
-    } else if (differ(old, saved, again, isUnchecked)) {
-      throw new Invocation.Breach(
-          "left a state that differs once it is loaded, so load does not take all that save gives");
+    Function<byte[], StateMachine> load = state -> load(instances.get(), state);
+    if (!Arrays.equals(saved, again)) {
+      if (differ(old, saved, again, isUnchecked)) {
+        throw new Invocation.Breach(
+            "left a state that differs once it is loaded, so load does not take all that save gives");
+      }
+      String reordered = isUnchecked ? null : new RoundTrip(saved, first, again, load).lostOrder();
+      if (reordered != null) {
+        throw new Invocation.Breach(
+            "left a state that differs once it is loaded, as load changes the order of " + reordered);
+      }
     }
-    RoundTrip trip = new RoundTrip(saved, first, again, state -> load(instances.get(), state));
-    String reordered = isUnchecked ? null : trip.lostOrder();
-    if (reordered != null) {
-      throw new Invocation.Breach(
-          "left a state that differs once it is loaded, as load changes the order of " + reordered);
-    }
-    return trip.instance;
+    return load.apply(again);
   }
 
   private static boolean differ(StateMachine old, byte[] saved, byte[] again, boolean isUnchecked) {

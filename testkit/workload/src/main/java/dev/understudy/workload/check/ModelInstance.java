@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The model's service. As on a node, a state is first saved after a write, and the next call meets
- * an instance that has loaded it.
+ * an instance that has never saved, and has loaded what another made of that state.
  */
 final class ModelInstance {
   private final Service service;
@@ -63,7 +63,7 @@ final class ModelInstance {
     if (machine == null) {
       machine = saved.length == 0 ? instances.get() : loaded(saved);
       if (saved.length > 0 && !machine.check().isLoadedInPart) {
-        machine = StateMachine.inOrder(machine, saved, machine.saveState(), this::loaded);
+        machine = loaded(machine.saveState());
       }
     }
     return machine;
