@@ -8,7 +8,7 @@
 
 A mark in the partition's rows would spare the other replicas their one try. But a moment's shortage of heap would then hold a right version back for good.
 
-**Test.** `StateGuardsTest` for the tries. The heap shows only in `checks/bugs/upgrades/endless-load-of-new-version-fills-every-heap`.
+**Test.** `HeldBackHeapTest` for the tries. The heap shows only in `checks/bugs/upgrades/endless-load-of-new-version-fills-every-heap`.
 
 **Cost.** A right load that breaks a limit is held back until its node restarts.
 

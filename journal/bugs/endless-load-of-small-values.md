@@ -12,7 +12,7 @@
 
 **Still open.** On a machine with five times as much work as cores no heap runs out, but writes waited 16 and 44 s in two runs. Each node tried each partition, one after the other, and the collections of each try cost it its roles.
 
-A node whose heap a try has filled now rests for 30 s, and twice as long each time. Its other tries end, and its partitions serve on the old version until their next call after the rest (`StateGuardsTest.aNodeWhoseHeapWasFilledServesBeforeItTriesAnotherPartition`). So a right version that one partition cannot load reaches that node's others later.
+A node whose heap a try has filled now rests for 30 s, and twice as long each time. Its other tries end, and its partitions serve on the old version until their next call after the rest (`HeldBackHeapTest.aNodeWhoseHeapWasFilledServesBeforeItTriesAnotherPartition`). So a right version that one partition cannot load reaches that node's others later.
 
 Writes then still waited 21, 24 and 28 s. One try takes up to 10 s there, and a partition that fails over meets the first try of each node. Stopping a try sooner [held back right versions](endless-load-fills-every-heap.md).
 

@@ -8,6 +8,6 @@
 
 If the node had only yielded, the balancer would have given the role back at once.
 
-**Test.** `StateGuardsTest`.
+**Test.** `HeldBackHeapTest`.
 
 **Cost.** A report has one more field.

@@ -1,12 +1,12 @@
 package dev.understudy.simulation;
 
-import static dev.understudy.simulation.StateGuardsTest.afterUpgrade;
+import static dev.understudy.simulation.NoteVersions.afterUpgrade;
 import static java.util.Comparator.comparing;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.KeyState;
-import dev.understudy.simulation.StateGuardsTest.Notes;
+import dev.understudy.simulation.NoteVersions.Notes;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;

@@ -1,27 +1,28 @@
 package dev.understudy.simulation;
 
+import static dev.understudy.simulation.NoteVersions.afterUpgrade;
+import static dev.understudy.simulation.NoteVersions.lastOf;
+import static dev.understudy.simulation.NoteVersions.withOneNote;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Codec;
 import dev.understudy.api.Events;
-import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.KeyState;
 import dev.understudy.api.Migrates;
 import dev.understudy.api.Outbox;
-import dev.understudy.api.Read;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
-import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.NamedService;
-import dev.understudy.service.Service;
 import dev.understudy.service.Services;
-import dev.understudy.service.Versions;
+import dev.understudy.simulation.NoteVersions.Keeping;
+import dev.understudy.simulation.NoteVersions.Note;
+import dev.understudy.simulation.NoteVersions.Notes;
+import dev.understudy.simulation.NoteVersions.Page;
+import dev.understudy.simulation.NoteVersions.Unstarring;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -32,22 +33,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No write loses a part of what is stored unnoticed. */
 class StateGuardsTest {
-  interface Notes {
-    @Write
-    void add(@Key String key, String note);
-
-    @Read
-    List<String> all(@Key String key);
-  }
-
   static final class Reversing implements Notes, KeyState<List<String>> {
     private final Deque<String> notes = new ArrayDeque<>();
 
@@ -164,44 +155,6 @@ class StateGuardsTest {
       String answer = String.valueOf(rig.call("move", "ann", withLaterField(), how));
 
       assertTrue(answer.contains("without the fields that a later version gave it"), answer);
-    }
-  }
-
-  record Note(String text, int stars) {}
-
-  record Page(List<Note> notes, long savedMillis, Optional<String> title) {}
-
-  static class Keeping implements Notes {
-    final List<Note> notes = new ArrayList<>();
-    Optional<String> title = Optional.empty();
-
-    @Override
-    public void add(String key, String note) {
-      notes.add(new Note(note, note.length()));
-    }
-
-    @Override
-    public List<String> all(String key) {
-      return notes.stream().map(note -> note.text + note.stars).toList();
-    }
-
-    long clockMillis() {
-      return 1_700_000_000_000L;
-    }
-
-    public Page save() {
-      return new Page(notes, clockMillis(), title);
-    }
-
-    public void load(Page saved) {
-      notes.addAll(saved.notes);
-    }
-  }
-
-  static class Unstarring extends Keeping {
-    @Override
-    public void load(Page saved) {
-      saved.notes.forEach(note -> notes.add(new Note(note.text, 1)));
     }
   }
 
@@ -367,15 +320,6 @@ class StateGuardsTest {
     }
   }
 
-  /** The answer to a write under the second version, and the notes after it. */
-  static String afterUpgrade(Class<?> first, Class<?> second, String... notes) {
-    try (HeapRig rig = new HeapRig(Services.bind(first), lastOf(first))) {
-      Stream.of(notes).forEach(note -> rig.call("add", "ann", note));
-      rig.restartAll(lastOf(first, second));
-      return rig.call("add", "ann", "z") + " " + rig.call("all", "ann");
-    }
-  }
-
   @Test
   void aFlattenedTableIsNotTakenForAnEquallyLongList() {
     String answers = afterUpgrade(Flattening.class, FlatteningWider.class, "a", "p", "ab");
@@ -404,101 +348,6 @@ class StateGuardsTest {
 
     assertTrue(sorted.contains("stored values of lines,"), sorted);
     assertTrue(kept.endsWith("[c, a, b, z]"), kept);
-  }
-
-  static class Draining extends Keeping {
-    @Override
-    public Page save() {
-      Page all = new Page(List.copyOf(notes), clockMillis(), title);
-      notes.clear();
-      return all;
-    }
-  }
-
-  static final class DrainingKeys extends Draining implements KeyState<Page> {}
-
-  static final class DrainingHeap extends Draining implements HeapState<Page> {}
-
-  /** Each save gives every value, and then takes a star from each note. */
-  static class Fading extends Keeping {
-    @Override
-    public Page save() {
-      Page all = new Page(List.copyOf(notes), clockMillis(), title);
-      notes.replaceAll(note -> new Note(note.text, note.stars - 1));
-      return all;
-    }
-  }
-
-  static final class FadingKeys extends Fading implements KeyState<Page> {}
-
-  static final class FadingHeap extends Fading implements HeapState<Page> {}
-
-  static final class FadedHeap extends Fading implements HeapState<Page> {
-    @Override
-    public Page save() {
-      var unused = super.save();
-      return super.save();
-    }
-  }
-
-  static final class DrainingAndSkippingHeap extends Draining implements HeapState<Page> {
-    @Override
-    public void load(Page saved) {
-      saved.notes.stream().skip(1).forEach(notes::add);
-    }
-  }
-
-  static final class DrainingAndSortingHeap extends Draining implements HeapState<Page> {
-    @Override
-    public void load(Page saved) {
-      super.load(saved);
-      notes.sort(Comparator.comparing(Note::text));
-    }
-  }
-
-  @Test
-  void whatASaveDoesToItsInstanceIsNeitherServedNorStored() {
-    assertEquals("null [abc3, z1]", afterUpgrade(KeepingHeap.class, FadingHeap.class, "abc"));
-    assertEquals("null [abc3, z1]", afterUpgrade(KeepingKeys.class, FadingKeys.class, "abc"));
-  }
-
-  @ParameterizedTest
-  @ValueSource(classes = {FadingHeap.class, FadingKeys.class, DrainingHeap.class, DrainingKeys.class})
-  void norIsItInAFirstVersion(Class<?> kind) {
-    try (HeapRig rig = withOneNote(kind)) {
-      rig.call("add", "ann", "z");
-
-      assertEquals(List.of("abc3", "z1"), rig.call("all", "ann"));
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(classes = {FadedHeap.class, DrainingAndSkippingHeap.class, DrainingAndSortingHeap.class})
-  void aSaveThatChangesItsInstanceHidesNoLoss(Class<?> next) {
-    assertEquals("null [b1, abc3, z1]", afterUpgrade(KeepingHeap.class, next, "b", "abc"));
-  }
-
-  static final class KeepingHeap extends Keeping implements HeapState<Page> {}
-
-  static final class UnstarringHeap extends Unstarring implements HeapState<Page> {}
-
-  /** The last of those versions, on a node that has had them all. */
-  private static Service lastOf(Class<?>... versions) {
-    List<BoundService> code = Stream.of(versions).map(Services::bind).toList();
-    BoundService last = code.get(code.size() - 1);
-    return last.usesStore()
-        ? new NamedService(last, code.size())
-        : new Versions(
-            LongStream.rangeClosed(1, code.size()).boxed().toList(),
-            code.size(),
-            version -> code.get((int) version - 1),
-            () -> {});
-  }
-
-  private static HeapRig withOneNote(Class<?> first) {
-    HeapRig rig = new HeapRig(Services.bind(first), lastOf(first));
-    rig.call("add", "ann", "abc");
-    return rig;
   }
 
   @Test
@@ -557,106 +406,6 @@ class StateGuardsTest {
       rig.call("add", "ann", "d");
 
       assertEquals(List.of("abc3", "d1"), rig.call("all", "ann"));
-    }
-  }
-
-  @Test
-  void aHeapStaysOnItsVersionIfTheNextLosesValues() {
-    try (HeapRig rig = withOneNote(KeepingHeap.class)) {
-      rig.restartAll(lastOf(KeepingHeap.class, UnstarringHeap.class));
-      assertEquals(List.of("abc3"), rig.call("all", "ann"));
-      assertTrue(rig.alarms.toString().contains("notes.stars"), rig.alarms.toString());
-
-      rig.restartAll(lastOf(KeepingHeap.class, UnstarringHeap.class, KeepingHeap.class));
-      assertEquals(List.of("abc3"), rig.call("all", "ann"));
-    }
-  }
-
-  @Test
-  void aNewVersionWhoseSaveEmptiesTheStateErasesNothing() {
-    assertEquals("null [abc3, z1]", afterUpgrade(KeepingHeap.class, DrainingHeap.class, "abc"));
-
-    try (HeapRig rig = withOneNote(KeepingKeys.class)) {
-      rig.restartAll(lastOf(KeepingKeys.class, DrainingKeys.class));
-      assertNull(rig.call("add", "ann", "d"));
-      assertEquals(List.of("abc3", "d1"), rig.call("all", "ann"));
-      rig.restartAll(lastOf(KeepingKeys.class));
-      assertEquals(List.of("abc3", "d1"), rig.call("all", "ann"));
-    }
-  }
-
-  @Test
-  void aNodeThatLacksTheVersionOfAHeapLeavesItToTheOthers() {
-    try (HeapRig rig = withOneNote(KeepingHeap.class)) {
-      Service both = lastOf(KeepingHeap.class, ThrowingHeap.class);
-      rig.restartAll(both);
-      BoundService only = Services.bind(ThrowingHeap.class);
-      rig.nodes.get(0).wipe();
-      rig.start(0, new Versions(List.of(2L), 2, version -> only, () -> {}));
-      rig.run(10);
-      rig.awaitWhole();
-      rig.nodes.get(1).kill();
-      rig.nodes.get(2).kill();
-      rig.run(4);
-      assertEquals(0, rig.primary());
-      rig.start(1, both);
-      rig.start(2, both);
-      rig.run(10);
-
-      assertEquals(List.of("abc3"), rig.call("all", "ann"));
-      assertTrue(rig.status().warnings().toString().contains("[0], stay on an earlier version"));
-    }
-  }
-
-  static final class ThrowingHeap extends Keeping implements HeapState<Page> {
-    @Override
-    public void load(Page saved) {
-      throw new IllegalStateException("a slip");
-    }
-  }
-
-  static final class GreedyHeap extends Keeping implements HeapState<Page> {
-    @Override
-    public void load(Page saved) {
-      throw new OutOfMemoryError("Java heap space");
-    }
-  }
-
-  @Test
-  void aLoadThatHasFilledANodesHeapIsNotTriedThereAgain() {
-    try (HeapRig rig = withOneNote(KeepingHeap.class)) {
-      rig.restartAll(lastOf(KeepingHeap.class, GreedyHeap.class));
-      for (int terms = 0; terms < 6; terms++) {
-        Machine primary = rig.nodes.get(rig.primary());
-        rig.world.cut(
-            List.of(primary),
-            rig.world.machines().stream().filter(each -> !each.equals(primary)).toList());
-        rig.run(3);
-        rig.world.heal();
-        rig.run(5);
-        rig.awaitWhole();
-        assertEquals(List.of("abc3"), rig.call("all", "ann"));
-      }
-
-      long tries = rig.alarms.stream().filter(alarm -> alarm.contains("stays on")).count();
-      assertTrue(tries >= 1 && tries <= 3, tries + " tries");
-    }
-  }
-
-  @Test
-  void aNodeWhoseHeapWasFilledServesBeforeItTriesAnotherPartition() {
-    Service first = lastOf(KeepingHeap.class);
-    try (HeapRig rig = new HeapRig(Services.bind(KeepingHeap.class), first, 24, 3)) {
-      List<String> keys = LongStream.range(0, 100).mapToObj(each -> "k" + each).toList();
-      keys.forEach(key -> rig.call("add", key, "abc"));
-      rig.restartAll(lastOf(KeepingHeap.class, GreedyHeap.class));
-      keys.forEach(key -> assertNull(rig.call("add", key, "d")));
-      int tries = rig.alarms.size();
-      assertTrue(tries <= 6, tries + " tries, though each node runs two at a time");
-
-      rig.run(30);
-      keys.forEach(key -> assertNull(rig.call("add", key, "e")));
-      assertTrue(rig.alarms.size() > tries);
     }
   }
 

@@ -112,7 +112,8 @@ final class Saving {
       String reordered = isUnchecked ? null : new RoundTrip(saved, first, again, load).lostOrder();
       if (reordered != null) {
         throw new Invocation.Breach(
-            "left a state that differs once it is loaded, as load changes the order of " + reordered);
+            "left a state that differs once it is loaded, as load changes the order of "
+                + reordered);
       }
     }
     return load.apply(again);
