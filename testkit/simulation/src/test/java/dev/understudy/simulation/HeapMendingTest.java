@@ -129,10 +129,10 @@ public class HeapMendingTest {
           node, new Versions(List.of(1L, 2L), 2, name -> name == 1 ? PLAIN : next, () -> {}));
     }
 
-    // Each takes two instances.
-    assertTrue(openedNanos.size() > 16, openedNanos.toString());
+    // Each takes four instances.
+    assertTrue(openedNanos.size() > 32, openedNanos.toString());
     assertTrue(
-        openedNanos.stream().allMatch(nanos -> Collections.frequency(openedNanos, nanos) <= 4),
+        openedNanos.stream().allMatch(nanos -> Collections.frequency(openedNanos, nanos) <= 8),
         openedNanos.toString());
   }
 }
