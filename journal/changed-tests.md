@@ -606,3 +606,10 @@ In a run, the story of jumbo frames passed, and failed with `jumbo-frames-sent` 
 
 The three excuses, for a damaged log, a slow copy and a connection that backs off, are narrower but remain. The row on `ArchiveCheck` turns an excuse on.
 Two easings are not in that table, and stand: `FeedOffersTest` still expects the feed to fail for three ways to wait, and a read of a clock inside the JDK still leaves a wrong key undecided.
+
+## Since 3f522fce
+
+| Change | Verdict |
+|---|---|
+| `aNewVersionWhoseSaveEmptiesTheStateErasesNothing` expects the key's write to be kept, where it expected a refusal | Such a `save` [now does no harm](bugs/draining-save-erases-the-state.md). The test still demands every stored note, under both versions. |
+| `aLoopChangesTheVersionOfTwoPartitionsAtATime` counts four instances for a partition, where it counted two | The same fix loads each state once more. The bound is still two partitions at a time. |

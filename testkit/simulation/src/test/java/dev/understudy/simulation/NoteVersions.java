@@ -2,7 +2,6 @@ package dev.understudy.simulation;
 
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
-import dev.understudy.api.KeyState;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
 import dev.understudy.service.BoundService;
