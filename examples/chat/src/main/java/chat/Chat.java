@@ -7,7 +7,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
-/** Users and groups are keys. Two people who talk are a group of two. */
+/**
+ * Users and groups are keys. Two people who talk are a group of two. A name may take 256 bytes, and
+ * a text 32 KiB.
+ */
 public interface Chat {
   /** Ids count from 1 in each group, so all members see one order. */
   record Message(String group, long id, String author, String text, Optional<Instant> until) {}
@@ -52,6 +55,9 @@ public interface Chat {
 
   @Write
   void publish(@Key String group, String author, String text, Optional<Long> seconds);
+
+  @Write
+  void spread(@Key String group, long id, String firstMember);
 
   @Write
   void deliver(@Key String user, Message message);

@@ -21,6 +21,14 @@ public final class StoredChat implements Chat {
   /** No text in UTF-8 sorts after it, and no id. */
   private static final byte[] END = {-1};
 
+  /** With these, a page of messages fits in a result. */
+  private static final int MAX_NAME_BYTES = 256;
+
+  private static final int MAX_TEXT_BYTES = 32 << 10;
+
+  /** Half of what one write may send. */
+  private static final int STEP_BYTES = 4 << 20;
+
   private final Store store;
   private final Outbox<Chat> outbox;
   private final Timers<Chat> timers;
@@ -51,6 +59,8 @@ public final class StoredChat implements Chat {
 
   @Override
   public void join(String user, String group) {
+    requireAtMost(MAX_NAME_BYTES, user, "a user's name");
+    requireAtMost(MAX_NAME_BYTES, group, "a group's name");
     store.own("groups").put(bytes(group), EMPTY);
     outbox.send(chat -> chat.setMember(group, user, true));
   }
@@ -68,6 +78,7 @@ public final class StoredChat implements Chat {
   @Override
   public void post(String user, String group, String text, Optional<Long> seconds) {
     requireMember(group);
+    requireAtMost(MAX_TEXT_BYTES, text, "a text");
     seconds.ifPresent(StoredChat::requireSensible);
     outbox.send(chat -> chat.publish(group, user, text, seconds));
   }
@@ -77,9 +88,34 @@ public final class StoredChat implements Chat {
     long id = lastId(group) + 1;
     store.own("last id").put(EMPTY, Rows.key(id));
     var message = new Message(group, id, author, text, seconds.map(clock.instant()::plusSeconds));
-    for (String member : namesIn("members")) {
+    boolean isBehindAnother = unsent().get(Rows.key(id - 1)) != null;
+    if (isBehindAnother || !reachesAll(message, "")) {
+      unsent().put(Rows.key(id), messageCodec.encode(message));
+    }
+  }
+
+  @Override
+  public void spread(String group, long id, String firstMember) {
+    byte[] row = unsent().get(Rows.key(id));
+    if (row != null && reachesAll(messageCodec.decode(row), firstMember)) {
+      unsent().delete(Rows.key(id));
+      if (id < lastId(group)) {
+        outbox.send(chat -> chat.spread(group, id + 1, ""));
+      }
+    }
+  }
+
+  /** Sends it to as many members as one write can, and leaves any others to a further step. */
+  private boolean reachesAll(Message message, String firstMember) {
+    int step = STEP_BYTES / (messageCodec.encode(message).length + 2 * MAX_NAME_BYTES);
+    List<String> members = namesIn("members", firstMember, step + 1);
+    for (String member : members.subList(0, Math.min(step, members.size()))) {
       outbox.send(chat -> chat.deliver(member, message));
     }
+    if (members.size() > step) {
+      outbox.send(chat -> chat.spread(message.group(), message.id(), members.get(step)));
+    }
+    return members.size() <= step;
   }
 
   @Override
@@ -134,6 +170,7 @@ public final class StoredChat implements Chat {
   @Override
   public void schedule(String user, String group, String text, long inSeconds) {
     requireMember(group);
+    requireAtMost(MAX_TEXT_BYTES, text, "a text");
     requireSensible(inSeconds);
     String timer = "post-" + random.nextLong();
     timers.set(
@@ -146,7 +183,8 @@ public final class StoredChat implements Chat {
   @Override
   public void postScheduled(String user, String timer, String group, String text) {
     store.own("scheduled").delete(bytes(timer));
-    post(user, group, text, Optional.empty());
+    requireMember(group);
+    outbox.send(chat -> chat.publish(group, user, text, Optional.empty()));
   }
 
   @Override
@@ -186,6 +224,11 @@ public final class StoredChat implements Chat {
     return row == null ? 0 : Rows.number(row);
   }
 
+  /** A group's posts that some members have yet to be sent. They go one after the other. */
+  private Rows unsent() {
+    return store.own("unsent");
+  }
+
   private Rows messagesOf(String group) {
     return store.own("messages " + group);
   }
@@ -211,9 +254,24 @@ public final class StoredChat implements Chat {
     }
   }
 
+  private static void requireAtMost(int limit, String text, String what) {
+    if (bytes(text).length > limit) {
+      throw new IllegalArgumentException(what + " may take at most " + limit + " bytes");
+    }
+  }
+
   private List<String> namesIn(String table) {
+    return namesIn(table, "", Integer.MAX_VALUE);
+  }
+
+  private List<String> namesIn(String table, String first, int limit) {
     List<String> names = new ArrayList<>();
-    store.own(table).ascend(EMPTY, END, (name, row) -> names.add(new String(name, UTF_8)));
+    store
+        .own(table)
+        .ascend(
+            bytes(first),
+            END,
+            (name, row) -> names.add(new String(name, UTF_8)) && names.size() < limit);
     return names;
   }
 

@@ -8,4 +8,9 @@ class ChatTest {
   void allMembersSeeOneConversation(Trial trial) {
     trial.run();
   }
+
+  @UnderFaults(service = StoredChat.class, workload = Crowd.class, seeds = 1)
+  void longPostsReachALargeGroupInOrder(Trial trial) {
+    trial.run();
+  }
 }
