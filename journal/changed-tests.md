@@ -613,3 +613,5 @@ Two easings are not in that table, and stand: `FeedOffersTest` still expects the
 |---|---|
 | `aNewVersionWhoseSaveEmptiesTheStateErasesNothing` expects the key's write to be kept, where it expected a refusal | Such a `save` [now does no harm](bugs/draining-save-erases-the-state.md). The test still demands every stored note, under both versions. |
 | `aLoopChangesTheVersionOfTwoPartitionsAtATime` counts four instances for a partition, where it counted two | The same fix loads each state once more. The bound is still two partitions at a time. |
+| `StatusAudit` passes over a partition whose working primary has a fresh offer to go on alone | The audit was [wrong](bugs/status-misses-some-waits.md): such a partition waits only for a write. |
+| The checkers do not count a state that a `recover` gave up, though its node has applied it again at a restart | They were [wrong](bugs/checker-counts-a-given-up-state.md), and already did so without a restart. |

@@ -43,6 +43,9 @@ public interface Raft {
   /** How long a write to this manager's log takes at present. */
   long syncNanos();
 
+  /** Whether writes to this manager's log fail or hang. */
+  boolean hasDiskStopped();
+
   /** The manager believed to lead, which may be this one. */
   @Nullable Seat leader();
 

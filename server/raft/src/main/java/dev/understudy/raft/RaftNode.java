@@ -68,6 +68,11 @@ final class RaftNode implements Raft {
   }
 
   @Override
+  public boolean hasDiskStopped() {
+    return replica != null && !replica.storage.isHealthy();
+  }
+
+  @Override
   public @Nullable Seat leader() {
     if (replica == null) {
       return null;

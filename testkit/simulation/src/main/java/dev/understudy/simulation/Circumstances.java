@@ -40,6 +40,7 @@ final class Circumstances implements Conditions {
   private final Map<Integer, Long> unheard = new HashMap<>();
 
   private int doubts;
+  private long versionBeforeDoubt;
   private List<Integer> majorities = List.of();
   private List<IntPredicate> managed = List.of();
   private long leaderFailedNanos = -1;
@@ -148,6 +149,10 @@ final class Circumstances implements Conditions {
   private void noteWhoIsHeard() {
     if (doubts != managers.doubts()) {
       doubts = managers.doubts();
+      for (int partition = 0; partition < checkers.configurations().partitions(); partition++) {
+        Config config = checkers.configurations().of(partition);
+        versionBeforeDoubt = Math.max(versionBeforeDoubt, config == null ? 0 : config.version());
+      }
       nodes.forEach(node -> unheard.put(node, Long.MAX_VALUE));
     }
     changed |= !unheard.isEmpty();
@@ -162,6 +167,11 @@ final class Circumstances implements Conditions {
   @Override
   public boolean isUnheard(int node) {
     return unheard.getOrDefault(node, 0L) == Long.MAX_VALUE;
+  }
+
+  /** Whether the managers have issued it since they could last have been restored. */
+  boolean isSinceTheLastDoubt(Config config) {
+    return config.version() > versionBeforeDoubt;
   }
 
   /** Says whether that has changed. */

@@ -11,7 +11,6 @@ import dev.understudy.protocol.operations.OperatorMessage.PartitionStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.simulation.check.BackInTime;
 import dev.understudy.simulation.check.Checkers;
-import dev.understudy.simulation.check.Conditions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,9 +27,9 @@ final class StatusAudit {
   private final Cluster cluster;
   private final Watch watch;
   private final Checkers checkers;
-  private final Conditions conditions;
+  private final Circumstances conditions;
 
-  StatusAudit(World world, Cluster cluster, Watch watch, Conditions conditions) {
+  StatusAudit(World world, Cluster cluster, Watch watch, Circumstances conditions) {
     this.world = world;
     this.cluster = cluster;
     this.watch = watch;
@@ -49,6 +48,7 @@ final class StatusAudit {
   private boolean needsAnOperator(int partition) {
     Config config = checkers.configurations().of(partition);
     return config != null
+        && !awaitsOnlyAWrite(config)
         && (Arrays.stream(config.holderIds()).anyMatch(this::isAwaitedByTheManagers)
             || config.nodes().stream()
                 .noneMatch(
@@ -60,6 +60,18 @@ final class StatusAudit {
                                 node ->
                                     !conditions.isOut(node)
                                         && conditions.areLinked(leader, node))));
+  }
+
+  /**
+   * The checkers count a node as unheard, or a disk as harmed, whenever it may be. An offer to go
+   * on alone shows that the managers hold nothing back, and a primary that cannot take it gives
+   * way.
+   */
+  private boolean awaitsOnlyAWrite(Config config) {
+    return config.solo() == Config.Solo.OFFERED
+        && conditions.isSinceTheLastDoubt(config)
+        && config.member(config.primary().node()) != null
+        && conditions.works(config.primary().node());
   }
 
   private boolean isAwaitedByTheManagers(int node) {

@@ -213,6 +213,7 @@ class DamagedRowsTest {
       dropParity(drive);
       story.start(last);
       story.run(ofSeconds(70));
+      StatusOfWaitsTest.assertSays(story, "is out of service");
 
       new StoryOperator(story)
           .ask(new OperatorMessage.Resume(0, true), OperatorMessage.Progress.class);

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.api.Cursor;
-import dev.understudy.client.Client;
 import dev.understudy.emulator.Machine;
 import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Partitioning;
@@ -61,6 +60,11 @@ class DetoursTest {
 
       assertNull(rig.call("take", from, ""));
       assertEquals(1L, rig.call("taken", to), "messages that arrived");
+
+      // By now the shortest way gets another chance.
+      assertNull(rig.call("send", from, List.of(to), 10));
+      rig.run(2);
+      assertEquals(2L, rig.call("taken", to), "messages that arrived");
     }
   }
 
@@ -70,11 +74,13 @@ class DetoursTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a detour chooses only its first hop",
-      with = "messages that arrived.*but was: <0>")
   void aMessagePassesThroughTwoOtherNodes() {
     assertMessageCrossesAChain(3);
+  }
+
+  @Test
+  void aMessagePassesThroughAllOtherNodes() {
+    assertMessageCrossesAChain(NODES - 1);
   }
 
   private static Follower follow(HeapRig rig, Machine reader) {
@@ -100,18 +106,6 @@ class DetoursTest {
     rig.nodes.get(members.get(0)).kill();
     assertNull(rig.call("post", "ann"));
     rig.run(30);
-    try {
-      var f = Follower.class.getDeclaredField("client");
-      f.setAccessible(true);
-      var w = ((Client) f.get(follower)).watches();
-      var g = w.getClass().getDeclaredField("routes");
-      g.setAccessible(true);
-      var r = g.get(w);
-      System.out.println(
-          "EXP " + members + r.getClass().getMethod("route", int.class).invoke(r, 0));
-    } catch (Exception e) {
-      System.out.println("EXP " + e);
-    }
 
     assertEquals(members.get(1), rig.primary());
     assertEquals(2, follower.values.size(), "events that arrived");

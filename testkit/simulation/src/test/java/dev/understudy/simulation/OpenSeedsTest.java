@@ -32,9 +32,13 @@ class OpenSeedsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "status shows it as a failover", with = "it needs an operator")
   void statusNamesEveryWaitForAnOperator() {
     assertNeverShows("it needs an operator", 10_400_003_476L, 20);
+  }
+
+  @Test
+  void aStateThatARecoveryGaveUpIsNotCountedOnAfterARestart() {
+    assertHoldsWithOtherTimingsToo(10_500_003_579L);
   }
 
   @Test

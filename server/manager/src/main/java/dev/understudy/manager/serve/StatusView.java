@@ -51,6 +51,10 @@ public final class StatusView {
   public static final String ON_ONE_DISK = "writes are saved on one disk";
   public static final String REPLICAS_MISSING = " of its replicas missing";
 
+  private static final String LEADERS_DISK_STOPPED =
+      "the leading manager's disk takes no writes; if no other manager takes over, nothing fails"
+          + " over until that disk is mended";
+
   private static final int SAMPLE = 50;
 
   private final ClusterState state;
@@ -255,6 +259,8 @@ public final class StatusView {
         && !Member.spanTwoMachines(
             config.members().stream()
                 .filter(each -> state.entry(each.node()).record().health().isAlive())
+                // One that the primary cannot reach keeps a new term from beginning.
+                .filter(each -> isSaidToServe(config) || !config.dismissed().contains(each.node()))
                 .toList());
   }
 
@@ -313,8 +319,13 @@ public final class StatusView {
 
   private String note(Config config) {
     int missing = state.plan().replicas() - config.lastingMembers();
-    if (isUnavailable(config)) {
+    StoppedReplica impasse = impasseOf(config);
+    if (leadsWithoutADisk() && !isServing(config)) {
+      return LEADERS_DISK_STOPPED;
+    } else if (isUnavailable(config)) {
       return waitOf(config).describe();
+    } else if (impasse != null) {
+      return Resumptions.warning(config.primary().node(), impasse);
     } else if (isClosed(config)) {
       return standby().equals(Standby.NONE)
           ? "a restore has closed it"
@@ -325,6 +336,19 @@ public final class StatusView {
       return "";
     }
     return config.savesOneCopy() ? ON_ONE_DISK : missing + REPLICAS_MISSING;
+  }
+
+  /** Its records may then be as old as that fault, and show no failure since. */
+  private boolean leadsWithoutADisk() {
+    return raft.isLeader() && raft.hasDiskStopped();
+  }
+
+  private @Nullable StoppedReplica impasseOf(Config config) {
+    return Stream.ofNullable(reportOf(config.primary().node()))
+        .flatMap(report -> report.stopped().stream())
+        .filter(each -> each.partition() == config.partition() && each.blocksPartition())
+        .findFirst()
+        .orElse(null);
   }
 
   /** A report counts only while its connection lasts. */
@@ -462,6 +486,9 @@ public final class StatusView {
         warnings.add(
             "this cluster is new; if the nodes hold one whose managers lost their disks, run `understudy rebuild-managers`");
       }
+    }
+    if (leadsWithoutADisk()) {
+      warnings.add(LEADERS_DISK_STOPPED);
     }
     for (Wait.Cause cause : Wait.Cause.values()) {
       List<Wait> alike = waits.stream().filter(wait -> wait.cause() == cause).toList();

@@ -3,6 +3,7 @@ package dev.understudy.node.mail;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Finds short paths through any number of nodes, such that each node sends to only a few others.
@@ -46,6 +47,10 @@ final class Ring {
   /** One of those that a node sends to. Any number that is not negative chooses one. */
   int neighbourOf(int node, int choice) {
     return nodes[(int) ((rankOf(node) * degree + choice % degree) % nodes.length)];
+  }
+
+  IntStream neighboursOf(int node) {
+    return IntStream.range(0, Math.min(degree, nodes.length)).map(each -> neighbourOf(node, each));
   }
 
   private long rankOf(int node) {

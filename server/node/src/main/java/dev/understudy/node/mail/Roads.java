@@ -23,12 +23,17 @@ final class Roads {
   /** The last resort, which costs a connection of its own. */
   static final int STRAIGHT = -2;
 
+  /** From here down, a detour names the last node on a way that the {@link Scout} has found. */
+  private static final int SCOUTED = -3;
+
   private static final long MOST_BACKLOG_BYTES = 16 << 20;
 
   /** After a cut, a new connection is quicker than TCP's next try. */
   private static final long SILENT_NANOS = 2_000_000_000L;
 
   private static final long IDLE_NANOS = 300_000_000_000L;
+
+  final Scout scout;
 
   private final NodeParts parts;
   private final Atlas atlas;
@@ -48,7 +53,19 @@ final class Roads {
     this.atlas = atlas;
     this.receiver = receiver;
     self = parts.log().self().node();
+    scout = new Scout(self, atlas);
     parts.switchboard().accept(Hello.Purpose.MAIL, MailMessage.CODEC, Road::new);
+  }
+
+  static int through(int node) {
+    return SCOUTED - node;
+  }
+
+  /** The node has answered a probe that took that detour. */
+  void onAnswer(int node, int detour) {
+    if (detour <= SCOUTED) {
+      scout.onAnswer(node, SCOUTED - detour);
+    }
   }
 
   /** A detour that is not negative chooses a neighbour, from which the way is the shortest. */
@@ -61,7 +78,9 @@ final class Roads {
     if (detour >= 0 && !ring.isEmpty()) {
       hops.add(ring.neighbourOf(self, detour));
     }
-    if (detour != STRAIGHT) {
+    if (detour <= SCOUTED) {
+      hops.addAll(scout.hopsTo(SCOUTED - detour));
+    } else if (detour != STRAIGHT) {
       hops.addAll(ring.between(hops.get(hops.size() - 1), node));
     }
     // A path may meet either end early.

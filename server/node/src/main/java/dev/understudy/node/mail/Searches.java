@@ -84,6 +84,7 @@ final class Searches {
   void onAnswer(MailMessage.Whereabouts answer) {
     int partition = answer.located().partition();
     atlas.learn(answer.located());
+    roads.onAnswer(answer.node(), answer.detour());
     Search search = byPartition.get(partition);
     if (search == null || !answer.leads() || answer.node() != atlas.primaryOf(partition)) {
       return;
@@ -130,6 +131,7 @@ final class Searches {
           boolean isLastResort = rounds % MANAGERS_ROUNDS == MANAGERS_ROUNDS - 1;
           int detour = isLastResort ? Roads.STRAIGHT : env.random().nextInt(Integer.MAX_VALUE);
           probe(route.primary(), partition, detour);
+          roads.scout.askAgain(route.primary(), this::probeThrough);
         }
       }
       if (rounds > MANAGERS_ROUNDS) {
@@ -137,8 +139,15 @@ final class Searches {
         bystander = atlas.nodeAfter(bystander);
         probe(bystander, partition, Roads.SHORTEST);
       }
+      if (rounds >= QUICK_ROUNDS) {
+        roads.scout.step(env.nanos(), this::probeThrough);
+      }
       timer =
           env.schedule(rounds < QUICK_ROUNDS ? QUICK_GAP_NANOS : SLOW_GAP_NANOS, this::askAround);
+    }
+
+    private void probeThrough(int node, int through) {
+      probe(node, partition, Roads.through(through));
     }
 
     void end() {

@@ -218,7 +218,9 @@ public final class Checkers {
       if (events != null) {
         events.onRecovered(partition);
       }
-      config.formers().forEach(former -> copies.of(partition, former.node()).onGivenUp());
+      config
+          .formers()
+          .forEach(former -> copies.of(partition, former.node()).onGivenUp(config.forcedAt()));
     } else {
       losses.onSettled(partition, floor.index(), floor.term());
     }

@@ -24,6 +24,9 @@ final class Copies {
     /** Whether its state may have gone unobserved, with a harm or a history that was given up. */
     private boolean inDoubt;
 
+    /** The term with which the latest recovery that gave this copy up began. */
+    private long givenUpTerm;
+
     /** The start of its log, for as long as it lacks the state up to there. */
     private @Nullable EntryId gapEnd;
 
@@ -64,6 +67,8 @@ final class Copies {
       note(harmsSoFar);
       countedOn = false;
       inDoubt &= base.index() > 0;
+      // A node that restarts applies its old history again, until it hears of the recovery.
+      stateIndex = term < givenUpTerm ? 0 : stateIndex;
       gapEnd = stateIndex < base.index() ? base : null;
     }
 
@@ -76,7 +81,8 @@ final class Copies {
     }
 
     /** An operator has given up the history to which its state may belong. */
-    void onGivenUp() {
+    void onGivenUp(long forcedAt) {
+      givenUpTerm = forcedAt;
       inDoubt = true;
       stateIndex = 0;
     }
