@@ -83,7 +83,7 @@ public final class Client {
     routes = first.routes;
     directory = first.directory;
     dispatcher = first.dispatcher;
-    watches = new Watches(env, first.switchboard, routes, clock, this::readIn);
+    watches = new Watches(env, first.switchboard, routes, clock, this::readIn, this::refreshRoute);
   }
 
   public boolean isReady() {
@@ -215,6 +215,10 @@ public final class Client {
   private void readIn(int partition, byte[] command, Callback callback) {
     long now = env.nanos();
     submit(null, false, null, partition, null, command, callback, now, now);
+  }
+
+  private boolean refreshRoute(int partition) {
+    return dispatcher.refreshRoute(partition);
   }
 
   public Chain newChain() {

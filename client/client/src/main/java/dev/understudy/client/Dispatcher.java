@@ -130,6 +130,10 @@ final class Dispatcher implements NodeConnection.Listener {
     }
   }
 
+  boolean refreshRoute(int partition) {
+    return !closed && navigator.refresh(partition, env.nanos());
+  }
+
   private void onTick() {
     long now = env.nanos();
     links.recentNanos = now;

@@ -114,6 +114,18 @@ final class Navigator {
     }
   }
 
+  /** Asks a primary that is not in doubt for its backups. Returns false if that cannot be sent now. */
+  boolean refresh(int partition, long now) {
+    Route route = routes.route(partition);
+    NodeConnection primary = route == null ? null : links.to(route.primary());
+    if (route == null || primary == null || !primary.takesCalls(now)) {
+      return false;
+    }
+    // A node would hold a question about its own version, until there is news.
+    primary.send(new CallMessage.Locate(partition, 0));
+    return true;
+  }
+
   /** Takes a replica's answer that brought nothing newer. */
   void onNoNews(Lane lane, boolean clueless) {
     if (clueless) {

@@ -76,7 +76,7 @@ final class WatchLink implements Channel.Handler<WatchMessage> {
       pulse.doubted().stream()
           .map(all::existing)
           .filter(Objects::nonNull)
-          .forEach(WatchedPartition::probe);
+          .forEach(WatchedPartition::onDoubtedByPrimary);
     } else if (message instanceof AboutPartition about) {
       WatchedPartition partition = all.existing(about.partition());
       if (partition != null) {

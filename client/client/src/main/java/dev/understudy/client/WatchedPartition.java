@@ -38,6 +38,11 @@ final class WatchedPartition {
   private @Nullable WatchLink link;
   private boolean isAskDue;
   private boolean isProbing;
+  private boolean isLinkNew;
+
+  /** Pushes name no backups, and without the managers only those can name the next primary. */
+  private boolean isRouteDue;
+
   private int failures;
   private long retryNanos;
 
@@ -94,6 +99,7 @@ final class WatchedPartition {
       }
       link = all.linkTo(node);
       link.partitions.add(this);
+      isLinkNew = true;
     }
     asked = new ArrayList<>();
     while (!unasked.isEmpty() && asked.size() < TOPICS_AT_ONCE) {
@@ -133,6 +139,9 @@ final class WatchedPartition {
     List<Topic> answered = asked;
     asked = List.of();
     failures = 0;
+    // From now on the primary tells of new backups.
+    isRouteDue |= isLinkNew;
+    isLinkNew = false;
     for (Topic topic : answered) {
       if (answer == WatchMessage.Answer.TAKEN) {
         topic.isWatched = true;
@@ -173,6 +182,11 @@ final class WatchedPartition {
       link = null;
     }
     forgotten.clear();
+  }
+
+  void onDoubtedByPrimary() {
+    isRouteDue = true;
+    probe();
   }
 
   /** Makes sure that the route is right. */
@@ -235,6 +249,9 @@ final class WatchedPartition {
       return !queries.isIdle();
     }
     followRoute();
+    if (isRouteDue && link != null) {
+      isRouteDue = !all.refreshRoute.test(number);
+    }
     return true;
   }
 

@@ -15,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,10 @@ public final class Watches {
   Switchboard switchboard;
   Routes routes;
   final Reads reads;
+
+  /** See {@link Navigator#refresh}. */
+  final IntPredicate refreshRoute;
+
   final Set<FeedReader> feeds = new LinkedHashSet<>();
   final Map<Integer, WatchLink> links = new LinkedHashMap<>();
 
@@ -66,12 +71,13 @@ public final class Watches {
   private record Idle(Topic topic, long checkNanos) {}
 
   Watches(
-      Environment env, Switchboard switchboard, Routes routes, ClusterClock clock, Reads reads) {
+      Environment env, Switchboard switchboard, Routes routes, ClusterClock clock, Reads reads, IntPredicate refreshRoute) {
     this.clock = clock;
     this.env = env;
     this.switchboard = switchboard;
     this.routes = routes;
     this.reads = reads;
+this.refreshRoute = refreshRoute;
   }
 
   public int partitions() {

@@ -42,6 +42,9 @@ final class Audience implements SystemWork {
   private final Long2ObjectHashMap<List<Watcher>> others = new Long2ObjectHashMap<>();
   private int watches;
 
+  /** The partition's, as of the last pulse. */
+  private List<Integer> machines = List.of();
+
   /** A key's events that have committed together. */
   private record Run(Cursor previous, List<StoredEvent> events) {}
 
@@ -57,6 +60,7 @@ final class Audience implements SystemWork {
   }
 
   void join(Watcher watcher) {
+    machines = members.isEmpty() ? lead.machines() : machines;
     all.freeBytes -= members.add(watcher) ? Watchers.BYTES_A_MEMBER : 0;
   }
 
@@ -100,8 +104,14 @@ final class Audience implements SystemWork {
     all.freeBytes -= (long) change * Watchers.BYTES_A_WATCH;
   }
 
-  void doubtUnlessSoleAt(long nanos, long nowNanos) {
-    if (!members.isEmpty() && !lead.wasSolePrimaryAt(nanos, nowNanos)) {
+  /** Has its watchers check their route, if it may have a successor or has a new backup. */
+  void beforePulse(long lastNanos, long nowNanos) {
+    if (members.isEmpty()) {
+      return;
+    }
+    List<Integer> former = machines;
+    machines = lead.machines();
+    if (!lead.wasSolePrimaryAt(lastNanos, nowNanos) || !former.containsAll(machines)) {
       members.forEach(watcher -> watcher.doubt(partition));
     }
   }

@@ -63,7 +63,7 @@ public final class Watchers {
   private void pulse() {
     long now = env.nanos();
     for (Audience audience : audiences.values()) {
-      audience.doubtUnlessSoleAt(now - WatchMessage.PULSE_NANOS, now);
+      audience.beforePulse(now - WatchMessage.PULSE_NANOS, now);
     }
     List.copyOf(connected).forEach(Watcher::pulse);
     isPulsing = !connected.isEmpty();
