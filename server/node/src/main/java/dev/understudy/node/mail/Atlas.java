@@ -31,7 +31,7 @@ final class Atlas implements Directory.Listener {
   private final NodeAddress self;
   private final IntConsumer onNews;
   private final Routes routes = new Routes();
-  private final NavigableSet<Integer> heardOf = new TreeSet<>();
+  private final RecentNodes heardOf = new RecentNodes();
   private final int degree;
   private List<Address> managers = List.of();
   private @Nullable Directory directory;
@@ -81,8 +81,7 @@ final class Atlas implements Directory.Listener {
 
   /** Goes round the nodes that this one has heard of. */
   int nodeAfter(int node) {
-    Integer next = heardOf.higher(node);
-    return next != null ? next : NodeIds.NONE;
+    return heardOf.after(node);
   }
 
   Ring ring() {

@@ -143,7 +143,7 @@ class CallsTest {
   }
 
   /** Answers one method itself, and leaves the rest to the original, or does nothing. */
-  private static <T> T replacing(
+  static <T> T replacing(
       Class<T> type, @Nullable T original, String name, Function<Object[], @Nullable Object> own) {
     return type.cast(
         Proxy.newProxyInstance(
