@@ -274,6 +274,47 @@ class CallingTest {
     }
   }
 
+  /** Sends writes over TLS, ends its output in TLS or only in TCP, and counts the replies. */
+  private long repliesAfterHalfClose(Path keys, int writes, boolean inTls) throws IOException {
+    Security security = new Security(Tls.load(keys, Rights.GATEWAY), false);
+    var sockets = Tls.load(keys, Rights.CLIENT).dialingWithJdk().getSocketFactory();
+    try (Gateway secure = new Gateway(cluster.clients(), new Address("127.0.0.1", 0), security, 9);
+        Socket plain = new Socket(InetAddress.getLoopbackAddress(), secure.port());
+        Socket client = sockets.createSocket(plain, "localhost", secure.port(), true)) {
+      plain.setTcpNoDelay(true);
+      client.setSoTimeout(60_000);
+      if (inTls) {
+        client.getOutputStream().write("PING\r\n".getBytes(UTF_8));
+        assertEquals("+PONG\r\n", new String(client.getInputStream().readNBytes(7), UTF_8));
+      }
+      client.getOutputStream().write("ID NONE INBOX.APPEND half-closed m\r\n".repeat(writes).getBytes(UTF_8));
+      (inTls ? client : plain).shutdownOutput();
+      return new String(client.getInputStream().readAllBytes(), UTF_8).lines().filter(reply -> reply.startsWith(":")).count();
+    }
+  }
+
+  @Test
+  void aHalfCloseRightBehindTheHandshakeLosesNoCommand(@TempDir Path scratch) throws IOException {
+    Path keys = scratch.resolve("keys");
+    Keys.generate(keys, List.of("localhost"), Duration.ofDays(1));
+    for (int round = 0; round < 10; round++) {
+      assertEquals(10, repliesAfterHalfClose(keys, 10, false));
+    }
+  }
+
+  @Test
+  void writesThatTheEndOfTlsLeavesUnansweredGetNoOrderlyClose(@TempDir Path scratch) throws IOException {
+    Path keys = scratch.resolve("keys");
+    Keys.generate(keys, List.of("localhost"), Duration.ofDays(1));
+    for (int round = 0; round < 10; round++) {
+      try {
+        assertEquals(1000, repliesAfterHalfClose(keys, 1000, true));
+      } catch (IOException ended) {
+        assertTrue(ended.toString().matches(".*(reset|Broken pipe|not connected).*"), ended.toString());
+      }
+    }
+  }
+
   @Test
   void nothingRunsBetweenARefusedMultiAndItsEnd() throws IOException {
     String transaction = "MULTI\nID NONE INBOX.APPEND multi m\n%s\nINBOX.UNREAD multi\n";

@@ -16,6 +16,8 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.DecoderException;
+import io.netty.handler.ssl.SslCloseCompletionEvent;
+import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Objects;
@@ -37,7 +39,16 @@ final class Session extends ChannelInboundHandlerAdapter
   private final long mostReplyBytes;
   private final Pipeline pipeline;
   private final PipelineReader readAhead;
+  private final ChannelFutureListener abortOnFailure =
+      written -> {
+        if (!written.isSuccess()) {
+          abort();
+        }
+      };
   private @Nullable ByteBuf batch;
+  private @Nullable SslHandler tls;
+  private long unansweredCommands;
+  private boolean isAbandoned;
 
   /** Null while the connection takes commands. */
   private @Nullable Farewell farewell;
@@ -72,6 +83,7 @@ final class Session extends ChannelInboundHandlerAdapter
     if (batch == null) {
       batch = channel.alloc().buffer();
     }
+    unansweredCommands--;
     Replies.write(reply, resp3, mostReplyBytes, batch);
     if (batch.readableBytes() >= BATCH_BYTES) {
       flush();
@@ -86,7 +98,7 @@ final class Session extends ChannelInboundHandlerAdapter
     }
     batch = null;
     int bytes = out.readableBytes();
-    channel.writeAndFlush(out).addListener(ChannelFutureListener.CLOSE_ON_FAILURE);
+    channel.writeAndFlush(out).addListener(abortOnFailure);
     if (backlogBytes() > 0) {
       unsent.onQueued(this, bytes);
     }
@@ -176,7 +188,28 @@ final class Session extends ChannelInboundHandlerAdapter
   }
 
   @Override
+  public void channelActive(ChannelHandlerContext context) {
+    tls = channel.pipeline().get(SslHandler.class);
+    if (tls != null) {
+      channel.pipeline().addFirst(new EndBehindHandshake(tls));
+    }
+  }
+
+  /**
+   * The TLS library answers a client's farewell with its own, after which it sends no reply. That
+   * farewell must not leave if one is owed.
+   */
+  private void abortIfRepliesCannotGo() {
+    if (tls != null && (unansweredCommands > 0 || batch != null) && tls.engine().isInboundDone()) {
+      abandon();
+      abort();
+    }
+  }
+
+  @Override
   public void channelRead(ChannelHandlerContext context, Object message) {
+    unansweredCommands++;
+    abortIfRepliesCannotGo();
     pipeline.add((Command) message);
   }
 
@@ -189,12 +222,21 @@ final class Session extends ChannelInboundHandlerAdapter
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent && channel.isOpen()) {
       pipeline.onInputEnded();
-    }
+    } else if (event instanceof SslCloseCompletionEvent) {
+ abortIfRepliesCannotGo();
+}
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    pipeline.abandon();
+    abandon();
+  }
+
+  private void abandon() {
+    if (!isAbandoned) {
+      isAbandoned = true;
+      pipeline.abandon();
+    }
   }
 
   @Override

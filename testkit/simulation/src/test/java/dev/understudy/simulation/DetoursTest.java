@@ -121,9 +121,6 @@ class DetoursTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a watcher never hears of new backups",
-      with = "events that arrived.*but was: <1>")
   void soDoesOneThatBeganBeforeAllNodesWereReplaced() {
     try (HeapRig rig = new HeapRig(ROOM, ROOM)) {
       Machine reader = rig.world.add("reader");
