@@ -287,9 +287,14 @@ class CallingTest {
         client.getOutputStream().write("PING\r\n".getBytes(UTF_8));
         assertEquals("+PONG\r\n", new String(client.getInputStream().readNBytes(7), UTF_8));
       }
-      client.getOutputStream().write("ID NONE INBOX.APPEND half-closed m\r\n".repeat(writes).getBytes(UTF_8));
+      client
+          .getOutputStream()
+          .write("ID NONE INBOX.APPEND half-closed m\r\n".repeat(writes).getBytes(UTF_8));
       (inTls ? client : plain).shutdownOutput();
-      return new String(client.getInputStream().readAllBytes(), UTF_8).lines().filter(reply -> reply.startsWith(":")).count();
+      return new String(client.getInputStream().readAllBytes(), UTF_8)
+          .lines()
+          .filter(reply -> reply.startsWith(":"))
+          .count();
     }
   }
 
@@ -303,14 +308,16 @@ class CallingTest {
   }
 
   @Test
-  void writesThatTheEndOfTlsLeavesUnansweredGetNoOrderlyClose(@TempDir Path scratch) throws IOException {
+  void writesThatTheEndOfTlsLeavesUnansweredGetNoOrderlyClose(@TempDir Path scratch)
+      throws IOException {
     Path keys = scratch.resolve("keys");
     Keys.generate(keys, List.of("localhost"), Duration.ofDays(1));
     for (int round = 0; round < 10; round++) {
       try {
         assertEquals(1000, repliesAfterHalfClose(keys, 1000, true));
       } catch (IOException ended) {
-        assertTrue(ended.toString().matches(".*(reset|Broken pipe|not connected).*"), ended.toString());
+        assertTrue(
+            ended.toString().matches(".*(reset|Broken pipe|not connected).*"), ended.toString());
       }
     }
   }

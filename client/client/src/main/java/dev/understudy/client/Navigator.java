@@ -114,7 +114,9 @@ final class Navigator {
     }
   }
 
-  /** Asks a primary that is not in doubt for its backups. Returns false if that cannot be sent now. */
+  /**
+   * Asks a primary that is not in doubt for its backups. Returns false if that cannot be sent now.
+   */
   boolean refresh(int partition, long now) {
     Route route = routes.route(partition);
     NodeConnection primary = route == null ? null : links.to(route.primary());

@@ -71,13 +71,18 @@ public final class Watches {
   private record Idle(Topic topic, long checkNanos) {}
 
   Watches(
-      Environment env, Switchboard switchboard, Routes routes, ClusterClock clock, Reads reads, IntPredicate refreshRoute) {
+      Environment env,
+      Switchboard switchboard,
+      Routes routes,
+      ClusterClock clock,
+      Reads reads,
+      IntPredicate refreshRoute) {
     this.clock = clock;
     this.env = env;
     this.switchboard = switchboard;
     this.routes = routes;
     this.reads = reads;
-this.refreshRoute = refreshRoute;
+    this.refreshRoute = refreshRoute;
   }
 
   public int partitions() {

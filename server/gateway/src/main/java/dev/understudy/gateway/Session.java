@@ -223,8 +223,8 @@ final class Session extends ChannelInboundHandlerAdapter
     if (event instanceof ChannelInputShutdownEvent && channel.isOpen()) {
       pipeline.onInputEnded();
     } else if (event instanceof SslCloseCompletionEvent) {
- abortIfRepliesCannotGo();
-}
+      abortIfRepliesCannotGo();
+    }
   }
 
   @Override

@@ -50,7 +50,10 @@ public sealed interface WatchMessage {
   /** The term is over, and all that was watched in the partition is forgotten. */
   record Dropped(int partition) implements WatchMessage, AboutPartition {}
 
-  /** Says that the node is there, and which partitions may have another primary, or have a new backup. */
+  /**
+   * Says that the node is there, and which partitions may have another primary, or have a new
+   * backup.
+   */
   record Pulse(List<Integer> doubted) implements WatchMessage {}
 
   Codec<WatchMessage> CODEC =

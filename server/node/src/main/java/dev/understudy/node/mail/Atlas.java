@@ -4,7 +4,6 @@ import dev.understudy.env.Address;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.NodeAddress;
-import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.routes.Directory;
 import dev.understudy.protocol.routes.RouteMessage;
@@ -12,8 +11,6 @@ import dev.understudy.protocol.routes.RoutePage;
 import dev.understudy.protocol.routes.Routes;
 import java.util.Arrays;
 import java.util.List;
-import java.util.NavigableSet;
-import java.util.TreeSet;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

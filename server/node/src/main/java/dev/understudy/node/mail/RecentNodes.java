@@ -20,6 +20,9 @@ final class RecentNodes {
 
   /** The one with the next higher number, or {@link NodeIds#NONE}. */
   int after(int node) {
-    return oldestFirst.stream().filter(each -> each > node).min(Integer::compare).orElse(NodeIds.NONE);
+    return oldestFirst.stream()
+        .filter(each -> each > node)
+        .min(Integer::compare)
+        .orElse(NodeIds.NONE);
   }
 }

@@ -64,7 +64,8 @@ class RelayGreetingTest {
     Relay relay = new Relay(parts, notGreeting::add);
     List<Status> answers = new ArrayList<>();
     Caller caller = Caller.of((status, body) -> answers.add(status));
-    env.schedule(0, () -> relay.pass(caller, new CallMessage.ReadRequest(1, 0, true, new byte[1]), PRIMARY));
+    env.schedule(
+        0, () -> relay.pass(caller, new CallMessage.ReadRequest(1, 0, true, new byte[1]), PRIMARY));
     world.await(() -> !answers.isEmpty(), ofSeconds(1));
     return answers.get(0);
   }

@@ -17,7 +17,8 @@ class RecentNodesTest {
     }
 
     List<Integer> round =
-        Stream.iterate(nodes.after(NodeIds.NONE), node -> node != NodeIds.NONE, nodes::after).toList();
+        Stream.iterate(nodes.after(NodeIds.NONE), node -> node != NodeIds.NONE, nodes::after)
+            .toList();
 
     assertEquals(RecentNodes.MOST, round.size());
     assertEquals(List.of(0, 1002 - RecentNodes.MOST), round.subList(0, 2));
