@@ -146,6 +146,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Starts those that are down, and returns them. If a port is taken, it starts none. */
   public synchronized List<LocalProcess> start(Collection<LocalProcess> wanted) throws IOException {
+    LocalProcess.finishStops(wanted);
     List<LocalProcess> down =
         wanted.stream().filter(process -> !closed && !process.isRunning()).toList();
     commands = commands != null ? commands : new Commands(file.shape(), file.launch());

@@ -150,11 +150,36 @@ public final class LocalProcess {
   /** Signals, and returns once their ports and directories are free. */
   public static void stop(String signal, Collection<LocalProcess> processes) {
     List<LocalProcess> running = processes.stream().filter(LocalProcess::isRunning).toList();
-    signal(signal, running);
-    for (LocalProcess process : running) {
-      while (process.isRunning() || (process.child == null && Linux.isDying(process.pid))) {
-        Waiting.millis(5);
+    try {
+      for (LocalProcess process : running) {
+        Files.write(process.stopNote(), new byte[0]);
       }
+      signal(signal, running);
+      for (LocalProcess process : running) {
+        while (process.isRunning() || (process.child == null && Linux.isDying(process.pid))) {
+          Waiting.millis(5);
+        }
+        Files.deleteIfExists(process.stopNote());
+      }
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
+  }
+
+  /** One that an interrupted command was stopping may still run, but is about to end. */
+  static void finishStops(Collection<LocalProcess> processes) throws IOException {
+    List<LocalProcess> noted =
+        processes.stream()
+            .filter(each -> each.child == null && Files.exists(each.stopNote()))
+            .toList();
+    stop("TERM", noted);
+    for (LocalProcess process : noted) {
+      Files.deleteIfExists(process.stopNote());
+    }
+  }
+
+  /** It is empty, so that it fits on a full disk. */
+  private Path stopNote() {
+    return root.resolve(fileName() + ".stopping");
   }
 }

@@ -63,14 +63,18 @@ public interface NodeLog {
   List<Mark> earlierBoots();
 
   /**
-   * The latest earlier boots of this disk that each left a proof which the log reaches, oldest
-   * first: the log holds all that they reported as durable, but for partitions flagged as damaged.
+   * Earlier boots of this disk that each left a proof which the log reaches: the last that
+   * registered, and the latest others. The log holds all that they reported as durable, but for
+   * partitions flagged as damaged.
    *
    * <p>A boot that left no proof can be missing from between them, because an image of the disk
    * takes back every trace of it. So a restart is proven only if the last boot that the managers
    * registered is listed, and they must keep the chain of registered boots themselves.
    */
   List<Long> provenBoots();
+
+  /** Keeps this boot among the proven ones of later boots, until one of those has registered. */
+  void onRegistered();
 
   /**
    * Leaves the next process, if the machine does not reboot, how the time stands to its monotonic

@@ -10,7 +10,8 @@ import java.util.List;
  * Says that a boot reported nothing as durable beyond a position. A log that reaches that position
  * of that boot therefore holds all that the boot acknowledged.
  *
- * @param provenBoots the earlier boots for which that boot had proof, oldest first
+ * @param provenBoots the boots for which that boot had proof. The first is the last one that is
+ *     known to have registered, which may be that boot itself
  */
 record Proof(Mark end, List<Long> provenBoots) {
   static final Codec<Proof> CODEC = Records.codec(Proof.class);
@@ -23,10 +24,16 @@ record Proof(Mark end, List<Long> provenBoots) {
         .anyMatch(boot -> boot.member().equals(end.member()) && boot.position() >= end.position());
   }
 
-  /** The boots that are proven to the next one, if its log reaches this proof. */
+  /**
+   * The boots that are proven to the next one, if its log reaches this proof. The managers ask for
+   * the last that registered, so no crash loop may push it out.
+   */
   List<Long> chain() {
     List<Long> boots = new ArrayList<>(provenBoots);
-    boots.add(end.member().boot());
-    return List.copyOf(boots.subList(Math.max(0, boots.size() - KEPT_BOOTS), boots.size()));
+    if (!boots.contains(end.member().boot())) {
+      boots.add(end.member().boot());
+    }
+    boots.subList(1, 1 + Math.max(0, boots.size() - KEPT_BOOTS)).clear();
+    return List.copyOf(boots);
   }
 }

@@ -8,6 +8,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,7 @@ final class Proofs {
 
   private @Nullable Proof stored;
   private long timeOffset;
+  private List<Long> handedOn;
 
   /** The position for which the memory needs no further store. */
   private long coveredPosition = -1;
@@ -61,6 +63,7 @@ final class Proofs {
     } else {
       provenBoots = List.of();
     }
+    handedOn = provenBoots;
   }
 
   /** Must be called after each sync, before anyone learns of it. */
@@ -73,7 +76,14 @@ final class Proofs {
 
   /** This boot's proof, if it acknowledges nothing beyond the position. */
   Proof through(long position) {
-    return new Proof(new Mark(self, position), provenBoots);
+    return new Proof(new Mark(self, position), handedOn);
+  }
+
+  void onRegistered() {
+    handedOn = Stream.concat(Stream.of(self.boot()), provenBoots.stream()).toList();
+    if (stored != null && stored.end().member().equals(self)) {
+      store(through(stored.end().position()));
+    }
   }
 
   void keepTimeOffset(long offset) {

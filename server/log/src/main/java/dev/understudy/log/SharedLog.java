@@ -243,6 +243,11 @@ public final class SharedLog implements NodeLog {
   }
 
   @Override
+  public void onRegistered() {
+    proofs.onRegistered();
+  }
+
+  @Override
   public List<Long> provenBoots() {
     return proofs.provenBoots;
   }

@@ -21,10 +21,25 @@ class ProofsTest {
       boots.add(boot());
       write(i % 2);
       host.machine.kill();
-      expect(boots.subList(Math.max(0, i - 7), i + 1), false);
+      if (boots.size() > 8) {
+        boots.remove(1);
+      }
+      expect(boots, false);
     }
     host.machine.powerLoss();
     expect(List.of(), false);
+  }
+
+  @Test
+  void theLastBootThatRegisteredOutlastsACrashLoop() {
+    write(1);
+    host.machine.kill();
+    long registered = host.open().log().self().boot();
+    host.log().onRegistered();
+    for (int start = 0; start < 40; start++) {
+      host.machine.kill();
+      assertTrue(host.open().log().provenBoots().contains(registered), "at start " + start);
+    }
   }
 
   @Test

@@ -381,6 +381,7 @@ public final class Node {
     public void onRegistered(
         long version, int partitionCount, List<Long> provenBoots, List<Config> configs) {
       partitions = partitionCount;
+      parts.log().onRegistered();
       // A node of the first level would remove an event by its date alone.
       state.onRegistered(
           partitions,
