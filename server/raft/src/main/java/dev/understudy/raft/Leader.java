@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
   private static final int QUORUM_TICKS = 12;
 
+  private static final long STANDSTILL_TICKS = 3_000_000_000L / Replica.TICK_NANOS;
+
   /** It ends too, since those that this leader never heard may hear each other. */
   private static final int IRREPLACEABLE_TICKS = 96;
 
@@ -36,6 +38,8 @@ final class Leader {
   private @Nullable EntryStream successor;
   private int handoverTicks;
   private int stoppedTicks;
+  private long standstillTicks;
+  private long standstillIndex;
   private int outrunTicks;
   private boolean successorInvited;
   private boolean pumpDue;
@@ -169,6 +173,9 @@ final class Leader {
 
   void tick() {
     feeds.values().forEach(EntryStream::tick);
+    boolean standsStill = log.commitIndex() == standstillIndex && standstillIndex < log.lastIndex();
+    standstillTicks = standsStill ? standstillTicks + 1 : 0;
+    standstillIndex = log.commitIndex();
     Membership membership = log.membership();
     boolean replaceable = membership.isMajority(this::couldElectAnother);
     if (!membership.isMajority(seat -> isInTouch(seat, replaceable))) {
@@ -194,6 +201,10 @@ final class Leader {
       replica.env.reached("raft: leader's disk stopped");
       handOver(Raft.ANY);
     }
+  }
+
+  boolean isUnableToCommit() {
+    return standstillTicks > STANDSTILL_TICKS && log.commitIndex() == standstillIndex;
   }
 
   /**

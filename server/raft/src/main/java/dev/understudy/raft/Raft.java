@@ -43,8 +43,8 @@ public interface Raft {
   /** How long a write to this manager's log takes at present. */
   long syncNanos();
 
-  /** Whether writes to this manager's log fail or hang. */
-  boolean hasDiskStopped();
+  /** On the leader, whether entries have waited for seconds, and none has committed. */
+  boolean isUnableToCommit();
 
   /** The manager believed to lead, which may be this one. */
   @Nullable Seat leader();

@@ -68,8 +68,9 @@ final class RaftNode implements Raft {
   }
 
   @Override
-  public boolean hasDiskStopped() {
-    return replica != null && !replica.storage.isHealthy();
+  public boolean isUnableToCommit() {
+    Leader leader = announcedLeadership();
+    return leader != null && leader.isUnableToCommit();
   }
 
   @Override

@@ -27,17 +27,30 @@ class StatusOfWaitsTest {
   @Test
   void aManagerWhoseDiskHangsSaysWhyNothingFailsOver() {
     try (Story story = new Story(1, "fleet.managers", 1)) {
-      story.client.append("before");
-      story.managers().get(0).drive().stall(true);
-      story.stop(story.primary(), Machine::kill);
-      story.run(ofSeconds(4));
-
-      assertSays(story, "disk takes no writes");
-
-      story.managers().get(0).drive().stall(false);
-      story.client.append("after");
-      assertFalse(new StoryOperator(story).status().warnings().toString().contains("no writes"));
+      assertNamesHungDisks(story, story.managers());
     }
+  }
+
+  @Test
+  void soDoesOneWhoseFollowersDisksHang() {
+    try (Story story = new Story(1, "fleet.managers", 3)) {
+      List<Machine> followers = new ArrayList<>(story.managers());
+      followers.remove(new StoryOperator(story).status().leader());
+      assertNamesHungDisks(story, followers);
+    }
+  }
+
+  private static void assertNamesHungDisks(Story story, List<Machine> managers) {
+    story.client.append("before");
+    managers.forEach(manager -> manager.drive().stall(true));
+    story.stop(story.primary(), Machine::kill);
+    story.run(ofSeconds(6));
+
+    assertSays(story, "can save no decision");
+
+    managers.forEach(manager -> manager.drive().stall(false));
+    story.client.append("after");
+    assertFalse(new StoryOperator(story).status().warnings().toString().contains("no decision"));
   }
 
   @Test

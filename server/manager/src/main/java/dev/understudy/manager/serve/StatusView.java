@@ -51,9 +51,9 @@ public final class StatusView {
   public static final String ON_ONE_DISK = "writes are saved on one disk";
   public static final String REPLICAS_MISSING = " of its replicas missing";
 
-  private static final String LEADERS_DISK_STOPPED =
-      "the leading manager's disk takes no writes; if no other manager takes over, nothing fails"
-          + " over until that disk is mended";
+  private static final String MANAGERS_STAND_STILL =
+      "the managers can save no decision, so nothing fails over: too few of them have a disk that"
+          + " takes writes and reach the leader";
 
   private static final int SAMPLE = 50;
 
@@ -320,8 +320,8 @@ public final class StatusView {
   private String note(Config config) {
     int missing = state.plan().replicas() - config.lastingMembers();
     StoppedReplica impasse = impasseOf(config);
-    if (leadsWithoutADisk() && !isServing(config)) {
-      return LEADERS_DISK_STOPPED;
+    if (raft.isUnableToCommit() && !isServing(config)) {
+      return MANAGERS_STAND_STILL;
     } else if (isUnavailable(config)) {
       return waitOf(config).describe();
     } else if (impasse != null) {
@@ -336,11 +336,6 @@ public final class StatusView {
       return "";
     }
     return config.savesOneCopy() ? ON_ONE_DISK : missing + REPLICAS_MISSING;
-  }
-
-  /** Its records may then be as old as that fault, and show no failure since. */
-  private boolean leadsWithoutADisk() {
-    return raft.isLeader() && raft.hasDiskStopped();
   }
 
   private @Nullable StoppedReplica impasseOf(Config config) {
@@ -487,8 +482,8 @@ public final class StatusView {
             "this cluster is new; if the nodes hold one whose managers lost their disks, run `understudy rebuild-managers`");
       }
     }
-    if (leadsWithoutADisk()) {
-      warnings.add(LEADERS_DISK_STOPPED);
+    if (raft.isUnableToCommit()) {
+      warnings.add(MANAGERS_STAND_STILL);
     }
     for (Wait.Cause cause : Wait.Cause.values()) {
       List<Wait> alike = waits.stream().filter(wait -> wait.cause() == cause).toList();
