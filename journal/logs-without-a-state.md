@@ -5,9 +5,12 @@ A replica without a state cannot checkpoint, so its log [grew without end](bugs/
 | Option | Outcome |
 |---|---|
 | A copy with holes, in which calls fail | The whole fix, and not built. Snapshots, backups and both stores would need a new format that records lost ranges. |
-| Refuse the partition's writes | Not built. One bad block would stop all its keys, and only the waiting node knows its log's size. |
-| **Trim, and ask for a later copy** | Chosen. |
+| Trim, and ask for a later copy | Chosen first. It [lost writes](bugs/stand-in-trims-acknowledged-writes.md). It is now only for a learner beside two whole members. |
+| Trim unless some disk has an older state | Not built. A replica cannot tell: a former that counts as lost, or another stand-in, may keep one. |
+| **Refuse the partition's writes** | Chosen for every other such log. |
 
-It takes 30 refusals, a log of a quarter of the node's limit, and new entries from a primary that has the state. Silence counts for nothing, so a stand-in whose primary has died keeps all. Entries go only once the node's log is at its limit, as do those that it keeps for absent members.
+A replica says `LOG_FULL` in its acks once such a log takes a quarter of its node's limit. The primary then takes no writes, but only while its own state is damaged. A copy that merely waits for a busy source stops nothing.
 
-**Cost.** If that primary's disk is lost too, the trimmed log no longer joins an old copy of a former member. `status` has warned all along that one machine has the state.
+A learner trims after 30 refusals, and only once its node's log is at its limit.
+
+**Cost.** A partition whose last state is damaged beyond mending stops taking writes after about 256 MB of them, or fewer on a small disk. Reads go on. Below feature level 2 the log grows, as in e2c9c0e7.

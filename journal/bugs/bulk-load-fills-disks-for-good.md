@@ -1,4 +1,4 @@
-# A bulk load filled small disks for good (partly open)
+# A bulk load filled small disks for good
 
 **Found by** a tester, on real processes: `checks/bugs/store/bulk-load-fills-disks-for-good`.
 
@@ -18,4 +18,4 @@ Our first guess was that the gauge must count what is logged and not yet in the 
 
 **Cost.** With under about 1.5 GB free for each loop, the log keeps fewer than four files for reuse, and fills more new ones with zeros.
 
-**Not fixed.** In a later run on busy cores, one node was dropped during the load and ended with 22 MB free. It has no room to catch up, and may not delete its old copies until their partitions are whole, which among three nodes needs that node. No fix was tried.
+In a later run on busy cores, one node was dropped during the load and [never rejoined](dropped-node-stays-full.md).

@@ -486,8 +486,9 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
-    public boolean hasRoomFor(long bytes) {
-      return space.hasRoomToLearn(bytes);
+    public boolean hasRoomForCopy(int partition, long bytes, long allBytes) {
+      return space.hasRoomToLearn(allBytes)
+          || (bytes < partition(partition).storedBytes() && space.hasRoomToShrink(allBytes));
     }
 
     @Override

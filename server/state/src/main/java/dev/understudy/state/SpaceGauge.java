@@ -128,6 +128,10 @@ public final class SpaceGauge {
     return space == null || DiskUse.allowsLearning(space.freeBytes() - bytes, reserveBytes);
   }
 
+  boolean hasRoomToShrink(long copyBytes) {
+    return space == null || DiskUse.allowsSmallerCopy(space.freeBytes(), copyBytes);
+  }
+
   void onErased() {
     reclaimedAtNanos = env.nanos() + RECLAIM_NANOS;
   }

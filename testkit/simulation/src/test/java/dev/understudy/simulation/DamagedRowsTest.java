@@ -306,14 +306,7 @@ class DamagedRowsTest {
         appendMany(story, 5);
         story.run(ofSeconds(1));
       }
-      for (int node : NODES) {
-        long logBytes =
-            story.node(node).drive().list().entrySet().stream()
-                .filter(file -> file.getKey().startsWith("log-"))
-                .mapToLong(file -> file.getValue())
-                .sum();
-        assertTrue(logBytes < 300_000, logBytes + " bytes of log on node " + node);
-      }
+      NODES.forEach(node -> assertLogIsShort(story, node));
 
       NODES.forEach(node -> story.node(node).drive().heal());
       story.run(Story.LIMIT);
@@ -322,6 +315,65 @@ class DamagedRowsTest {
       assertServed(story, HIT);
       assertEquals(102L, story.client.send("append", "busy0", "last").result());
     }
+  }
+
+  @Test
+  void aStandInThatWaitsForSuchACopyKeepsEveryWriteThatItAcknowledged() {
+    try (Story story = storyWithColdRows()) {
+      int last = story.primary();
+      int former = story.backups().get(0);
+      int saved = writeBesideAStandInWithoutTheState(story);
+
+      story.stop(last, Machine::kill);
+      story.start(former);
+      assertTrue(story.client.append("last") > saved + 1);
+    }
+  }
+
+  @Test
+  void itsLogStaysWithinTheLimitAndWritesResumeOnceItHasItsCopy() {
+    try (Story story = storyWithColdRows()) {
+      int standIn = story.backups().get(1);
+      int saved = writeBesideAStandInWithoutTheState(story);
+      assertLogIsShort(story, standIn);
+      assertEquals(1, story.count(logged(Level.WARN, "takes no writes")));
+      assertServed(story, "u20");
+
+      story.node(story.primary()).drive().heal();
+      story.run(Story.LIMIT);
+      assertTrue(story.client.append("last") > saved + 1);
+    }
+  }
+
+  /** Goes on until a write waits, or far beyond the log's limit. Returns how many were saved. */
+  private static int writeBesideAStandInWithoutTheState(Story story) {
+    List<Integer> backups = story.backups();
+    story.stop(backups.get(0), Machine::kill);
+    story.wipe(backups.get(1));
+    spoil(story, story.primary(), HIT, true);
+    story.start(backups.get(1));
+    story.standIn();
+    story.run(ofSeconds(60));
+    int saved = 0;
+    for (; saved < 200; saved++) {
+      StoryClient.Pending write = story.client.sendAppend("y".repeat(2000));
+      story.run(ofSeconds(1));
+      if (write.outcome == null) {
+        break;
+      }
+      write.result();
+    }
+    assertTrue(saved > 0);
+    return saved;
+  }
+
+  private static void assertLogIsShort(Story story, int node) {
+    long logBytes =
+        story.node(node).drive().list().entrySet().stream()
+            .filter(file -> file.getKey().startsWith("log-"))
+            .mapToLong(file -> file.getValue())
+            .sum();
+    assertTrue(logBytes < 300_000, logBytes + " bytes of log on node " + node);
   }
 
   /** One key's rows fill many blocks. The peer is behind, and the primary has restarted since. */

@@ -153,6 +153,38 @@ class DiskSpaceTest {
     }
   }
 
+  /** What it has missed before the deletes would not fit. */
+  @ParameterizedTest
+  @ValueSource(strings = {"memory", "disk"})
+  void aNodeThatWasDroppedWithAFullDiskRejoinsOnceTheRowsAreDeleted(String store) {
+    try (Story story = Story.withSmallLog(1, store, "32KB", "fleet.partitions", 12)) {
+      story.nodes().forEach(node -> node.drive().resize(DISK_BYTES));
+      sendForUsers(story, 0, 200, "append", "x".repeat(20_000));
+      story.run(Duration.ofSeconds(70));
+      story.stop(2, Machine::kill);
+      leave(story, 2, 0.06);
+      sendForUsers(story, 200, 250, "append", "x".repeat(20_000));
+      story.start(2);
+      story.run(Duration.ofSeconds(30));
+      assertTrue(story.configs().noneMatch(config -> config.isHolder(2)));
+
+      story.client.append("kept");
+      List.of(0, 1).forEach(node -> leave(story, node, 0.4));
+      sendForUsers(story, 0, 250, "delete", 1L);
+      story.run(Duration.ofSeconds(150));
+      assertTrue(story.configs().allMatch(config -> config.completeMembers() == 3));
+      List.of(0, 1).forEach(node -> story.stop(node, Machine::kill));
+      story.client.append("more");
+      assertEquals(List.of("kept", "more"), story.client.bodies());
+    }
+  }
+
+  private static void sendForUsers(Story story, int from, int to, String method, Object argument) {
+    for (int user = from; user < to; user++) {
+      story.client.send(method, "u" + user, argument).result();
+    }
+  }
+
   @Test
   void anIdleLogGivesUpWhatItKeepsForAnAbsentNodeWhenSomethingElseFillsTheDisk() {
     try (Story story = Story.withSmallLog(1, "memory", "32KB", "workload.keep", 1)) {

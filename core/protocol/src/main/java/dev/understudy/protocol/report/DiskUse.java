@@ -29,6 +29,11 @@ public record DiskUse(
     return freeBytes > reserveBytes / 2;
   }
 
+  /** Whether copies fit that will free more than they take. They may use any of the reserve. */
+  public static boolean allowsSmallerCopy(long freeBytes, long copyBytes) {
+    return copyBytes < freeBytes / 2;
+  }
+
   /** One replica's. */
   public record Size(int partition, long bytes) {}
 }

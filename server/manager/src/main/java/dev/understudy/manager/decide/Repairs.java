@@ -9,6 +9,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Room;
 import dev.understudy.protocol.report.DiskUse;
+import dev.understudy.protocol.wire.Levels;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -122,14 +123,22 @@ final class Repairs {
     }
     int[] others = Arrays.stream(holders(draft)).filter(node -> node != view.node()).toArray();
     DiskUse disk = diskOf(view);
-    if (disk != null
-        && DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes())
-        && others.length < facts.replicas()
-        && chooseTarget(draft, others) == NodeIds.NONE) {
-      return true;
+    boolean hasRoom = disk != null && DiskUse.allowsLearning(disk.freeBytes(), disk.reserveBytes());
+    boolean may =
+        (hasRoom || hasMissedDeletes(view, draft, others))
+            && others.length < facts.replicas()
+            && chooseTarget(draft, others) == NodeIds.NONE;
+    if (!may || !hasRoom) {
+      facts.agenda.reviewAt(draft.partition, facts.agenda.now() + RETRY_NANOS);
     }
-    facts.agenda.reviewAt(draft.partition, facts.agenda.now() + RETRY_NANOS);
-    return false;
+    return may;
+  }
+
+  /** Below the second level, its primary would send it all that it has missed instead of a copy. */
+  private boolean hasMissedDeletes(NodeView view, Draft draft, int[] others) {
+    return facts.state.level() >= Levels.SECOND
+        && draft.isIntactFormer(view.node())
+        && facts.state.placement().gainsRoomByCopies(view.node(), draft.partition, others);
   }
 
   /** Whether its disk is nearly full, or would be once it had caught up. */

@@ -87,11 +87,23 @@ final class Disks {
   /** Whether its replicas would not fit if they were as large as the other nodes'. */
   boolean isOutgrown(Holder node) {
     DiskUse use = node.disk;
-    if (use == null || reportedStates == use.states()) {
-      return false;
-    }
-    long eachBytes = (reportedBytes - use.stateBytes()) / (reportedStates - use.states());
-    return use.states() * eachBytes > use.capacityBytes();
+    return use != null
+        && reportedStates > use.states()
+        && use.states() * usualBytesBeside(use) > use.capacityBytes();
+  }
+
+  /** Whether its replicas would fit if they were so, and that one's copy fits beside them now. */
+  boolean gainsRoomByCopies(Holder node, int partition, Iterable<Holder> holders) {
+    DiskUse use = node.disk;
+    return use != null
+        && reportedStates > use.states()
+        && !isOutgrown(node)
+        && DiskUse.allowsSmallerCopy(
+            use.freeBytes(), largeOn(holders).getOrDefault(partition, usualBytesBeside(use)));
+  }
+
+  private long usualBytesBeside(DiskUse use) {
+    return (reportedBytes - use.stateBytes()) / (reportedStates - use.states());
   }
 
   /** The same after the growth that is expected. */

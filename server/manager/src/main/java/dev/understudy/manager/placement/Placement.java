@@ -138,6 +138,12 @@ public final class Placement {
     return holdings.disks.isOutgrown(holdings.node(node));
   }
 
+  /** Whether partitions have shrunk so far that new copies would end a node's lack of space. */
+  public boolean gainsRoomByCopies(int node, int partition, int[] holders) {
+    List<Holder> others = Arrays.stream(holders).mapToObj(holdings::node).toList();
+    return holdings.disks.gainsRoomByCopies(holdings.node(node), partition, others);
+  }
+
   /** Has disks judged as they will be once each replica has grown by so much. */
   public void expectGrowth(long bytes) {
     holdings.disks.growthBytes = bytes;

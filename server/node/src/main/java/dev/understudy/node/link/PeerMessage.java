@@ -202,7 +202,9 @@ public sealed interface PeerMessage {
     DAMAGED,
     /** One that logs new writes, but lacks the state or is far behind with applying. */
     LOG_ONLY,
-    WHOLE;
+    WHOLE,
+    /** As {@link #LOG_ONLY}, with an overlong log that must stay. It needs the second level. */
+    LOG_FULL;
 
     private static final Fitness[] ALL = values();
   }

@@ -142,20 +142,33 @@ final class Aligner {
 
   /**
    * Comes with new entries. A primary may serve for good with a state that it cannot copy, and this
-   * log would then fill the disk. So its older half may go once the node's log is at its limit, and
-   * only a later copy will do. See journal/logs-without-a-state.md.
+   * log would then fill the disk. If nothing rests on it, its older half may go once the node's log
+   * is at its limit, and only a later copy will do. See journal/logs-without-a-state.md.
    */
   void limitLog() {
-    if (copy == Copy.ON_ITS_WAY
-        && state.isCopyRefused()
-        && log.isOverlong()
-        && replica.config().isComplete(replica.config().primary().node())
-        && (!state.isInLog() || node.parts.log().shelved(replica.partition) != null)) {
+    if (copy == Copy.ON_ITS_WAY && state.isCopyRefused() && log.isOverlong() && isLogSpare()) {
       node.parts.env().reached("a log that waits for a copy in vain is trimmed");
       long index = (log.baseIndex() + Math.max(log.baseIndex(), replica.commitIndex())) / 2;
       fetchCopy(index);
       log.checkpointed(index);
     }
+  }
+
+  /** Whether only a copy of the state can keep the log from filling the disk. */
+  boolean isLogFull() {
+    return copy == Copy.ON_ITS_WAY && log.isOverlong() && !isLogSpare();
+  }
+
+  /**
+   * A member's entries may be the last of their writes, and any older state can be joined to them
+   * (P1). So can those that go on from a damaged state here.
+   */
+  private boolean isLogSpare() {
+    Config config = replica.config();
+    return !replica.isMember()
+        && config.lastingMembers() >= 2
+        && !config.savesOneCopy()
+        && (!state.isInLog() || node.parts.log().shelved(replica.partition) != null);
   }
 
   /** A copy counts only once the committed log has its last entry, by index and term (rule 5). */

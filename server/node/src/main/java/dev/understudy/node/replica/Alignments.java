@@ -5,6 +5,7 @@ import dev.understudy.node.link.PeerMessage.Alignment;
 import dev.understudy.node.link.PeerMessage.Opened;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.Room;
 
 /** The rules for where a follower's log goes on from. Its {@link Aligner} carries them out. */
 final class Alignments {
@@ -37,6 +38,9 @@ final class Alignments {
         || config.hasForgotten(follower.member.node(), theirs.log().lastTerm())
         || config.hasLostWritesOf(theirs.log(), theirs.commitIndex())) {
       return new Choice.Conflicts();
+    } else if (common < replica.commitIndex() && lacksRoomToCatchUp(follower)) {
+      replica.node.parts.env().reached("a learner with a full disk takes a copy");
+      return new Choice.Follows(Alignment.RESET, replica.commitIndex());
     } else if (connects
         && !shouldSkip(follower, common + 1)
         && (theirs.log().lastIndex() > 0
@@ -51,6 +55,14 @@ final class Alignments {
     }
     // Every member, also one that is about to be replaced, has the log up to this base.
     return new Choice.Follows(connects ? Alignment.SKIP : Alignment.RESET, replica.commitIndex());
+  }
+
+  /** Such a learner is named for the deletes that it has missed, but much may come before them. */
+  private static boolean lacksRoomToCatchUp(Follower follower) {
+    Room room = follower.link.room();
+    return (room == Room.CRAMPED || room == Room.FULL)
+        && !follower.isAwaited()
+        && !mayHoldSecondCopy(follower);
   }
 
   /** Whether new writes go ahead of the committed entries from that index on (rule 6). */

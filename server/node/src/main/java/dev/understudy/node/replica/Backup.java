@@ -9,6 +9,7 @@ import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Prepare;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.wire.Levels;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -244,6 +245,9 @@ final class Backup implements Role {
     // A report of damage that arrived after an admission would condemn the mended copy.
     if (log.isDamaged() || replica.isDamageUnheard()) {
       return Fitness.DAMAGED;
+    }
+    if (replica.aligner.isLogFull() && replica.node.parts.switchboard().level() >= Levels.SECOND) {
+      return Fitness.LOG_FULL;
     }
     boolean whole = replica.hasState() && (replica.isComplete() || hasCaughtUp());
     return whole && Stops.of(replica) == null ? Fitness.WHOLE : Fitness.LOG_ONLY;

@@ -197,6 +197,10 @@ final class Followers implements Iterable<Follower> {
     return false;
   }
 
+  boolean anyLogIsFull() {
+    return Arrays.stream(all).anyMatch(each -> each.fitness() == PeerMessage.Fitness.LOG_FULL);
+  }
+
   /**
    * How far the members' disks let the partition grow. One that is {@link Room#FULL} will fail and
    * be dropped whatever is refused, so it holds nothing up while two others have room.

@@ -1,5 +1,6 @@
 package dev.understudy.node.replica;
 
+import dev.understudy.env.Environment;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.NodeParts;
@@ -14,6 +15,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
+import dev.understudy.state.Stop;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -70,6 +72,11 @@ final class Primary implements Role {
 
   /** Whether it will advance at the end of this turn. */
   private boolean isCommitDue;
+
+  /** Until then, a write need not fetch the state into the processor's cache to ask about it. */
+  private boolean hasHeardOfAFullLog;
+
+  private boolean hasToldOfAFullLog;
 
   private long firstIndex = Long.MAX_VALUE;
 
@@ -196,7 +203,27 @@ final class Primary implements Role {
   }
 
   boolean canTakeWrites() {
-    return !replica.node.saturated && !followers.anySaturated();
+    return !replica.node.saturated && !followers.anySaturated() && !wouldFillALog();
+  }
+
+  /** A damaged state may never give the copy that would let a follower trim its log. */
+  private boolean wouldFillALog() {
+    if (!hasHeardOfAFullLog) {
+      return false;
+    }
+    Stop stop = Stops.of(replica);
+    boolean would = stop != null && stop.lasts() && followers.anyLogIsFull();
+    if (would && !hasToldOfAFullLog) {
+      parts
+          .env()
+          .log(
+              Environment.Level.WARN,
+              "partition %d takes no writes: its damaged state gives no copy, and a replica that"
+                      .formatted(replica.partition)
+                  + " waits for one has a full log. Start a node that held the partition");
+    }
+    hasToldOfAFullLog = would;
+    return would;
   }
 
   void onRequest(Caller caller, CallMessage.Request request) {
@@ -283,6 +310,7 @@ final class Primary implements Role {
       } else if (ack.fitness() == PeerMessage.Fitness.WHOLE) {
         replica.state.awaitPeer();
       }
+      hasHeardOfAFullLog |= ack.fitness() == PeerMessage.Fitness.LOG_FULL;
     } else if (message instanceof PeerMessage.Opened opened) {
       replica.state.awaitPeer();
       follower.onOpened(opened);

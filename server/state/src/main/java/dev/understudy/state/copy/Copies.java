@@ -198,7 +198,7 @@ public final class Copies {
   boolean findSpace(Transfer transfer, long bytes) {
     admittedBytes += bytes;
     transfer.admittedBytes = bytes;
-    if (snapshots.hasRoomFor(admittedBytes)) {
+    if (snapshots.hasRoomForCopy(transfer.partition, bytes, admittedBytes)) {
       return true;
     }
     env.reached("copy: the disk has no room for it");

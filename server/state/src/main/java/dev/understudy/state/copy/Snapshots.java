@@ -18,6 +18,11 @@ public interface Snapshots {
     return true;
   }
 
+  /** The same for a copy of that size, among imports that take so much in all. */
+  default boolean hasRoomForCopy(int partition, long bytes, long allBytes) {
+    return hasRoomFor(allBytes);
+  }
+
   /** The size that blocks should have, where the state allows. */
   int BLOCK_BYTES = 512 << 10;
 

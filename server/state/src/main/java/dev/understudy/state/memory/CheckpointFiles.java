@@ -79,6 +79,11 @@ final class CheckpointFiles {
         .values().stream().flatMap(List::stream).filter(Checkpoint::isCurrent).toList();
   }
 
+  long currentBytes(int partition) {
+    Checkpoint current = currentIfAny(partition);
+    return current == null ? 0 : current.bytes;
+  }
+
   boolean isSpoilt(int partition) {
     Checkpoint current = currentIfAny(partition);
     return current != null && current.isSpoilt;

@@ -89,6 +89,11 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
+  public long storedBytes(int partition) {
+    return files.currentBytes(partition);
+  }
+
+  @Override
   public long bytesOnceSaved() {
     return toldRowBytes;
   }
