@@ -12,7 +12,7 @@ class Racks(Fleet):
         super().__init__(nodes=machines, partitions=partitions, replicas=replicas)
         s.nodes, s.racks, s.keys, s.phases, s.stalls, s.tls, s.classes = nodes, racks, keys, [], [], s.root + '/keys', s.root + '/classes'
         sources = [f'{HERE}/../../history/lib/ledger/{c}.java' for c in ('Ledger', 'Base', 'StoreLedger')]
-        subprocess.run(['javac', '-proc:none', '-nowarn', '-parameters', '-cp', JARS, '-d', s.classes, HERE + '/Recorder.java', *sources], check=True)
+        subprocess.run(['javac', '-proc:none', '-nowarn', '-parameters', '-cp', JARS, '-d', s.classes, HERE + '/../../history/lib/ledger/Recorder.java', *sources], check=True)
         subprocess.run([LAUNCHER, 'keys', s.tls, '--nodes', '64'], check=True, capture_output=True)
         s.context = ssl.create_default_context(cafile=s.tls + '/ca.pem'); s.context.check_hostname = False
         s.context.load_cert_chain(s.tls + '/operator.pem', s.tls + '/operator.key')
