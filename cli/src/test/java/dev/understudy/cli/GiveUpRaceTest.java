@@ -16,15 +16,12 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs the two halves of {@code restore --give-up}, with a switch's seals between them. */
+/** Runs the two halves of {@code restore --give-up}, with promotions between them. */
 @Timeout(600)
 class GiveUpRaceTest {
   @TempDir private Path scratch;
 
   @Test
-  @ExpectedToFail(
-      value = "nothing bars a switch between the check and the emptying",
-      with = "callers read.*but was: <\\[]>")
   void aSwitchThatBeginsAfterTheCheckLosesNothing() throws Exception {
     OneNode source = new OneNode(scratch, "source");
     OneNode standby = new OneNode(scratch, "standby");
@@ -34,12 +31,15 @@ class GiveUpRaceTest {
       try (Partitions partitions =
           new Partitions(new ClusterOptions().at(standby.address()), Duration.ofMinutes(1))) {
         new Regions(partitions).stopFollowing();
-        HalfSwitch.seal(source.address(), Seal.Kind.CLOSE, "");
-        HalfSwitch.seal(source.address(), Seal.Kind.FORWARD, standby.address());
+        standby.run("promote", "--yes").refuses(1, "has ended this standby");
+        standby.run("promote", "--force", "--yes").refuses(1, "has ended this standby");
         new Reopener(partitions, 1).giveUp(Files.createDirectory(scratch.resolve("rows")), 1);
       }
 
       assertEquals(List.of("hi"), source.inbox("ann"), "what the source's callers read");
+      standby.run("standby", "--of", source.address()).exits(0);
+      standby.run("promote", "--yes").exits(0);
+      assertEquals(List.of("hi"), standby.inbox("ann"));
     } finally {
       source.down();
       standby.down();

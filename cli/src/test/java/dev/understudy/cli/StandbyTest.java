@@ -136,6 +136,8 @@ class StandbyTest {
     String old = source.up().address();
     standby.up().run("standby", "--of", old).exits(0);
     standby.run("promote", "--forget", old, "--yes").refuses(1, "is running");
+    standby.run("promote", "--forget", "").refuses(2, "");
+    standby.run("promote", "--forget", old.split("@", 2)[1]).refuses(2, "lacks its cluster's id");
     source.down();
     standby.run("promote", "--forget", old, "--yes").refuses(2, "not waiting to stop");
     standby.run("promote", "--force", "--yes").exits(0);

@@ -1,5 +1,7 @@
 package dev.understudy.cli.backup;
 
+import java.util.function.Consumer;
+import dev.understudy.state.standby.Discharge;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.env.Address;
@@ -48,17 +50,12 @@ public final class Regions {
   }
 
   private Canvass canvassOf(String address, int partitions) {
-    return cluster
-        .env
-        .call(
-            () ->
-                new Canvass(
-                    cluster.env,
-                    address,
-                    partitions,
-                    cluster.patience,
-                    managersAt(address, cluster.patience)))
-        .join();
+    return cluster.env.call(() -> reach(address, partitions)).join();
+  }
+
+  private Canvass reach(String address, int partitions) {
+    return new Canvass(
+        cluster.env, address, partitions, cluster.patience, managersAt(address, cluster.patience));
   }
 
   private Canvass.Managers managersAt(String address, Duration patience) {
@@ -179,15 +176,27 @@ public final class Regions {
     }
   }
 
-  /** Another cluster may have taken its machines. */
   private boolean isRunning(String address, Predicate<OperatorMessage.Status> condition) {
-    return statusAt(address, RIVAL_PATIENCE) instanceof OperatorMessage.Status status
-        && status.cluster() == ClusterAddress.idIn(address)
-        && condition.test(status);
+    return cluster.<Boolean>await((then, failed) -> askIfRunning(address, condition, then));
+  }
+
+  /** Another cluster may have taken its machines. */
+  private void askIfRunning(
+      String address, Predicate<OperatorMessage.Status> condition, Consumer<Boolean> then) {
+    managersAt(address, RIVAL_PATIENCE)
+        .ask(
+            new OperatorMessage.AskStatus(),
+            reply ->
+                then.accept(
+                    reply instanceof OperatorMessage.Status status
+                        && status.cluster() == ClusterAddress.idIn(address)
+                        && condition.test(status)));
   }
 
   /** Refuses a cluster that answers, or that this one has no duty to stop. */
   public void requireForgettable(String old) {
+    // On the loop, an exception for bad input would count as a crash.
+    ClusterAddress.idIn(old);
     if (isRunning(old, any -> true)) {
       throw new Failure(old + " is running, and can be forgotten only once it is gone for good");
     }
@@ -206,11 +215,6 @@ public final class Regions {
         (then, failed) -> Switchover.forget(canvass, old, () -> then.accept(true), failed));
   }
 
-  private OperatorMessage.Reply statusAt(String address, Duration patience) {
-    return cluster.await(
-        (then, failed) -> managersAt(address, patience).ask(new OperatorMessage.AskStatus(), then));
-  }
-
   /** For a cluster whose partitions have all been promoted. */
   public void conclude() {
     cluster.await(
@@ -218,56 +222,17 @@ public final class Regions {
             Switchover.conclude(canvass, cluster.address, () -> then.accept(true), failed));
   }
 
-  /** Comes before closed partitions are emptied, or they would follow their source again. */
+  /** Comes before closed partitions are emptied, or they could follow again or be promoted. */
   public void stopFollowing() {
-    List<Station> found =
-        cluster.await(
-            (then, failed) -> canvass.once(unused -> new AskStation(false), then, failed));
-    Mirrored copy =
-        found.stream()
-            .filter(each -> each.isPromotable() || each.isUnpacking())
-            .findFirst()
-            .map(Station::mirrored)
-            .orElse(null);
-    if (copy != null) {
-      Role role = cluster.await(canvass::askRole);
-      if (role.mustStop(copy.source()) || found.stream().anyMatch(Station::isPromoted)) {
-        throw new Failure(
-            "a promotion has begun, and some closed partitions have or are loading a whole copy. Open them with `promote` or `promote --force` first.");
-      }
-      String rival = standing().rival();
-      if (rival.isEmpty()) {
-        requireOtherCopy(copy.elderIn(role));
-      } else if (!isRunning(rival, any -> true)) {
-        throw new Failure(silenceOf("the source's successor " + rival));
-      }
-    }
-    cluster.<Role>await(
-        (then, failed) -> canvass.changeRole(new RoleChange(RoleChange.Kind.OPEN), then, failed));
-  }
-
-  private static String silenceOf(String holder) {
-    return holder
-        + " does not answer, so this may be the only copy. Keep it with `promote --force`. To be rid of it, erase this cluster's directories.";
-  }
-
-  /** A silent source may be lost, or may have handed over. */
-  private void requireOtherCopy(Role.Elder source) {
-    Canvass ofSource = canvassOf(source.address(), source.partitions());
-    String silence = silenceOf("the source " + source.address());
-    List<Station> found =
-        cluster.await(
-            (then, failed) ->
-                ofSource.once(
-                    unused -> new AskStation(false), then, reason -> failed.accept(silence)));
-    if (found.stream()
-        .anyMatch(
-            each ->
-                each.mode() == Mode.SEALED
-                    && (each.successor().isEmpty() || each.isSucceededBy(cluster.address)))) {
-      throw new Failure(
-          "the source has stopped for a switch. Finish that with `promote`, or try `promote --give-up` on the source first.");
-    }
+    cluster.await(
+        (then, failed) ->
+            new Discharge(
+                    canvass,
+                    source -> reach(source.address(), source.partitions()),
+                    (rival, told) -> askIfRunning(rival, any -> true, told),
+                    () -> then.accept(true),
+                    failed)
+                .start());
   }
 
   /** From now on, no standby may follow the cluster or stop it, until one is enlisted again. */

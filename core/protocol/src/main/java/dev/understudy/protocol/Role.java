@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param ownAddress where earlier clusters are to send callers, once it has been promoted
  * @param unstopped the earlier clusters that may still serve
  * @param successor the address of the cluster that has taken over for good, or empty
+ * @param isGivenUp whether its closed partitions may be emptied, so that none may be promoted
  */
 public record Role(
     long version,
@@ -27,9 +28,10 @@ public record Role(
     List<Elder> inherited,
     String ownAddress,
     List<Elder> unstopped,
-    String successor) {
-  public static final Role UNKNOWN = new Role(0, null, null, List.of(), "", List.of(), "");
-  public static final Role NEW = new Role(1, List.of(), null, List.of(), "", List.of(), "");
+    String successor,
+    boolean isGivenUp) {
+  public static final Role UNKNOWN = new Role(0, null, null, List.of(), "", List.of(), "", false);
+  public static final Role NEW = new Role(1, List.of(), null, List.of(), "", List.of(), "", false);
 
   /**
    * A cluster that had the keys earlier.

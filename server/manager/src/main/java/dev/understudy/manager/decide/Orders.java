@@ -74,7 +74,7 @@ public final class Orders {
   /** Calls back after a commit, which only a true leader can make. */
   public void changeRole(RoleChange change, Runnable then) {
     errands.accept(
-        round -> changeRoleIf(role -> change.kind() != RoleChange.Kind.NONE, change, round));
+        round -> changeRoleIf(change::isDueIn, change, round));
     afterFreshCommit(then);
   }
 

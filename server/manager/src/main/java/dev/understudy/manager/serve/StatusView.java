@@ -511,6 +511,10 @@ public final class StatusView {
     Standby standby = standby();
     warnings.addAll(standby.warnings(state.role().successor()));
     warnings.addAll(state.role().warnings());
+    if (standby.following() > 0 && state.role().isGivenUp()) {
+      warnings.add(
+          "this standby has been given up, and cannot be promoted. If `restore --give-up` was interrupted, run it again");
+    }
     if (standby.following() > 0 && restoring < state.plan().partitions()) {
       warnings.add(
           "the standby's lag leaves out %d partitions that are not following now"

@@ -46,13 +46,26 @@ public final class Enlistment {
   public void start() {
     standby.once(
         unused -> ASK,
-        found -> ifAllFit(found, "Nothing was changed.", this::tellManagers),
+        found -> ifAllFit(found, "Nothing was changed.", () -> unlessBeingEmptied(found)),
         failed);
   }
 
   /** How many partitions have yet to catch up. */
   public int open() {
     return catchingUp == null ? standby.partitions : catchingUp.open();
+  }
+
+  /** Or a promotion could begin while a {@link Discharge} still empties it. */
+  private void unlessBeingEmptied(List<Station> found) {
+    if (found.stream().anyMatch(this::follows)) {
+      unlessGivenUp(this::tellManagers);
+    } else {
+      tellManagers();
+    }
+  }
+
+  private void unlessGivenUp(Runnable then) {
+    standby.askRole(Discharge.unlessGivenUp(then, failed), failed);
   }
 
   private void tellManagers() {
@@ -87,7 +100,7 @@ public final class Enlistment {
             (partition, station) ->
                 !follows(station)
                     || hasCaughtUp(station, ofSource.get(partition / factor).position()),
-            found -> ifAllFit(found, "That has changed just now.", done),
+            found -> ifAllFit(found, "That has changed just now.", () -> unlessGivenUp(done)),
             failed);
     watch(catchingUp);
   }

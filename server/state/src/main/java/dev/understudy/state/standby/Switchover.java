@@ -153,7 +153,7 @@ public final class Switchover {
                 found ->
                     standby.changeRole(
                         new RoleChange(RoleChange.Kind.FORCE, successor, sourceIn(found, before)),
-                        role -> promoteUsable(standby, successor, leftClosed, opened, failed),
+                        Discharge.unlessGivenUp(() -> promoteUsable(standby, successor, leftClosed, opened, failed), failed),
                         failed),
                 failed),
         failed);
@@ -311,7 +311,7 @@ public final class Switchover {
             closed -> {
               if (closed.stream().allMatch(each -> each.mode() == Mode.SEALED)) {
                 limit(
-                    awaitStandby(closed, () -> forward(closed), abort),
+                    awaitStandby(closed, () -> pledge(closed, deadlineNanos, abort), abort),
                     deadlineNanos,
                     "of the standby have not caught up");
               } else {
@@ -382,6 +382,27 @@ public final class Switchover {
             || (station.isPromotable()
                 && mirrored.position().index() >= goal.index()
                 && mirrored.position().term() >= goal.term()));
+  }
+
+  /** From here on, a {@link Discharge} either sees the source closed or fails to commit. */
+  private void pledge(List<Station> closed, long deadlineNanos, Consumer<String> abort) {
+    boolean[] isOver = {false};
+    Consumer<Runnable> ifFirst =
+        outcome -> {
+          if (!isOver[0]) {
+            isOver[0] = true;
+            outcome.run();
+          }
+        };
+    Consumer<String> refused = reason -> ifFirst.accept(() -> abort.accept(reason));
+    standby.changeRole(
+        new RoleChange(
+            RoleChange.Kind.PLEDGE, "", List.of(new Role.Elder(source.address, source.partitions))),
+        Discharge.unlessGivenUp(() -> ifFirst.accept(() -> forward(closed)), refused),
+        refused);
+    env.schedule(
+        Math.max(0, deadlineNanos - env.nanos()),
+        () -> refused.accept("the standby's managers have not answered in time."));
   }
 
   /**
