@@ -615,3 +615,7 @@ Two easings are not in that table, and stand: `FeedOffersTest` still expects the
 | `aLoopChangesTheVersionOfTwoPartitionsAtATime` counts four instances for a partition, where it counted two | The same fix loads each state once more. The bound is still two partitions at a time. |
 | `StatusAudit` passes over a partition whose working primary has a fresh offer to go on alone | The audit was [wrong](bugs/status-misses-some-waits.md): such a partition waits only for a write. |
 | The checkers do not count a state that a `recover` gave up, though its node has applied it again at a restart | They were [wrong](bugs/checker-counts-a-given-up-state.md), and already did so without a restart. |
+
+## The race of a give-up and a switch
+
+`GiveUpRaceTest` sent a switch's seals by hand, which passes over the step that now orders the two. It runs both kinds of `promote` there instead, and keeps its assertion. `DischargeTest` covers the other orders. This note is by the change's author.

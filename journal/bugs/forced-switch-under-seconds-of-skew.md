@@ -11,3 +11,5 @@
 **Left.** Beyond 10 s it only warns, since nobody serves meanwhile. A standby that is ahead only warns, as nothing shows which cluster's time is right. The difference is not stored, so nodes that restart after the source is lost have forgotten it.
 
 **Tests.** `StandbyClaimsTest.aForcedSwitchWaitsUntilTheTimeThatTheSourceHasTold` and `statusWarnsOfAnySkewThatWouldBarAPlannedSwitch`.
+
+**Fix to try**, designed but never written. Each partition stores the difference with its steps. A forced promotion that is ahead pauses the timers until `resume-timers`. One that is behind gives the feed's head an earliest date, in place of the wait.

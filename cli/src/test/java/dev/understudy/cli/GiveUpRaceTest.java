@@ -6,8 +6,6 @@ import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.backup.Regions;
 import dev.understudy.cli.backup.Reopener;
 import dev.understudy.cli.options.ClusterOptions;
-import dev.understudy.marks.ExpectedToFail;
-import dev.understudy.state.machine.Transition.Seal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

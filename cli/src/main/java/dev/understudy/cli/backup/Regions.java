@@ -1,7 +1,5 @@
 package dev.understudy.cli.backup;
 
-import java.util.function.Consumer;
-import dev.understudy.state.standby.Discharge;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.env.Address;
@@ -14,13 +12,13 @@ import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
-import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.Transition;
 import dev.understudy.state.owners.Owners;
 import dev.understudy.state.owners.Portion;
 import dev.understudy.state.standby.Canvass;
+import dev.understudy.state.standby.Discharge;
 import dev.understudy.state.standby.Enlistment;
 import dev.understudy.state.standby.Stakes;
 import dev.understudy.state.standby.Switchover;
@@ -29,6 +27,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** What an operator does with a standby. Each call blocks until it is done. */

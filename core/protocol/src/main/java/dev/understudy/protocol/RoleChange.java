@@ -135,7 +135,8 @@ public record RoleChange(Kind kind, String address, List<Role.Elder> elders, lon
       case FORCE -> union(union(before.unstopped(), before.inherited()), elders);
       case SUCCEED -> union(before.unstopped(), elders);
       case STOPPED -> without(before.unstopped(), elders).toList();
-      case NONE, ADMIT, FOLLOW, GIVE_UP, HAND_OVER, SOURCE_MOVED, GUARD, PLEDGE -> before.unstopped();
+      case NONE, ADMIT, FOLLOW, GIVE_UP, HAND_OVER, SOURCE_MOVED, GUARD, PLEDGE ->
+          before.unstopped();
     };
   }
 

@@ -1,26 +1,26 @@
 package dev.understudy.simulation;
 
-import java.time.Duration;
-import dev.understudy.env.Environment;
-import dev.understudy.manager.Operator;
-import dev.understudy.protocol.RoleChange;
-import dev.understudy.protocol.operations.OperatorMessage;
-import java.util.function.Consumer;
-import dev.understudy.state.standby.Canvass;
-import dev.understudy.state.machine.AskStation;
 import static java.time.Duration.ofMillis;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.env.Environment;
+import dev.understudy.manager.Operator;
+import dev.understudy.protocol.RoleChange;
+import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.simulation.TwoRegions.Command;
 import dev.understudy.state.ids.Mode;
+import dev.understudy.state.machine.AskStation;
+import dev.understudy.state.standby.Canvass;
 import dev.understudy.state.standby.Discharge;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 

@@ -73,8 +73,7 @@ public final class Orders {
 
   /** Calls back after a commit, which only a true leader can make. */
   public void changeRole(RoleChange change, Runnable then) {
-    errands.accept(
-        round -> changeRoleIf(change::isDueIn, change, round));
+    errands.accept(round -> changeRoleIf(change::isDueIn, change, round));
     afterFreshCommit(then);
   }
 

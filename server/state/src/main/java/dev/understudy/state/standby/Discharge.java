@@ -53,7 +53,8 @@ public final class Discharge {
   }
 
   public void start() {
-    standby.askRole(role -> standby.once(unused -> ASK, found -> check(role, found), failed), failed);
+    standby.askRole(
+        role -> standby.once(unused -> ASK, found -> check(role, found), failed), failed);
   }
 
   private void check(Role role, List<Station> found) {

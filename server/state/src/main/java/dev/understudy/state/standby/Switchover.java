@@ -153,7 +153,9 @@ public final class Switchover {
                 found ->
                     standby.changeRole(
                         new RoleChange(RoleChange.Kind.FORCE, successor, sourceIn(found, before)),
-                        Discharge.unlessGivenUp(() -> promoteUsable(standby, successor, leftClosed, opened, failed), failed),
+                        Discharge.unlessGivenUp(
+                            () -> promoteUsable(standby, successor, leftClosed, opened, failed),
+                            failed),
                         failed),
                 failed),
         failed);
