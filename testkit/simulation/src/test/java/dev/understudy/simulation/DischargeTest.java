@@ -1,6 +1,5 @@
 package dev.understudy.simulation;
 
-import static java.time.Duration.ofMillis;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -63,7 +62,7 @@ class DischargeTest {
       List<String> promoted = startAfter(regions, -leadMillis, promotion.apply(regions));
       List<String> discharged = startAfter(regions, leadMillis, discharge(regions));
       regions.await("both end", () -> !promoted.isEmpty() && !discharged.isEmpty());
-      regions.run(ofMillis(3000));
+      regions.run(Duration.ofSeconds(3));
 
       boolean hasWon = promoted.get(0).isEmpty();
       String story = "with a lead of " + leadMillis + " ms: " + promoted + discharged;
