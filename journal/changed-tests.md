@@ -619,3 +619,23 @@ Two easings are not in that table, and stand: `FeedOffersTest` still expects the
 ## The race of a give-up and a switch
 
 `GiveUpRaceTest` sent a switch's seals by hand, which passes over the step that now orders the two. It runs both kinds of `promote` there instead, and keeps its assertion. `DischargeTest` covers the other orders. This note is by the change's author.
+
+## A review of the changes since 3f522fce
+
+Judged by reading, up to c17a9a22, by one that wrote none of them. Nothing was run.
+
+| Change | Verdict |
+|---|---|
+| `OpenSeedsTest` tries 10 timings of the early timer, not 200 (a78f6f5a) | **Looser, against the rule, and not declared.** The old note said that even 200 may miss the bug. `ClusterTimeTest` guards the three known causes, but not the whole run. The 200 should come back. |
+| `StatusAudit.awaitsOnlyAWrite`, by which `statusNamesEveryWaitForAnOperator` lost its mark | **Looser: an excuse wider than its reason.** An idle partition that can go on alone needs no operator. But the audit takes the managers' offer as proof, and so also skips a working primary that cannot take it and has nobody to give way to. It should send a write, and excuse the partition only if that commits. |
+| `Copies.givenUpTerm` | **Looser on the 15 s, and right.** A state of a history that was given up cannot lead. It touches only copies that a `recover` gave up, until they log in the new term, and makes the check of retention stricter. It would also forget a new full copy that comes just before such a log's reset, until the next entry is applied. |
+| `GiveUpRaceTest` runs `promote` where it sent seals by hand, and loses its mark | **As strict, with `DischargeTest`,** which runs the real race and has a plant. The assertion stays, and two refusals and a later switch are added. Seals that skip the managers, as those of a tool from before the fix do, are no longer tried. |
+| `ChangingSaveTest` expects a draining version's write to be kept, not refused | **As strict.** It demands the old note and the new one under both versions. The other cases are new, and the other tests that left `StateGuardsTest` only moved. `ModelInstance` follows the node's new rule. |
+| `HeapMendingTest` allows 8 instances at once, not 4 | **As strict.** The fix adds two loads to a partition's two, so that is still two partitions. The least total doubled too. |
+| `ProofsTest` expects the first boot and the last seven | **As strict.** It still names all eight, and a crash loop is added. |
+| The checker keeps its hints for writes that ran again (040a80a9) | **As strict.** A hint only narrows a request's own time, and the model must still explain every answer. The plant that came back with it, `kept-writes-overlooked`, has no guard. |
+| `half-a-pair-is-mended-by-a-migration` replaces a tester's `heap-half-surrogate-unsavable` | **As strict.** The old second version changes stored values, for which the manual demands `@Migrates`. The first must still save half a pair. The message, faults, waits and demands stay, and the post's answer is checked. Neither reads the preview back. |
+| The guard of `standby-opens-before-its-last-writes` | **Unchanged.** The plant still applies. A switch now waits for one more commit, in which the standby can catch up, so the guard may miss it. |
+| One recorder serves three rigs; the callers' rig gains TLS; `StubCluster` gains events; helpers move | **As strict.** No assertion or limit changes. |
+| Two new scripts join `checks/bugs/open` | **Open bugs.** Neither replaces a passing test. |
+| `DamagedRowsTest`, `DetoursTest` and all other changes | **Stricter.** They add cases or checks, or remove marks. The log's limit of 300,000 bytes stays, and two scripts leave `checks/bugs/open` unchanged. |
