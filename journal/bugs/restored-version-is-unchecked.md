@@ -1,4 +1,4 @@
-# A backup made under a leader of e2c9c0e7 turns the check of `load` off (open)
+# A backup made under a leader of e2c9c0e7 turned the check of `load` off
 
 **Found** as what the [fix for a running cluster](version-under-an-old-leader.md) left open.
 
@@ -6,6 +6,10 @@
 
 **Cause.** That leader lists the versions, but not which are checked. Nodes settle that from their own schemas, but a backup saves only the leader's. `Lineage.and` ignores `isUnsettled`, so `Registrar.inherit` takes every listed version for unchecked, even one that the new cluster had checked.
 
-**Fix to try.** Settle the saved lineage by the new cluster's nodes before joining it. New disks count as checked, so a version that migrates without `@Migrates` would have its writes dropped. That loses nothing.
+**Fix.** A cluster that receives an unsettled lineage checks all its versions. Two unsettled lineages that an archive or a standby joins stay unsettled.
 
-**Test.** `InheritedVersionsTest.soItIsIfAManagerOfAnEarlierReleaseLedDuringTheBackup` is expected to fail, and its twin with a settled lineage passes. They build the lineage and send it as a restore does. They make no backup, and run no earlier manager.
+**Cost.** A version that migrated without a mark under e2c9c0e7 looks the same. After a restore it needs `@Migrates`, or writes to keys that it has not yet migrated are dropped. That loses nothing.
+
+**What is left, by reading.** Under a leader of e2c9c0e7, a node takes a version that it has never had for unchecked. If only such nodes name that version to a backup, it stays so.
+
+**Test.** `InheritedVersionsTest`. Its cases build the lineage and send it as a restore does. They make no backup, and run no earlier manager.

@@ -222,6 +222,21 @@ public final class Admissions {
     return schema.withLineage(schema.lineage().after(earlier));
   }
 
+  /**
+   * An enabled schema, for data from another cluster. Where that cluster could not say whether a
+   * version is checked, it is.
+   */
+  public static byte[] receiving(byte[] enabledSchema, byte[] savedSchema) {
+    Lineage saved = lineageOf(savedSchema);
+    return saved.isUnsettled()
+        ? extended(enabledSchema, saved.checking(saved.versions())::and)
+        : inheriting(enabledSchema, savedSchema);
+  }
+
+  private static Lineage lineageOf(byte[] schema) {
+    return schema.length == 0 ? Lineage.NONE : Schema.decode(schema).lineage();
+  }
+
   /** An enabled schema, with the lineage of another put before its own. */
   public static byte[] inheriting(byte[] enabledSchema, byte[] otherSchema) {
     return otherSchema.length == 0
@@ -238,9 +253,15 @@ public final class Admissions {
       return known;
     }
     List<byte[]> both = reconciled(List.of(known, other));
-    return Schemas.objectionToData(known, other) == null
-        ? inheriting(both.get(0), both.get(1))
-        : inheriting(both.get(1), both.get(0));
+    byte[] joined =
+        Schemas.objectionToData(known, other) == null
+            ? inheriting(both.get(0), both.get(1))
+            : inheriting(both.get(1), both.get(0));
+    if (both.stream().allMatch(each -> lineageOf(each).isUnsettled())) {
+      Schema schema = Schema.decode(joined);
+      return schema.withLineage(schema.lineage().unsettled()).encode();
+    }
+    return joined;
   }
 
   /**

@@ -54,6 +54,10 @@ public record Lineage(
         versions, codecs, writes, all, isUnsettled && all.isEmpty(), earlier, withdrawn);
   }
 
+  Lineage unsettled() {
+    return new Lineage(versions, codecs, writes, List.of(), true, earlier, withdrawn);
+  }
+
   Lineage withdrawing(List<Long> more) {
     return new Lineage(
         versions, codecs, writes, checked, isUnsettled, earlier, union(withdrawn, more));

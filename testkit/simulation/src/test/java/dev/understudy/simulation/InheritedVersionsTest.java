@@ -3,8 +3,8 @@ package dev.understudy.simulation;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.service.Admissions;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Lineage;
 import dev.understudy.service.NamedService;
@@ -57,11 +57,19 @@ class InheritedVersionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "an unsettled lineage is inherited as unchecked",
-      with = "but was: <three1>")
   void soItIsIfAManagerOfAnEarlierReleaseLedDuringTheBackup() {
-    assertLossIsRefusedAfterInheriting(
-        new Lineage(List.of(1L, 2L), List.of(), List.of(), List.of(), true, null, List.of()));
+    assertLossIsRefusedAfterInheriting(ofAnEarlierRelease(1L, 2L));
+  }
+
+  @Test
+  void soItIsIfAnArchiveSawTheVersionArriveUnderSuchAManager() {
+    Schema own = Schema.decode(new NamedService(LOSSY, 2, true).schema());
+    byte[] before = withLineage(own, ofAnEarlierRelease(1L)).encode();
+    byte[] after = withLineage(own, ofAnEarlierRelease(1L, 2L)).encode();
+    assertLossIsRefusedAfterInheriting(Schema.decode(Admissions.newer(before, after)).lineage());
+  }
+
+  private static Lineage ofAnEarlierRelease(Long... versions) {
+    return new Lineage(List.of(versions), List.of(), List.of(), List.of(), true, null, List.of());
   }
 }

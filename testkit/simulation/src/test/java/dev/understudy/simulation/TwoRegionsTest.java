@@ -54,6 +54,34 @@ class TwoRegionsTest {
     }
   }
 
+  /**
+   * At some of these moments, the standby has all but the writes that came just before the seal.
+   */
+  @Test
+  void norDoesOneWhoseLastWritesAreHeldUp() {
+    for (int millis = 0; millis <= 120; millis += 10) {
+      try (TwoRegions regions = new TwoRegions(millis, 1, 1)) {
+        TokenUsers users = new TokenUsers(regions);
+        regions.finish(regions.enlist(false));
+        regions.run(ofSeconds(1));
+        List<String> outcome = regions.start(regions.switchOver());
+        regions.await("the source closes", () -> regions.count("a partition is sealed") > 0);
+        regions.run(ofMillis(millis));
+        regions.world.cut(nodesOf(regions.source), nodesOf(regions.standby));
+        regions.run(ofSeconds(2));
+        regions.world.heal();
+        regions.await("the command ends", () -> !outcome.isEmpty());
+        regions.finish(regions.switchOver());
+        regions.run(ofSeconds(2));
+        users.assertNothingLost();
+      }
+    }
+  }
+
+  private static List<Machine> nodesOf(TwoRegions.Region region) {
+    return region.cluster.nodes.stream().flatMap(node -> node.loops.stream()).toList();
+  }
+
   @ParameterizedTest
   @MethodSource("seeds")
   void aForcedOneLosesOnlyWhatItSays(long seed) {

@@ -387,7 +387,7 @@ final class Registrar {
 
   /** Takes over the lineage of a backup whose rows are about to be loaded. */
   void inherit(byte[] savedSchema, Round round) {
-    enable(Admissions.inheriting(enabledSchema(round), savedSchema), round);
+    enable(Admissions.receiving(enabledSchema(round), savedSchema), round);
   }
 
   /** Returns whether that is a change. */
