@@ -16,7 +16,7 @@ public interface Environment {
    * The highest feature level that this build has. A release raises it if it can send or store
    * anything that the one before would misread or must not ignore.
    */
-  int BUILD_LEVEL = 2;
+  int BUILD_LEVEL = 3;
 
   /** Monotonic time in nanoseconds, read afresh on each call. It is always positive. */
   long nanos();

@@ -11,8 +11,11 @@ public record Levels(int enabled, int built) {
   /** What every build has. */
   public static final int FIRST = 1;
 
-  /** docs/formats.md lists what waits for it. */
+  /** That of release 0.6. */
   public static final int SECOND = 2;
+
+  /** docs/formats.md lists what waits for it. */
+  public static final int THIRD = 3;
 
   /** Is in every reason for which a build is refused. */
   public static final String TOO_OLD = " runs a build of feature level ";
