@@ -1,11 +1,11 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.backup.BackupWriter;
 import dev.understudy.cli.backup.Exporter;
 import dev.understudy.cli.backup.Partitions;
-import dev.understudy.cli.backup.Regions;
 import dev.understudy.cli.backup.Reopener;
 import dev.understudy.cli.backup.Restorer;
-import dev.understudy.cli.backup.Saver;
+import dev.understudy.cli.backup.StandbyOperations;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
@@ -122,16 +122,17 @@ final class BackupCommands {
     public Integer call() throws IOException {
       Duration archiving = archive == null ? null : durationOf(archive);
       try (Partitions partitions = FOREVER.equals(archiving) ? connect(FOREVER) : connect()) {
-        Saver saver = new Saver(partitions, directory, copiesAtOnce(partitions));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(saver)));
-        print(saver.save(resume, archiving));
+        BackupWriter backupWriter =
+            new BackupWriter(partitions, directory, copiesAtOnce(partitions));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(backupWriter)));
+        print(backupWriter.save(resume, archiving));
         return 0;
       }
     }
 
-    private void stop(Saver saver) {
+    private void stop(BackupWriter backupWriter) {
       try {
-        print(saver.stopArchiving());
+        print(backupWriter.stopArchiving());
       } catch (Failure lost) {
         System.err.println(lost.getMessage());
       }
@@ -146,7 +147,7 @@ final class BackupCommands {
           : Duration.ofSeconds(Ranges.require("--archive", Integer.parseInt(text), 0, 31 * 86_400));
     }
 
-    private void print(Saver.@Nullable Report saved) {
+    private void print(BackupWriter.@Nullable Report saved) {
       if (saved != null) {
         System.out.println(
             json
@@ -211,7 +212,7 @@ final class BackupCommands {
 
     private int giveUp() throws IOException {
       try (Partitions partitions = connect()) {
-        new Regions(partitions).stopFollowing();
+        new StandbyOperations(partitions).stopFollowing();
         Reopener.Report opened =
             new Reopener(partitions, atOnce(16)).giveUp(scratch(), copiesAtOnce(partitions));
         String text =

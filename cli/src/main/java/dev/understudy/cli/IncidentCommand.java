@@ -3,7 +3,7 @@ package dev.understudy.cli;
 import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.incident.Incident;
 import dev.understudy.cli.incident.LoggedCalls;
-import dev.understudy.cli.incident.Witnesses;
+import dev.understudy.cli.incident.NodeEvidence;
 import dev.understudy.cli.options.ClusterOptions;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.process.NodeStart;
@@ -61,8 +61,8 @@ final class IncidentCommand implements Callable<Integer> {
       Status status = operations.status();
       List<NodeStatus> fleet = operations.nodes();
       Incident incident = Incident.of(status, fleet, events(operations, sinceMillis));
-      Witnesses witnesses = new Witnesses(partitions);
-      NodeStart start = witnesses.start(fleet);
+      NodeEvidence nodeEvidence = new NodeEvidence(partitions);
+      NodeStart start = nodeEvidence.start(fleet);
       LoggedCalls calls =
           new LoggedCalls(partitions.schema, keys, incident.moments(), System.currentTimeMillis());
       for (int partition : involved(partitions.count)) {
@@ -72,7 +72,7 @@ final class IncidentCommand implements Callable<Integer> {
                 calls.add(partition, entry);
               }
             };
-        if (!witnesses.readLog(partition, recent)) {
+        if (!nodeEvidence.readLog(partition, recent)) {
           System.err.println(
               "No member of partition " + partition + " answers, so its calls are missing.");
         }

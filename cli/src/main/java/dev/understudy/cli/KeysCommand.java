@@ -1,7 +1,7 @@
 package dev.understudy.cli;
 
 import dev.understudy.process.support.Ranges;
-import dev.understudy.runtime.Keys;
+import dev.understudy.runtime.tls.Keys;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

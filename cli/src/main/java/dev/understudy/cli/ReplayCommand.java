@@ -16,7 +16,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Signature;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.state.machine.SystemCommand;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,10 +1,10 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.backup.Partitions;
-import dev.understudy.cli.backup.Regions;
+import dev.understudy.cli.backup.StandbyOperations;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.Standby;
-import dev.understudy.state.standby.Stakes;
+import dev.understudy.state.standby.PromotionStakes;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Instant;
@@ -57,7 +57,7 @@ final class StandbyCommands {
 
     private int dismiss() {
       try (Partitions cluster = connect()) {
-        new Regions(cluster).dismissStandbys();
+        new StandbyOperations(cluster).dismissStandbys();
         System.out.println(
             json ? Json.line(Map.of("done", true)) : "No standby can follow or stop this cluster.");
         return 0;
@@ -67,7 +67,7 @@ final class StandbyCommands {
     private int follow() throws IOException {
       try (Partitions standby = connect();
           Partitions followed = connectTo(source)) {
-        new Regions(standby)
+        new StandbyOperations(standby)
             .follow(followed, acceptsLoss, BackupCommands.scratch(), copiesAtOnce(followed));
         System.out.println(
             json
@@ -136,29 +136,29 @@ final class StandbyCommands {
         throw new IllegalArgumentException("give --forget without --force or --give-up");
       }
       try (Partitions cluster = connect()) {
-        Regions regions = new Regions(cluster);
+        StandbyOperations standbyOperations = new StandbyOperations(cluster);
         if (gone != null) {
-          return forget(regions, gone);
+          return forget(standbyOperations, gone);
         } else if (giveUp) {
-          regions.giveUp();
+          standbyOperations.giveUp();
           System.out.println(
               json ? Json.line(Map.of("done", true)) : "No partition is stopped for a standby.");
           return 0;
         }
         if (withoutTriedVersions) {
-          regions.doWithoutTriedVersions();
+          standbyOperations.doWithoutTriedVersions();
         }
-        return promote(regions, regions.stakes(), cluster);
+        return promote(standbyOperations, standbyOperations.stakes(), cluster);
       }
     }
 
-    private int forget(Regions regions, String old) {
-      regions.requireForgettable(old);
+    private int forget(StandbyOperations standbyOperations, String old) {
+      standbyOperations.requireForgettable(old);
       PrintStream words = json ? System.err : System.out;
       words.println(
           "If " + old + " ever returns, nothing stops it, and both clusters serve the same keys.");
       if (yes) {
-        regions.forget(old);
+        standbyOperations.forget(old);
       }
       words.println(yes ? "Done." : "Nothing was changed. To go ahead, add --yes.");
       if (json) {
@@ -167,13 +167,14 @@ final class StandbyCommands {
       return 0;
     }
 
-    private int promote(Regions regions, Stakes stakes, Partitions cluster) {
+    private int promote(
+        StandbyOperations standbyOperations, PromotionStakes stakes, Partitions cluster) {
       boolean hasOutbox = cluster.schema.hasOutbox();
       boolean loses = force && stakes.closed() > stakes.unusable().size();
       String through = loses ? Instant.ofEpochMilli(stakes.throughMillis()).toString() : null;
       PrintStream words = json ? System.err : System.out;
       words.println(describe(stakes, through, hasOutbox, cluster.count));
-      long aheadMillis = force ? regions.standing().aheadMillis() : 0;
+      long aheadMillis = force ? standbyOperations.standing().aheadMillis() : 0;
       if (aheadMillis != 0) {
         words.println("WARNING: " + Standby.describeSkew(aheadMillis) + ".");
       }
@@ -181,12 +182,12 @@ final class StandbyCommands {
       if (stakes.closed() > 0 && yes) {
         if (force) {
           unusable =
-              Stream.concat(unusable.stream(), regions.force(stakes).unusable().stream())
+              Stream.concat(unusable.stream(), standbyOperations.force(stakes).unusable().stream())
                   .distinct()
                   .sorted()
                   .toList();
         } else {
-          regions.switchOver(stakes);
+          standbyOperations.switchOver(stakes);
         }
         words.println(
             unusable.isEmpty()
@@ -195,7 +196,7 @@ final class StandbyCommands {
       } else if (stakes.closed() > 0) {
         words.println("Nothing was changed. To go ahead, add --yes.");
       } else if (yes) {
-        regions.conclude();
+        standbyOperations.conclude();
       }
       if (json) {
         System.out.println(
@@ -211,7 +212,7 @@ final class StandbyCommands {
     }
 
     private String describe(
-        Stakes stakes, @Nullable String through, boolean hasOutbox, int partitions) {
+        PromotionStakes stakes, @Nullable String through, boolean hasOutbox, int partitions) {
       if (stakes.closed() == 0) {
         return "This cluster has been promoted already.";
       } else if (!force) {

@@ -14,7 +14,7 @@ import dev.understudy.remote.CursorException;
 import dev.understudy.remote.Event;
 import dev.understudy.remote.Feed;
 import dev.understudy.remote.RemoteEvents;
-import dev.understudy.runtime.DurableFiles;
+import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.service.EventType;
 import dev.understudy.service.events.EventQuery;
 import java.io.ByteArrayOutputStream;

@@ -3,8 +3,8 @@ package dev.understudy.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.cli.backup.Partitions;
-import dev.understudy.cli.backup.Regions;
 import dev.understudy.cli.backup.Reopener;
+import dev.understudy.cli.backup.StandbyOperations;
 import dev.understudy.cli.options.ClusterOptions;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,7 +28,7 @@ class GiveUpRaceTest {
       standby.up().run("standby", "--of", source.address()).exits(0);
       try (Partitions partitions =
           new Partitions(new ClusterOptions().at(standby.address()), Duration.ofMinutes(1))) {
-        new Regions(partitions).stopFollowing();
+        new StandbyOperations(partitions).stopFollowing();
         standby.run("promote", "--yes").refuses(1, "has ended this standby");
         standby.run("promote", "--force", "--yes").refuses(1, "has ended this standby");
         new Reopener(partitions, 1).giveUp(Files.createDirectory(scratch.resolve("rows")), 1);

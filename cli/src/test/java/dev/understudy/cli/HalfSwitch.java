@@ -5,7 +5,7 @@ import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.state.machine.Transition.Seal;
-import dev.understudy.state.standby.Canvass;
+import dev.understudy.state.standby.StationPoll;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -19,7 +19,7 @@ final class HalfSwitch {
         RealEnvironment.start(RuntimeOptions.client("switch", Security.LOOPBACK, Halt::process))) {
       env.execute(
           () ->
-              new Canvass(env, source, 2, Duration.ofMinutes(1), (request, then) -> {})
+              new StationPoll(env, source, 2, Duration.ofMinutes(1), (request, then) -> {})
                   .once(
                       unused -> new Seal(kind, 0, successor),
                       sealed::complete,

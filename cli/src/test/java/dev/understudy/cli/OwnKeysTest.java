@@ -1,7 +1,7 @@
 package dev.understudy.cli;
 
 import dev.understudy.cli.cluster.FreePorts;
-import dev.understudy.runtime.Keys;
+import dev.understudy.runtime.tls.Keys;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -10,7 +10,7 @@ import dev.understudy.cli.cluster.LocalProcess;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.cli.support.ProcessNames;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
-import dev.understudy.runtime.BootFiles;
+import dev.understudy.runtime.disk.BootFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

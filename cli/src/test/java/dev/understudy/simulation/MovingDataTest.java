@@ -7,14 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.cli.backup.EmulatedBackup;
 import dev.understudy.emulator.Machine;
-import dev.understudy.service.Schema;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.reach.Primaries;
-import dev.understudy.state.standby.Stakes;
+import dev.understudy.state.standby.PromotionStakes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -240,7 +240,7 @@ class MovingDataTest {
     regions.run(ofSeconds(30));
     if (recovers) {
       users.assertLostOnly(
-          new Stakes("", 0, 0, 0, List.of(), List.of(), List.of(), true), recoveredMillis);
+          new PromotionStakes("", 0, 0, 0, List.of(), List.of(), List.of(), true), recoveredMillis);
     } else {
       users.assertNothingLost();
     }
@@ -256,7 +256,7 @@ class MovingDataTest {
     drawLastMoments(regions.standby.cluster.nodes.stream().map(node -> node.loops.get(0)).toList());
     regions.cutRegions();
     regions.run(ofSeconds(3));
-    Stakes stakes = regions.stakes();
+    PromotionStakes stakes = regions.stakes();
     assertEquals(List.of(), stakes.unusable(), "seed " + seed);
     regions.startFaults();
     regions.finishAfterInterruptions(regions.force());

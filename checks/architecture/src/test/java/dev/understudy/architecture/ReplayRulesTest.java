@@ -27,7 +27,7 @@ class ReplayRulesTest {
 
   /** They look into a service's own objects, which may be of any type. */
   private static final String PROBES =
-      "dev\\.understudy\\.(service\\.Times|state\\.saved\\.(Spare|Parts))";
+      "dev\\.understudy\\.(service\\.saved\\.Times|state\\.saved\\.(Spare|Parts))";
 
   /** None of these reads a clock, shows a table's order or waits for a thread. */
   private static final String ALLOWED_TO_PROBES =

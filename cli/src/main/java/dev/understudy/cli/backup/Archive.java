@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Archive {
   static final Codec<Run> RUN = Records.codec(Run.class);
   static final Codec<Arrival> ARRIVAL = Records.codec(Arrival.class);
-  private static final Codec<Manifest.Part> PART = Records.codec(Manifest.Part.class);
+  private static final Codec<BackupManifest.Part> PART = Records.codec(BackupManifest.Part.class);
   static final Codec<End> END = Records.codec(End.class);
 
   private static final Arrival UNKNOWN = new Arrival(Long.MIN_VALUE, Long.MAX_VALUE, new byte[0]);
@@ -42,14 +42,14 @@ final class Archive {
   final boolean isShort;
 
   private final Path file;
-  private final List<List<Leg>> legs = new ArrayList<>();
+  private final List<List<RestoreChain>> legs = new ArrayList<>();
   private final List<byte[]> schemas = new ArrayList<>();
   private final @Nullable ArchiveIndex index;
 
   /**
    * A block of the archive. From format 2 on, an {@link Arrival} follows it in the block. From
-   * format 3 on, one without entries begins a {@link Leg}, whose saved state follows. Last may come
-   * the time through which the blocks before it have every write.
+   * format 3 on, one without entries begins a {@link RestoreChain}, whose saved state follows. Last
+   * may come the time through which the blocks before it have every write.
    */
   record Run(int partition, Entries entries) {}
 
@@ -70,18 +70,19 @@ final class Archive {
   record End(long bytes, long throughMillis) {}
 
   /** One whose entries cannot be read. */
-  Archive(BackupDirectory directory, Manifest backup) throws IOException {
+  Archive(BackupDirectory directory, BackupManifest backup) throws IOException {
     this(directory, backup, null);
   }
 
   /** It fills the index, through which it then reads entries. */
-  Archive(BackupDirectory directory, Manifest backup, @Nullable ArchiveIndex index)
+  Archive(BackupDirectory directory, BackupManifest backup, @Nullable ArchiveIndex index)
       throws IOException {
     this.index = index;
     file = directory.archive(backup);
     for (int at = 0; at < backup.parts().size(); at++) {
       legs.add(
-          new ArrayList<>(List.of(new Leg(backup.parts().get(at), backup.starts().get(at), null))));
+          new ArrayList<>(
+              List.of(new RestoreChain(backup.parts().get(at), backup.starts().get(at), null))));
     }
     Path endFile = directory.archiveEnd(backup);
     End synced;
@@ -102,8 +103,8 @@ final class Archive {
         Arrival whole = arrivalIn(fields, schema);
         schema = whole.schema;
         if (run.entries.count() == 0) {
-          Manifest.Part saved = PART.decode(fields);
-          legs.get(run.partition).add(new Leg(saved, saved.position(), whole));
+          BackupManifest.Part saved = PART.decode(fields);
+          legs.get(run.partition).add(new RestoreChain(saved, saved.position(), whole));
         } else {
           add(run, offset, whole);
         }
@@ -128,15 +129,18 @@ final class Archive {
   }
 
   private void add(Run run, long offset, Arrival arrival) throws IOException {
-    Leg leg = lastLeg(run.partition);
-    long before = leg.gap == null ? leg.lastIndex() : leg.lineage.last().index();
+    RestoreChain restoreChain = lastLeg(run.partition);
+    long before =
+        restoreChain.gap == null ? restoreChain.lastIndex() : restoreChain.lineage.last().index();
     if (before > 0 && run.entries.firstIndex() != before + 1) {
       throw new SnapshotFile.Damaged(
           file, "partition " + run.partition + " has a gap after entry " + before);
     }
-    leg.add(run.entries, arrival);
+    restoreChain.add(run.entries, arrival);
     if (index != null) {
-      index.add(leg, new ArchiveIndex.Place(offset, leg.lastIndex(), numberOf(arrival.schema)));
+      index.add(
+          restoreChain,
+          new ArchiveIndex.Place(offset, restoreChain.lastIndex(), numberOf(arrival.schema)));
     }
   }
 
@@ -163,7 +167,7 @@ final class Archive {
   }
 
   /** The block that begins a leg. */
-  static byte[] block(int partition, Manifest.Part saved, Arrival gap, long throughMillis) {
+  static byte[] block(int partition, BackupManifest.Part saved, Arrival gap, long throughMillis) {
     Encoder out = encoded(new Run(partition, new Entries(0, 0, 0, new byte[0])), gap);
     PART.encode(saved, out);
     return out.putLong(throughMillis).toBytes();
@@ -176,24 +180,27 @@ final class Archive {
     return out;
   }
 
-  List<Leg> legs(int partition) {
+  List<RestoreChain> legs(int partition) {
     return legs.get(partition);
   }
 
   List<Arrival> gaps() {
-    return legs.stream().flatMap(List::stream).flatMap(leg -> Stream.ofNullable(leg.gap)).toList();
+    return legs.stream()
+        .flatMap(List::stream)
+        .flatMap(restoreChain -> Stream.ofNullable(restoreChain.gap))
+        .toList();
   }
 
-  Leg lastLeg(int partition) {
+  RestoreChain lastLeg(int partition) {
     return legs(partition).get(legs(partition).size() - 1);
   }
 
   /** Gives all of a leg's entries in order. */
-  void forEach(Leg leg, BiConsumer<Entry, Arrival> taker) throws IOException {
+  void forEach(RestoreChain restoreChain, BiConsumer<Entry, Arrival> taker) throws IOException {
     ArchiveIndex places = Objects.requireNonNull(index);
     try (FileChannel channel = FileChannel.open(SavedBackup.requirePresent(file))) {
-      for (long page = 0; page < places.pageCount(leg); page++) {
-        for (ArchiveIndex.Place place : places.page(leg, page)) {
+      for (long page = 0; page < places.pageCount(restoreChain); page++) {
+        for (ArchiveIndex.Place place : places.page(restoreChain, page)) {
           Decoder fields = read(channel, place);
           Run run = RUN.decode(fields);
           Arrival arrival = arrivalIn(fields, schemas.get(place.schema()));
@@ -206,9 +213,10 @@ final class Archive {
   /**
    * Some entries from an index on, which is at most the last. If it is too early, from the first.
    */
-  List<Entry> readFrom(Leg leg, long first) throws IOException {
+  List<Entry> readFrom(RestoreChain restoreChain, long first) throws IOException {
     try (FileChannel channel = FileChannel.open(SavedBackup.requirePresent(file))) {
-      Run run = RUN.decode(read(channel, Objects.requireNonNull(index).reaching(leg, first)));
+      Run run =
+          RUN.decode(read(channel, Objects.requireNonNull(index).reaching(restoreChain, first)));
       return LogMessage.entriesOf(run.entries).stream()
           .filter(entry -> entry.index() >= first)
           .toList();

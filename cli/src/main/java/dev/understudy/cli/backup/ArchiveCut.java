@@ -3,7 +3,7 @@ package dev.understudy.cli.backup;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.Admissions;
+import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.ids.Restoration;
 import java.io.IOException;
 import java.time.Instant;
@@ -127,7 +127,7 @@ final class ArchiveCut {
       throughMillis = Math.min(throughMillis, entry.wallMillis());
     } else if (entry.index() > savedIndex) {
       index = entry.index();
-      schema = Admissions.newer(schema, arrival.schema());
+      schema = UpgradeRules.newer(schema, arrival.schema());
       Restoration.Stage stage = RoleChanges.stageAfter(entry);
       if (stage != null) {
         isLoading = stage == Restoration.Stage.LOADING;

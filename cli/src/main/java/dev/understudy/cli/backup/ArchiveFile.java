@@ -2,7 +2,7 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Blocks;
-import dev.understudy.runtime.DurableFiles;
+import dev.understudy.runtime.disk.DurableFiles;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,7 +22,8 @@ final class ArchiveFile implements AutoCloseable {
   private final Object identity;
 
   /** Drops what follows that end. */
-  ArchiveFile(BackupDirectory directory, Manifest backup, Archive.End end) throws IOException {
+  ArchiveFile(BackupDirectory directory, BackupManifest backup, Archive.End end)
+      throws IOException {
     path = directory.archive(backup);
     endFile = directory.archiveEnd(backup);
     channel =

@@ -21,7 +21,7 @@ final class ArchiveIndex implements AutoCloseable {
   private static final int PAGE_PLACES = 32;
   private static final int PAGE_BYTES = PAGE_PLACES * PLACE_BYTES;
 
-  private final Map<Leg, Pages> legs = new HashMap<>();
+  private final Map<RestoreChain, Pages> legs = new HashMap<>();
   private @Nullable FileChannel file;
   private long reservedBytes;
 
@@ -41,8 +41,8 @@ final class ArchiveIndex implements AutoCloseable {
     }
   }
 
-  void add(Leg leg, Place place) throws IOException {
-    Pages pages = legs.computeIfAbsent(leg, absent -> new Pages());
+  void add(RestoreChain restoreChain, Place place) throws IOException {
+    Pages pages = legs.computeIfAbsent(restoreChain, absent -> new Pages());
     if (pages.last.size() == PAGE_PLACES) {
       writeLast(pages);
     }
@@ -62,14 +62,14 @@ final class ArchiveIndex implements AutoCloseable {
     Channels.newOutputStream(file.position(pages.offsetOf(pages.written++))).write(page.array());
   }
 
-  long pageCount(Leg leg) {
-    Pages pages = legs.get(leg);
+  long pageCount(RestoreChain restoreChain) {
+    Pages pages = legs.get(restoreChain);
     return pages == null ? 0 : pages.written + 1;
   }
 
   /** It is never empty. */
-  List<Place> page(Leg leg, long number) throws IOException {
-    Pages pages = Objects.requireNonNull(legs.get(leg));
+  List<Place> page(RestoreChain restoreChain, long number) throws IOException {
+    Pages pages = Objects.requireNonNull(legs.get(restoreChain));
     if (number == pages.written) {
       return pages.last;
     }
@@ -87,17 +87,17 @@ final class ArchiveIndex implements AutoCloseable {
   }
 
   /** The first block that reaches an index. There must be one. */
-  Place reaching(Leg leg, long index) throws IOException {
+  Place reaching(RestoreChain restoreChain, long index) throws IOException {
     long low = 0;
-    for (long high = pageCount(leg) - 1; low < high; ) {
+    for (long high = pageCount(restoreChain) - 1; low < high; ) {
       long middle = (low + high) / 2;
-      if (page(leg, middle).get(PAGE_PLACES - 1).lastIndex < index) {
+      if (page(restoreChain, middle).get(PAGE_PLACES - 1).lastIndex < index) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return page(leg, low).stream()
+    return page(restoreChain, low).stream()
         .filter(each -> each.lastIndex >= index)
         .findFirst()
         .orElseThrow();

@@ -49,7 +49,8 @@ final class ArchiveWriter {
   /**
    * The state was saved before it was traced. Returns the first time that it can be restored at.
    */
-  long beginLeg(int partition, Manifest.Part part, LogMessage.Traced traced) throws IOException {
+  long beginLeg(int partition, BackupManifest.Part part, LogMessage.Traced traced)
+      throws IOException {
     long byMillis = Math.max(clock.getAsLong(), traced.wallMillis() + ArchiveCut.SKEW_MILLIS);
     Archive.Arrival gap = arrival(throughMillis[partition], byMillis, traced.schema());
     gapTimes.add(gap);

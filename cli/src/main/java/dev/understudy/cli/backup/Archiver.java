@@ -8,17 +8,17 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.runtime.DurableFiles;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
+import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.archive.ReaderClock;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.reach.Whereabouts;
+import dev.understudy.state.reach.MemberLocations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -88,7 +88,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   private final boolean[] located;
   private final List<ArchivedTerms> lineages;
   private final Map<Integer, Position> saved = new HashMap<>();
-  private final Whereabouts whereabouts;
+  private final MemberLocations memberLocations;
   private final ObjIntConsumer<Position> tail;
 
   /** No member of a partition has the entries after that position any more. */
@@ -110,7 +110,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   Archiver(
       Partitions partitions,
       BackupDirectory directory,
-      Manifest plan,
+      BackupManifest plan,
       @Nullable Archive earlier,
       Set<Integer> unsaved,
       Mender mender)
@@ -143,7 +143,8 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
         new ArchiveWriter(
             file, partitions.count, new GapTimes(earlier), clock::millis, () -> synced);
     Switchboard switchboard = new Switchboard(env, partitions.cluster, Member.NOBODY);
-    whereabouts = env.call(() -> new Whereabouts(env, switchboard, partitions.managers)).join();
+    memberLocations =
+        env.call(() -> new MemberLocations(env, switchboard, partitions.managers)).join();
     tail =
         env.call(() -> LogTail.start(env, new LogLinks(env, switchboard, clock), List.of(), this))
             .join();
@@ -181,7 +182,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
   }
 
   /** Begins a new leg from a state that is synced, and that was saved before it was traced. */
-  void onSavedAgain(int partition, Manifest.Part part, LogMessage.Traced traced) {
+  void onSavedAgain(int partition, BackupManifest.Part part, LogMessage.Traced traced) {
     relyOn(partition, part.position());
     env.execute(
         () -> {
@@ -271,10 +272,10 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
     long beganNanos = System.nanoTime();
     keepUpUntil(() -> System.nanoTime() - beganNanos >= lasting.toNanos());
     List<Position> ends =
-        new Sweep(partitions.count)
+        new PartitionSweep(partitions.count)
             .run(
                 "asking the primaries",
-                Sweep.QUESTIONS_AT_ONCE,
+                PartitionSweep.QUESTIONS_AT_ONCE,
                 at -> partitions.standing(at).position());
     keepUpUntil(() -> env.call(() -> hasReached(ends)).join());
     // The first word of each partition may answer a poll from before now.
@@ -371,7 +372,7 @@ final class Archiver implements LogTail.Listener, AutoCloseable {
 
   @Override
   public void locate(int partition, Consumer<List<Address>> then) {
-    whereabouts.lookUp(partition, located[partition], then);
+    memberLocations.lookUp(partition, located[partition], then);
     located[partition] = true;
   }
 

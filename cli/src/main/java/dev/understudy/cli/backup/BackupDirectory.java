@@ -1,6 +1,6 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.runtime.DurableFiles;
+import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,11 +43,11 @@ record BackupDirectory(Path path) {
     return path.resolve("unfinished.json");
   }
 
-  Path archive(Manifest backup) {
+  Path archive(BackupManifest backup) {
     return path.resolve("log-" + Instant.parse(backup.began()).toEpochMilli() + ".archive");
   }
 
-  Path archiveEnd(Manifest backup) {
+  Path archiveEnd(BackupManifest backup) {
     return Path.of(archive(backup) + "-end");
   }
 

@@ -1,12 +1,12 @@
 package dev.understudy.cli.backup;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import dev.understudy.service.KeptMessage;
-import dev.understudy.service.Names;
-import dev.understudy.service.Schema;
-import dev.understudy.service.Signature;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.TimerRow;
+import dev.understudy.service.encoding.Names;
+import dev.understudy.service.rows.KeptMessage;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.TimerRow;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.state.mail.Parcel;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;

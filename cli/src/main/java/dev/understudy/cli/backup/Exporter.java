@@ -4,12 +4,12 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.service.EventType;
-import dev.understudy.service.Names;
-import dev.understudy.service.Shape;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.TimerRow;
+import dev.understudy.service.encoding.Names;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.TimerRow;
+import dev.understudy.service.schema.Shape;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.saved.HeapRows;
@@ -51,9 +51,9 @@ public final class Exporter {
    * A copy can break off and start over, so each waits in the scratch directory until it is whole.
    */
   public long export(Path scratch, int atOnce) throws IOException {
-    Sweep sweep = new Sweep(partitions.count);
+    PartitionSweep sweep = new PartitionSweep(partitions.count);
     List<Position> ends =
-        sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::end);
+        sweep.run("asking the primaries", PartitionSweep.QUESTIONS_AT_ONCE, partitions::end);
     try (Fetcher fetcher = new Fetcher(partitions, scratch, atOnce, sweep)) {
       sweep.run(
           "exporting",
@@ -76,7 +76,7 @@ public final class Exporter {
     }
   }
 
-  private synchronized Manifest.Part print(SnapshotFile file) throws IOException {
+  private synchronized BackupManifest.Part print(SnapshotFile file) throws IOException {
     int partition = file.partition();
     Map<byte[], byte[]> heapRows = new TreeMap<>(Arrays::compare);
     byte[] heapGroup = SystemGroups.heapState();

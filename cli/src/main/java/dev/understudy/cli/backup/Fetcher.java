@@ -41,13 +41,13 @@ final class Fetcher implements AutoCloseable {
 
   private final Partitions partitions;
   private final Path scratch;
-  private final Sweep sweep;
+  private final PartitionSweep sweep;
   private final RealEnvironment env;
   private final Copies copies;
   private final Map<Integer, Fetch> fetches = new ConcurrentHashMap<>();
 
   /** Locks the scratch directory, in which a broken copy keeps what has arrived. */
-  Fetcher(Partitions partitions, Path scratch, int atOnce, Sweep sweep) {
+  Fetcher(Partitions partitions, Path scratch, int atOnce, PartitionSweep sweep) {
     this.partitions = partitions;
     this.scratch = scratch;
     this.sweep = sweep;

@@ -3,9 +3,9 @@ package dev.understudy.cli.backup;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.ProgressLine;
 import dev.understudy.process.support.Json;
-import dev.understudy.service.Signature;
-import dev.understudy.service.SystemGroups;
 import dev.understudy.service.events.EventRows;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.state.owners.Owners;
 import dev.understudy.state.reach.KeyJob;
 import java.io.IOException;
@@ -74,8 +74,8 @@ public final class ForEach implements KeyJob.Listener {
 
   private Report run(KeyLists lists, int copiesAtOnce, int callsPerSecond, boolean startsOver) {
     // This refuses a standby, or a cluster that is being restored.
-    new Sweep(partitions.count)
-        .run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::end);
+    new PartitionSweep(partitions.count)
+        .run("asking the primaries", PartitionSweep.QUESTIONS_AT_ONCE, partitions::end);
     KeyJob.Plan plan =
         new KeyJob.Plan(
             name(),
@@ -117,7 +117,7 @@ public final class ForEach implements KeyJob.Listener {
   }
 
   private long listAll(KeyLists lists, List<Integer> some, int copiesAtOnce) {
-    Sweep sweep = new Sweep(some.size());
+    PartitionSweep sweep = new PartitionSweep(some.size());
     try (Fetcher fetcher = new Fetcher(partitions, scratch, copiesAtOnce, sweep)) {
       return sweep
           .run(

@@ -2,9 +2,9 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Entry;
+import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.archive.Patch;
 import dev.understudy.state.archive.Patches;
-import dev.understudy.state.archive.Sequel;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,22 +16,22 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * A {@link Sequel} whose changes need not fit on the heap. The rows come in the same order however
- * much room it has, since a restore may be resumed on another machine.
+ * A {@link ChangesSinceSave} whose changes need not fit on the heap. The rows come in the same
+ * order however much room it has, since a restore may be resumed on another machine.
  */
 final class LongSequel implements AutoCloseable {
-  private final Sequel latest;
+  private final ChangesSinceSave latest;
   private final long roomBytes;
   private final PatchPile earlier = new PatchPile();
 
   /** Gives the same rows in the same order each time. */
   @FunctionalInterface
   interface SavedRows {
-    void read(Sequel.RowTaker taker) throws IOException;
+    void read(ChangesSinceSave.RowTaker taker) throws IOException;
   }
 
   LongSequel(Position position, byte[] ids, long roomBytes) {
-    latest = new Sequel(position, ids);
+    latest = new ChangesSinceSave(position, ids);
     this.roomBytes = roomBytes;
   }
 
@@ -47,7 +47,7 @@ final class LongSequel implements AutoCloseable {
   }
 
   /** Gives the saved rows that are as they were, then the new ones, and returns the request ids. */
-  byte[] finish(SavedRows saved, Sequel.RowTaker taker) throws IOException {
+  byte[] finish(SavedRows saved, ChangesSinceSave.RowTaker taker) throws IOException {
     if (earlier.isEmpty()) {
       saved.read(latest.kept(taker));
       latest.giveNewRows(taker);
@@ -95,7 +95,7 @@ final class LongSequel implements AutoCloseable {
   }
 
   /** Piles up each row's key, with its number for a value. */
-  private final class KeySorter implements Sequel.RowTaker {
+  private final class KeySorter implements ChangesSinceSave.RowTaker {
     private final PatchPile sorted;
     private final List<Patch> batch = new ArrayList<>();
     private long batchBytes;
@@ -108,7 +108,7 @@ final class LongSequel implements AutoCloseable {
     @Override
     public void accept(byte[] group, byte[] key, byte[] value) {
       batch.add(Patch.of(group, key, key, Rows.key(number++)));
-      batchBytes += Sequel.OVERHEAD_BYTES + group.length + 2L * key.length;
+      batchBytes += ChangesSinceSave.OVERHEAD_BYTES + group.length + 2L * key.length;
       if (batchBytes > roomBytes) {
         flush();
       }

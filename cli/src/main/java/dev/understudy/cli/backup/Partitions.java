@@ -17,7 +17,7 @@ import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
-import dev.understudy.service.Schema;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.ids.Restoration;
@@ -27,8 +27,8 @@ import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.reach.MemberLocations;
 import dev.understudy.state.reach.Primaries;
-import dev.understudy.state.reach.Whereabouts;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -225,11 +225,12 @@ public final class Partitions implements AutoCloseable {
 
   /** Without an answer from the managers, it is the route that was known before. */
   public Route route(int partition, boolean askAgain) {
-    Whereabouts whereabouts = primaries.whereabouts;
+    MemberLocations memberLocations = primaries.memberLocations;
     CompletableFuture<List<Address>> found = new CompletableFuture<>();
-    env.execute(() -> whereabouts.lookUp(partition, askAgain, found::complete));
+    env.execute(() -> memberLocations.lookUp(partition, askAgain, found::complete));
     found.completeOnTimeout(List.of(), ROUTE_PATIENCE_SECONDS, TimeUnit.SECONDS).join();
-    return env.call(() -> new Route(whereabouts.primary(partition), whereabouts.backups(partition)))
+    return env.call(
+            () -> new Route(memberLocations.primary(partition), memberLocations.backups(partition)))
         .join();
   }
 

@@ -17,7 +17,7 @@ public final class Reopener {
 
   private final Partitions partitions;
   private final int atOnce;
-  private final Sweep sweep;
+  private final PartitionSweep sweep;
 
   /**
    * How many closed partitions serve again.
@@ -31,13 +31,13 @@ public final class Reopener {
   public Reopener(Partitions partitions, int atOnce) {
     this.partitions = partitions;
     this.atOnce = atOnce;
-    sweep = new Sweep(partitions.count);
+    sweep = new PartitionSweep(partitions.count);
   }
 
   /** Each partition's rows pass through the scratch directory, since a store cannot list them. */
   public Report giveUp(Path scratch, int copiesAtOnce) {
     List<Standing> found =
-        sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::standing);
+        sweep.run("asking the primaries", PartitionSweep.QUESTIONS_AT_ONCE, partitions::standing);
     Set<Long> loadedWhole =
         found.stream()
             .filter(each -> each.stage() != Stage.LOADING)

@@ -1,11 +1,11 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.service.Admissions;
-import dev.understudy.service.Schema;
-import dev.understudy.service.Schemas;
-import dev.understudy.service.Setbacks;
+import dev.understudy.service.rows.OverdueCounts;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.Schemas;
+import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.archive.ChangedRows;
-import dev.understudy.state.archive.Sequel;
+import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.owners.Division;
@@ -75,7 +75,7 @@ final class RestoredRows {
     int parents = source.manifest.parts().size();
     Owners owners = portionOf(0).isWhole() ? null : new Owners(schema, parents);
     source.aimAt(time, schema.hasOutbox());
-    Sweep reading = new Sweep(parents);
+    PartitionSweep reading = new PartitionSweep(parents);
     List<ArchiveCut> cuts =
         reading.run("checking the backup", atOnce, at -> check(at, owners, reading, idsTaker));
     if (schema.hasOutbox()) {
@@ -90,14 +90,15 @@ final class RestoredRows {
 
   /** With owners, each group must have one. */
   private ArchiveCut check(
-      int partition, @Nullable Owners owners, Sweep reading, Consumer<byte[]> idsTaker)
+      int partition, @Nullable Owners owners, PartitionSweep reading, Consumer<byte[]> idsTaker)
       throws IOException {
     Consumer<byte[]> requireOwner =
         owners == null ? group -> {} : group -> owners.keyOf(group, partition);
     SnapshotFile.Contents saved = source.readGroups(partition, requireOwner);
     reading.moved(saved.part().bytes());
     PartitionMachine ids =
-        Sequel.machineAt(source.position(partition), saved.ids(), group -> new ChangedRows());
+        ChangesSinceSave.machineAt(
+            source.position(partition), saved.ids(), group -> new ChangedRows());
     ArchiveCut cut =
         source.cut(
             partition,
@@ -120,7 +121,8 @@ final class RestoredRows {
   }
 
   /** Gives the rows of one of the cluster's partitions, and returns its request ids. */
-  byte[] read(int partition, List<ArchiveCut> cuts, Sequel.RowTaker taker) throws IOException {
+  byte[] read(int partition, List<ArchiveCut> cuts, ChangesSinceSave.RowTaker taker)
+      throws IOException {
     Portion portion = portionOf(partition);
     Division division =
         new Division(
@@ -136,7 +138,7 @@ final class RestoredRows {
             portion.parent(), cuts.get(portion.parent()).index(), roomBytes, division);
     division.end();
     if (pausesTimers()) {
-      taker.accept(Setbacks.group(), Setbacks.pauseKey(), new byte[0]);
+      taker.accept(OverdueCounts.group(), OverdueCounts.pauseKey(), new byte[0]);
     }
     return ids;
   }
@@ -154,7 +156,7 @@ final class RestoredRows {
   private void requireService(byte[] savedSchema) {
     String objection = new ServiceFit(schema, needsTriedVersions).objectionTo(savedSchema);
     if (objection == null) {
-      objection = Admissions.doubtOfSavedCalls(schema.encode(), savedSchema);
+      objection = UpgradeRules.doubtOfSavedCalls(schema.encode(), savedSchema);
     }
     if (objection != null) {
       throw new IllegalArgumentException(

@@ -2,7 +2,7 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.wire.Levels;
-import dev.understudy.service.Admissions;
+import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.RestoreStep.Standing;
@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Restorer {
   private final SavedBackup source;
-  private final Manifest backup;
+  private final BackupManifest backup;
   private final RestoredRows rows;
   private final long id;
   private final RestoredIds requestIds;
   private final Partitions partitions;
   private final int atOnce;
-  private final Sweep sweep;
+  private final PartitionSweep sweep;
 
   /**
    * What the cluster now holds: the backup of that cluster, with its writes from before that time.
@@ -53,7 +53,7 @@ public final class Restorer {
     // Steps are resumed by number, so other rows make it another restore.
     long ofRows = source.id(time) ^ (hasTermEnds ? 2 : 0);
     id = forgetsIds ? -ofRows : ofRows;
-    sweep = new Sweep(partitions.count);
+    sweep = new PartitionSweep(partitions.count);
   }
 
   public boolean pausesTimers() {
@@ -82,7 +82,7 @@ public final class Restorer {
           "A later backup here is unfinished. Using that of " + backup.began() + ".");
     }
     List<Standing> found =
-        sweep.run("asking the primaries", Sweep.QUESTIONS_AT_ONCE, partitions::standing);
+        sweep.run("asking the primaries", PartitionSweep.QUESTIONS_AT_ONCE, partitions::standing);
     requireEmpty(found);
     List<ArchiveCut> cuts = rows.check(requestIds::count);
     requestIds.requireRoom(partitions.count / cuts.size());
@@ -93,7 +93,7 @@ public final class Restorer {
     List<byte[]> told =
         Stream.concat(Stream.of(backup.schema()), cuts.stream().map(ArchiveCut::schema)).toList();
     partitions.inherit(
-        Admissions.reconciled(told).stream().reduce(Admissions::inheriting).orElseThrow());
+        UpgradeRules.reconciled(told).stream().reduce(UpgradeRules::inheriting).orElseThrow());
     // No partition serves until all are loaded, so that no caller builds on a restore that fails.
     List<Standing> closed = closeAll();
     List<Long> lastSteps = sweep.run("loading", atOnce, at -> load(at, cuts, closed.get(at)));

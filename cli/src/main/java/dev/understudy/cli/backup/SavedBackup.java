@@ -2,9 +2,9 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.cli.support.Failure;
 import dev.understudy.protocol.Entry;
-import dev.understudy.runtime.DurableFiles;
-import dev.understudy.service.Admissions;
-import dev.understudy.state.archive.Sequel;
+import dev.understudy.runtime.disk.DurableFiles;
+import dev.understudy.service.schema.UpgradeRules;
+import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.machine.Position;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SavedBackup implements AutoCloseable {
   final BackupDirectory directory;
-  final Manifest manifest;
+  final BackupManifest manifest;
   private final @Nullable Archive archive;
   private final ArchiveIndex places = new ArchiveIndex();
   private final DirectoryLock lock;
@@ -41,7 +41,7 @@ public final class SavedBackup implements AutoCloseable {
                   .formatted(from, directory.finished()));
     }
     Object identity = identityOf(directory.finished());
-    manifest = Manifest.read(directory.finished());
+    manifest = BackupManifest.read(directory.finished());
     DirectoryLock taken = DirectoryLock.tryToRead(directory);
     if (taken == null || !identity.equals(identityOf(directory.finished()))) {
       throw new Failure("the backup in " + from + " is just being replaced: try again");
@@ -76,13 +76,13 @@ public final class SavedBackup implements AutoCloseable {
     legsMillis = gaps.lastWholeMoment(millis);
   }
 
-  private Leg leg(int partition) {
+  private RestoreChain leg(int partition) {
     if (archive == null) {
-      Manifest.Part saved = manifest.parts().get(partition);
-      return new Leg(saved, saved.position(), null);
+      BackupManifest.Part saved = manifest.parts().get(partition);
+      return new RestoreChain(saved, saved.position(), null);
     }
     return archive.legs(partition).stream()
-        .filter(leg -> leg.hasBegunBy(legsMillis))
+        .filter(restoreChain -> restoreChain.hasBegunBy(legsMillis))
         .reduce((earlier, later) -> later)
         .orElseThrow();
   }
@@ -95,7 +95,7 @@ public final class SavedBackup implements AutoCloseable {
   /** What a service must be able to run, to read a partition as it was saved. */
   byte[] savedSchema(int partition) {
     Archive.Arrival gap = leg(partition).gap;
-    return gap == null ? manifest.schema() : Admissions.newer(manifest.schema(), gap.schema());
+    return gap == null ? manifest.schema() : UpgradeRules.newer(manifest.schema(), gap.schema());
   }
 
   private static Object identityOf(Path file) throws IOException {
@@ -145,7 +145,7 @@ public final class SavedBackup implements AutoCloseable {
   }
 
   /** Reads a partition's saved state, and refuses one that the manifest does not list. */
-  SnapshotFile.Contents read(int partition, Sequel.RowTaker taker) throws IOException {
+  SnapshotFile.Contents read(int partition, ChangesSinceSave.RowTaker taker) throws IOException {
     return listed(partition, file(partition).read(taker));
   }
 
@@ -238,7 +238,7 @@ public final class SavedBackup implements AutoCloseable {
    *
    * @param roomBytes about how much of the heap the archived changes may take
    */
-  byte[] readThrough(int partition, long index, long roomBytes, Sequel.RowTaker taker)
+  byte[] readThrough(int partition, long index, long roomBytes, ChangesSinceSave.RowTaker taker)
       throws IOException {
     if (index == position(partition).index()) {
       return read(partition, taker).ids();

@@ -1,7 +1,7 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.service.Admissions;
-import dev.understudy.service.Schema;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.UpgradeRules;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
  */
 record ServiceFit(Schema own, boolean needsTriedVersions) {
   @Nullable String objectionTo(byte[] otherSchema) {
-    String objection = Admissions.objectionToRestore(own.encode(), otherSchema);
+    String objection = UpgradeRules.objectionToRestore(own.encode(), otherSchema);
     if (objection != null || !needsTriedVersions) {
       return objection;
     }
-    String lack = Admissions.lackOfTriedVersion(own.encode(), otherSchema);
+    String lack = UpgradeRules.lackOfTriedVersion(own.encode(), otherSchema);
     return lack == null
         ? null
         : ("a version that only some of its nodes ran may have stored %s."

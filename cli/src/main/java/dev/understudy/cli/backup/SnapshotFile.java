@@ -1,7 +1,7 @@
 package dev.understudy.cli.backup;
 
 import dev.understudy.protocol.wire.MalformedException;
-import dev.understudy.state.archive.Sequel;
+import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.Position;
@@ -23,7 +23,7 @@ record SnapshotFile(Path path, int partition, Position position) {
   private static final int HEADER_BYTES = 8;
 
   /** What a whole reading has found. */
-  record Contents(Manifest.Part part, byte[] ids) {
+  record Contents(BackupManifest.Part part, byte[] ids) {
     /** Whether the rows are only a part of another backup. */
     boolean isHalfRestored() {
       return ids.length > 0
@@ -46,7 +46,7 @@ record SnapshotFile(Path path, int partition, Position position) {
   }
 
   /** A block's rows are given only once it has passed its checksum. */
-  Contents read(Sequel.RowTaker taker) throws IOException {
+  Contents read(ChangesSinceSave.RowTaker taker) throws IOException {
     return readRuns((group, count, bytes) -> (key, value) -> taker.accept(group, key, value));
   }
 
@@ -62,7 +62,8 @@ record SnapshotFile(Path path, int partition, Position position) {
   private Contents readRuns(SnapshotReader.RowSink sink) throws IOException {
     SnapshotReader reader = new SnapshotReader(new SnapshotId(partition, position, true));
     try {
-      Manifest.Part part = readBlocks((bytes, at, length) -> reader.add(bytes, at, length, sink));
+      BackupManifest.Part part =
+          readBlocks((bytes, at, length) -> reader.add(bytes, at, length, sink));
       return new Contents(part, reader.ids());
     } catch (MalformedException bad) {
       throw new Damaged(path, String.valueOf(bad.getMessage()));
@@ -71,7 +72,7 @@ record SnapshotFile(Path path, int partition, Position position) {
     }
   }
 
-  Manifest.Part readBlocks(Frames.Taker taker) throws IOException {
+  BackupManifest.Part readBlocks(Frames.Taker taker) throws IOException {
     MessageDigest digest = sha256();
     long offset = 0;
     try (InputStream in = Files.newInputStream(path)) {
@@ -80,7 +81,7 @@ record SnapshotFile(Path path, int partition, Position position) {
         offset += Frames.read(frame, offset, taker);
       }
     }
-    return new Manifest.Part(position, offset, HexFormat.of().formatHex(digest.digest()));
+    return new BackupManifest.Part(position, offset, HexFormat.of().formatHex(digest.digest()));
   }
 
   /** Empty at the end of the file. */

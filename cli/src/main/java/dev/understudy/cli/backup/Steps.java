@@ -1,6 +1,6 @@
 package dev.understudy.cli.backup;
 
-import dev.understudy.state.archive.Sequel;
+import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.machine.RestoreStep;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 
 /** Cuts a partition's state into numbered steps. The same state always gives the same steps. */
-final class Steps implements Sequel.RowTaker {
+final class Steps implements ChangesSinceSave.RowTaker {
   static final int STEP_BYTES = 256 << 10;
   private static final int ROW_BYTES = 8;
 

@@ -2,8 +2,8 @@ package dev.understudy.cli.backup;
 
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Levels;
-import dev.understudy.service.DueIndex;
-import dev.understudy.service.KeptMessage;
+import dev.understudy.service.rows.DueIndex;
+import dev.understudy.service.rows.KeptMessage;
 import dev.understudy.state.machine.ListFailed;
 import dev.understudy.state.machine.ListPutOff;
 import dev.understudy.state.machine.ResolveFailed;
@@ -53,7 +53,7 @@ public final class StuckCalls {
     if (spelling != null) {
       String key = partitions.schema.keySpelled(spelling);
       int home = Partitioning.partitionOf(key, partitions.count);
-      return new Sweep(1)
+      return new PartitionSweep(1)
           .run("asking the primary", 1, only -> treat(home, calls, key, remedy, viewer))
           .get(0);
     }
@@ -66,9 +66,11 @@ public final class StuckCalls {
         "resuming", at -> (long) partitions.writeCommand(at, new ResumeTimers()).length);
   }
 
-  private long sumOverPartitions(String activity, Sweep.Job<Long> job) {
-    return new Sweep(partitions.count)
-        .run(activity, Sweep.QUESTIONS_AT_ONCE, job).stream().mapToLong(Long::longValue).sum();
+  private long sumOverPartitions(String activity, PartitionSweep.Job<Long> job) {
+    return new PartitionSweep(partitions.count)
+        .run(activity, PartitionSweep.QUESTIONS_AT_ONCE, job).stream()
+            .mapToLong(Long::longValue)
+            .sum();
   }
 
   /** It lists them all first, since a call that fails again goes to the end of the list. */

@@ -3,7 +3,7 @@ package dev.understudy.cli.cluster;
 import dev.understudy.env.Address;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.process.support.Json;
-import dev.understudy.runtime.DurableFiles;
+import dev.understudy.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.understudy.cli.cluster;
 
-import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.SetupException;
+import dev.understudy.runtime.net.Ports;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

@@ -10,9 +10,9 @@ import dev.understudy.env.Rights;
 import dev.understudy.process.options.SecurityOptions;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
-import dev.understudy.runtime.DurableFiles;
-import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.Security;
+import dev.understudy.runtime.disk.DurableFiles;
+import dev.understudy.runtime.net.Ports;
 import dev.understudy.workload.scenario.ProcessId;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -155,7 +155,7 @@ public final class LocalCluster implements AutoCloseable {
       addressesOf(process).forEach(address -> Ports.requireFree(security.bindable(address)));
     }
     if (!down.isEmpty()) {
-      Greetings.requireWelcome(
+      BuildCompatibility.requireWelcome(
           processes().stream().filter(LocalProcess::isRunning).toList(), shape().host(), security);
     }
     for (LocalProcess process : down) {

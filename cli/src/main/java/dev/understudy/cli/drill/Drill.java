@@ -15,7 +15,7 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Rights;
-import dev.understudy.runtime.BootFiles;
+import dev.understudy.runtime.disk.BootFiles;
 import dev.understudy.settings.Tuning;
 import dev.understudy.workload.load.Part;
 import dev.understudy.workload.report.Report;

@@ -48,8 +48,8 @@ final class Injector implements AutoCloseable {
   private final LocalCluster cluster;
   private final Operations operations;
   private final Random random;
-  private final Map<ProcessId, Victim> victims = new TreeMap<>();
-  private final Map<ProcessId, Sufferer> sufferers = new TreeMap<>();
+  private final Map<ProcessId, DrillProcess> victims = new TreeMap<>();
+  private final Map<ProcessId, MachineFaults> sufferers = new TreeMap<>();
   private final Map<ProcessId, ExecutorService> lanes = new TreeMap<>();
   private final ScheduledExecutorService timetable =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("timetable", true));
@@ -69,12 +69,12 @@ final class Injector implements AutoCloseable {
     this.operations = operations;
     random = new Random(seed);
     for (LocalProcess process : cluster.processes()) {
-      Victim victim = new Victim(cluster, process, linkMbit);
-      victims.put(process.place().machine(), victim);
-      sufferers.put(process.place().machine(), victim.sufferer);
+      DrillProcess drillProcess = new DrillProcess(cluster, process, linkMbit);
+      victims.put(process.place().machine(), drillProcess);
+      sufferers.put(process.place().machine(), drillProcess.machineFaults);
       // A process that first read the file under load would take most of a second to obey it.
       if (linkMbit > 0 || Abilities.needsFaultyProcesses(scenario)) {
-        victim.sufferer.publish();
+        drillProcess.machineFaults.publish();
       }
     }
     latecomers(scenario).forEach(machine -> victim(machine).hold());
@@ -91,7 +91,7 @@ final class Injector implements AutoCloseable {
   }
 
   void addClient(int index, FaultyEnvironment env) {
-    sufferers.put(new ProcessId(ProcessId.Role.CLIENT, index), new Sufferer(0, env::apply));
+    sufferers.put(new ProcessId(ProcessId.Role.CLIENT, index), new MachineFaults(0, env::apply));
   }
 
   /** Schedules the faults, whose times count from the given moment. */
@@ -168,35 +168,39 @@ final class Injector implements AutoCloseable {
     if (machine.role() == ProcessId.Role.CLIENT) {
       return lasting(() -> sufferer(machine).suffer(fault));
     }
-    Victim victim = victim(machine);
-    boolean isNode = victim.process.isNode();
+    DrillProcess drillProcess = victim(machine);
+    boolean isNode = drillProcess.process.isNode();
     return switch (fault.kind()) {
-      case KILL -> new Blow(() -> victim.stop("KILL"), victim::release);
+      case KILL -> new Blow(() -> drillProcess.stop("KILL"), drillProcess::release);
       case RESTART ->
           new Blow(
-              both(() -> victim.stop("TERM"), fault.reboot() ? victim::loseProofs : () -> {}),
-              victim::release);
-      case PAUSE -> new Blow(victim::pause, victim::resume);
-      case POWER_LOSS -> new Blow(victim::losePower, victim::release);
-      case WIPE -> new Blow(both(victim::losePower, victim::wipe), victim::release);
+              both(
+                  () -> drillProcess.stop("TERM"),
+                  fault.reboot() ? drillProcess::loseProofs : () -> {}),
+              drillProcess::release);
+      case PAUSE -> new Blow(drillProcess::pause, drillProcess::resume);
+      case POWER_LOSS -> new Blow(drillProcess::losePower, drillProcess::release);
+      case WIPE ->
+          new Blow(both(drillProcess::losePower, drillProcess::wipe), drillProcess::release);
       case ROLLBACK ->
           new Blow(
               both(
-                  fault.reboot() ? victim::losePower : () -> victim.stop("KILL"),
-                  () -> victim.rollBack(fault.toNanos())),
-              victim::release);
+                  fault.reboot() ? drillProcess::losePower : () -> drillProcess.stop("KILL"),
+                  () -> drillProcess.rollBack(fault.toNanos())),
+              drillProcess::release);
       case CORRUPT_DISK -> {
         Random bits = new Random(random.nextLong());
-        yield new Blow(() -> victim.corrupt(bits), victim::revive);
+        yield new Blow(() -> drillProcess.corrupt(bits), drillProcess::revive);
       }
       case FULL_DISK -> {
-        Blow full = lasting(() -> victim.sufferer.suffer(fault));
+        Blow full = lasting(() -> drillProcess.machineFaults.suffer(fault));
         yield new Blow(
-            both(victim::excuseHalting, full.strike()), both(full.undo(), victim::revive));
+            both(drillProcess::excuseHalting, full.strike()),
+            both(full.undo(), drillProcess::revive));
       }
       case SLOW_STORE, CORRUPT_STORE, REMOVE, ROLL, UPGRADE, DOWNGRADE ->
           throw new IllegalStateException("only emulated");
-      case JOIN -> new Blow(isNode ? victim::release : () -> {}, () -> {});
+      case JOIN -> new Blow(isNode ? drillProcess::release : () -> {}, () -> {});
       case DRAIN ->
           isNode
               ? new Blow(
@@ -204,13 +208,13 @@ final class Injector implements AutoCloseable {
                   () -> order(new OperatorMessage.Undrain(machine.index()), false))
               : new Blow(() -> {}, () -> {});
       case REPLACE_MANAGER ->
-          new Blow(isNode ? () -> {} : () -> replace(victim, machine.index()), () -> {});
+          new Blow(isNode ? () -> {} : () -> replace(drillProcess, machine.index()), () -> {});
       case ISOLATE, CUT, BAD_NETWORK, SLOW_DISK, STALL_DISK, CLOCK_DRIFT, CLOCK_JUMP ->
-          lasting(() -> victim.sufferer.suffer(fault));
+          lasting(() -> drillProcess.machineFaults.suffer(fault));
     };
   }
 
-  private void replace(Victim manager, int id) {
+  private void replace(DrillProcess manager, int id) {
     synchronized (oneReplacementAtATime) {
       order(new OperatorMessage.RemoveManager(id), true);
       manager.stop("KILL");
@@ -250,11 +254,11 @@ final class Injector implements AutoCloseable {
         .toList();
   }
 
-  private Victim victim(ProcessId machine) {
+  private DrillProcess victim(ProcessId machine) {
     return Objects.requireNonNull(victims.get(machine));
   }
 
-  private Sufferer sufferer(ProcessId machine) {
+  private MachineFaults sufferer(ProcessId machine) {
     return Objects.requireNonNull(sufferers.get(machine));
   }
 
@@ -301,9 +305,9 @@ final class Injector implements AutoCloseable {
   /** What went wrong with the drill itself, and the processes that stopped unbidden. */
   List<String> violations() {
     List<String> found = new ArrayList<>(failures);
-    for (Victim victim : victims.values()) {
+    for (DrillProcess drillProcess : victims.values()) {
       try {
-        victim.requireAlive();
+        drillProcess.requireAlive();
       } catch (Failure stopped) {
         found.add(String.valueOf(stopped.getMessage()));
       }

@@ -7,7 +7,7 @@ import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
-import dev.understudy.service.Schema;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Origin;

@@ -17,8 +17,8 @@ import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Dropped;
-import dev.understudy.service.Signature;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.simulation.check.MessageLedger;
 import dev.understudy.simulation.check.Verdicts;
 import dev.understudy.simulation.trace.Narrator;
@@ -30,8 +30,8 @@ import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.mail.Parcel;
+import dev.understudy.state.reach.MemberLocations;
 import dev.understudy.state.reach.Primaries;
-import dev.understudy.state.reach.Whereabouts;
 import dev.understudy.workload.check.Finding;
 import dev.understudy.workload.check.LoggedWrite;
 import dev.understudy.workload.check.Reruns;
@@ -173,9 +173,10 @@ final class ClusterLog implements Reruns, LogTail.Listener {
 
   @Override
   public void locate(int partition, Consumer<List<Address>> then) {
-    Whereabouts whereabouts = primaries.whereabouts;
-    whereabouts.doubt(partition);
-    whereabouts.whenLoaded(() -> env.schedule(0, () -> then.accept(whereabouts.known(partition))));
+    MemberLocations memberLocations = primaries.memberLocations;
+    memberLocations.doubt(partition);
+    memberLocations.whenLoaded(
+        () -> env.schedule(0, () -> then.accept(memberLocations.known(partition))));
   }
 
   @Override
@@ -206,7 +207,7 @@ final class ClusterLog implements Reruns, LogTail.Listener {
     SystemCommand system = SystemCommand.in(write);
     Parcel.Message message = MessageLedger.messageOf(system);
     Signature method = service.description().methodOf(call);
-    if (system != null && Dropped.is(effect.result())) {
+    if (system != null && DroppedResults.is(effect.result())) {
       String origin =
           message == null ? method.key(call) : new String(message.from(), StandardCharsets.UTF_8);
       addFailed(origin, method, call, effect.result());

@@ -4,7 +4,7 @@ import dev.understudy.cli.backup.SavedBackup;
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.env.Completion;
 import dev.understudy.protocol.Entry;
-import dev.understudy.runtime.BootFiles;
+import dev.understudy.runtime.disk.BootFiles;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;

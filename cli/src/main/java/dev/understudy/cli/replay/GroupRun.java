@@ -4,7 +4,7 @@ import dev.understudy.api.Text;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.saved.HeapRows;
 import java.nio.ByteBuffer;

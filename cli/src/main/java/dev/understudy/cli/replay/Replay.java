@@ -7,8 +7,8 @@ import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.Service;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.Stop;
 import dev.understudy.state.calls.CallLimits;
@@ -176,7 +176,7 @@ public final class Replay {
 
   private static boolean tookEffect(Entry write) {
     Effect logged = Objects.requireNonNull(write.effect());
-    return logged.kind() == Effect.Kind.RAN && !Dropped.is(logged.result());
+    return logged.kind() == Effect.Kind.RAN && !DroppedResults.is(logged.result());
   }
 
   /** A write that production dropped may never return, so it runs only if it is chosen. */
@@ -192,7 +192,7 @@ public final class Replay {
     } else if (logged.kind() != Effect.Kind.RAN) {
       return apply(entry, SAME);
     }
-    boolean dropped = Dropped.is(logged.result());
+    boolean dropped = DroppedResults.is(logged.result());
     if (!comparing || (dropped && !chosen) || !isCall(entry)) {
       loop.env.execute(state::endTerm);
       return apply(entry, NOT_RUN);
@@ -203,7 +203,7 @@ public final class Replay {
 
   private static ReplayedCall difference(Effect ran, Effect logged) {
     String how =
-        Dropped.is(ran.result())
+        DroppedResults.is(ran.result())
             ? "crashes"
             : Arrays.equals(ran.result(), logged.result())
                 ? "changes other rows than it did in production"

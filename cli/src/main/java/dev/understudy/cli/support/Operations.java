@@ -22,7 +22,7 @@ import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
-import dev.understudy.service.Admissions;
+import dev.understudy.service.schema.UpgradeRules;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,7 +86,7 @@ public final class Operations implements AutoCloseable {
   /** Fails, with the reason, if the managers would refuse a node that hosts this service. */
   public void requireAdmissible(ServiceOptions service) throws IOException {
     // Only the node knows its logged_by, and while that matters no node is running.
-    byte[] schema = Admissions.vouchedFor(service.schema());
+    byte[] schema = UpgradeRules.vouchedFor(service.schema());
     String objection = ask(new CheckService(schema), ServiceChecked.class).objection();
     if (objection != null) {
       throw new Failure("the cluster would refuse a node with this service: " + objection);

@@ -14,8 +14,8 @@ class ArchiveWriterTest {
   @Test
   void theEndGoesBackWithTheClocks(@TempDir Path scratch) throws IOException {
     Archive.End began = new Archive.End(0, 3_600_000);
-    Manifest plan =
-        new Manifest(
+    BackupManifest plan =
+        new BackupManifest(
             "",
             Instant.ofEpochMilli(began.throughMillis()).toString(),
             new byte[0],

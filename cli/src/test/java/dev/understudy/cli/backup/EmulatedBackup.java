@@ -11,7 +11,7 @@ import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.service.Schema;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
@@ -22,7 +22,7 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.mail.Marks;
-import dev.understudy.state.reach.Whereabouts;
+import dev.understudy.state.reach.MemberLocations;
 import dev.understudy.state.snapshot.Frames;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a real backup with an archive of an emulated cluster. It stands in for the threads of
- * {@link Saver} and {@link Archiver}, which wait in real time.
+ * {@link BackupWriter} and {@link Archiver}, which wait in real time.
  */
 public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCloseable {
   private static final long PAUSE_NANOS = 250_000_000;
@@ -51,14 +51,14 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
   private final Environment env;
   private final BackupDirectory directory;
   private final int partitions;
-  private final Whereabouts whereabouts;
+  private final MemberLocations memberLocations;
   private final LogLinks links;
   private final ObjIntConsumer<Position> tail;
   private final Copies copies;
   private final Map<Integer, SnapshotFile> fetched = new TreeMap<>();
-  private final Map<Integer, Manifest.Part> saved = new TreeMap<>();
+  private final Map<Integer, BackupManifest.Part> saved = new TreeMap<>();
   private final List<Position> reached;
-  private final Manifest plan;
+  private final BackupManifest plan;
   private final ArchiveFile file;
   private final ArchiveWriter writer;
   private Archive.End synced;
@@ -79,7 +79,7 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
     partitions = starts.size();
     reached = new ArrayList<>(starts);
     plan =
-        new Manifest(
+        new BackupManifest(
             address,
             Instant.ofEpochMilli(beganMillis).toString(),
             schema.encode(),
@@ -89,7 +89,7 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
     file = new ArchiveFile(directory, plan, synced);
     writer = new ArchiveWriter(file, partitions, new GapTimes(null), env::wallMillis, () -> synced);
     Switchboard switchboard = new Switchboard(env, ClusterAddress.idIn(address), Member.NOBODY);
-    whereabouts = new Whereabouts(env, switchboard, Address.parseAll(address));
+    memberLocations = new MemberLocations(env, switchboard, Address.parseAll(address));
     links = new LogLinks(env, switchboard);
     copies =
         Copies.receiving(env, switchboard, this, new CopySettings(false, 1, Long.MAX_VALUE, 3));
@@ -112,11 +112,11 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
         });
   }
 
-  private void save(int partition, BiConsumer<Manifest.Part, LogMessage.Traced> then) {
+  private void save(int partition, BiConsumer<BackupManifest.Part, LogMessage.Traced> then) {
     Runnable arrived =
         () -> {
           SnapshotFile copy = Objects.requireNonNull(fetched.get(partition));
-          Manifest.Part part = assertDoesNotThrow(copy::check).part();
+          BackupManifest.Part part = assertDoesNotThrow(copy::check).part();
           trace(partition, traced -> then.accept(part, traced));
         };
     trace(
@@ -127,8 +127,8 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
   }
 
   private List<Address> membersOf(int partition) {
-    whereabouts.doubt(partition);
-    return whereabouts.known(partition);
+    memberLocations.doubt(partition);
+    return memberLocations.known(partition);
   }
 
   private void trace(int partition, Consumer<LogMessage.Traced> then) {
@@ -188,7 +188,7 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
 
   @Override
   public void locate(int partition, Consumer<List<Address>> then) {
-    whereabouts.lookUp(partition, true, then);
+    memberLocations.lookUp(partition, true, then);
   }
 
   @Override
@@ -241,7 +241,7 @@ public final class EmulatedBackup implements LogTail.Listener, Snapshots, AutoCl
   public void close() throws IOException {
     file.sync(synced);
     file.close();
-    new Manifest(
+    new BackupManifest(
             plan.cluster(), plan.began(), plan.schema(), List.copyOf(saved.values()), plan.starts())
         .write(directory.finished());
   }

@@ -35,12 +35,12 @@ final class HandmadeArchive {
   /** Writes it as the sequel to partitions that were saved at those positions. */
   SavedBackup after(List<Position> saved, Path directory) throws IOException {
     BackupDirectory names = new BackupDirectory(directory);
-    Manifest manifest =
-        new Manifest(
+    BackupManifest manifest =
+        new BackupManifest(
             "cluster",
             Instant.ofEpochMilli(BEGAN).toString(),
             NO_SCHEMA,
-            saved.stream().map(position -> new Manifest.Part(position, 0, "")).toList(),
+            saved.stream().map(position -> new BackupManifest.Part(position, 0, "")).toList(),
             saved.stream().map(position -> START).toList());
     manifest.write(names.finished());
     Files.write(names.archive(manifest), blocks.toByteArray());

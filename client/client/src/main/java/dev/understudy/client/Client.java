@@ -273,7 +273,7 @@ public final class Client {
     watches.close();
     directory.close();
     dispatcher.close();
-    dispatcher.endings.deliver();
+    dispatcher.deferredOutcomes.deliver();
   }
 
   private void submit(
@@ -310,7 +310,8 @@ public final class Client {
       if (chained != null) {
         chained.onDone(Outcome.REFUSED);
       }
-      dispatcher.endings.add(callback, Outcome.REFUSED, objection.getBytes(StandardCharsets.UTF_8));
+      dispatcher.deferredOutcomes.add(
+          callback, Outcome.REFUSED, objection.getBytes(StandardCharsets.UTF_8));
       return;
     }
     Lane lane = dispatcher.lane(partition);

@@ -35,7 +35,7 @@ final class Dispatcher implements NodeConnection.Listener {
 
   final TimeSurvey survey;
   final TimePoll poll;
-  final Endings endings;
+  final DeferredOutcomes deferredOutcomes;
   final Shedder shedder;
   LongConsumer overloadListener = nanos -> {};
   Consumer<String> moveListener = address -> {};
@@ -47,7 +47,7 @@ final class Dispatcher implements NodeConnection.Listener {
   private final Directory directory;
   private final ClusterClock clock;
   private final NodeConnections links;
-  private final Navigator navigator;
+  private final LaneRouter laneRouter;
   private final OverdueLanes sweeper;
   private final OpenCalls calls = new OpenCalls();
   private final Int2ObjectHashMap<Lane> lanes = new Int2ObjectHashMap<>();
@@ -68,10 +68,10 @@ final class Dispatcher implements NodeConnection.Listener {
     this.routes = routes;
     this.directory = directory;
     this.clock = clock;
-    endings = new Endings(env);
+    deferredOutcomes = new DeferredOutcomes(env);
     links = new NodeConnections(env, switchboard, routes, settings.maxConnections(), this);
     shedder = new Shedder(settings, routes, links, lanes::get, call -> drop(call, Shedder.REASON));
-    navigator = new Navigator(routes, links, directory);
+    laneRouter = new LaneRouter(routes, links, directory);
     sweeper = new OverdueLanes(lanes, links, shedder);
     poll = new TimePoll(env, links, clock);
     survey = new TimeSurvey(env, routes, links, directory);
@@ -107,7 +107,7 @@ final class Dispatcher implements NodeConnection.Listener {
     calls.add(call);
     openBytes += call.command.length;
     lane.add(call);
-    NodeConnection link = navigator.aim(lane, now);
+    NodeConnection link = laneRouter.aim(lane, now);
     if (link != null && clock.takeTurnToSample(now)) {
       link.send(new CallMessage.Ping());
     }
@@ -118,7 +118,7 @@ final class Dispatcher implements NodeConnection.Listener {
       offer(lane, link, now);
     }
     if (lane.doubtsRoute && lane.nextLocateNanos == 0) {
-      navigator.seek(lane, now);
+      laneRouter.seek(lane, now);
     }
     // A call that joins a lane's wait for its turn changes nothing that a tick looks at.
     if (lane.turn == null || lane.doubtsRoute) {
@@ -131,7 +131,7 @@ final class Dispatcher implements NodeConnection.Listener {
   }
 
   boolean refreshRoute(int partition) {
-    return !closed && navigator.refresh(partition, env.nanos());
+    return !closed && laneRouter.refresh(partition, env.nanos());
   }
 
   private void onTick() {
@@ -202,12 +202,12 @@ final class Dispatcher implements NodeConnection.Listener {
 
   /** Sends what can be sent, and looks for a better route if there is reason to. */
   private void advance(Lane lane, long now) {
-    NodeConnection link = navigator.aim(lane, now);
+    NodeConnection link = laneRouter.aim(lane, now);
     if (link != null) {
       offer(lane, link, now);
     }
     if (sweeper.needsSearch(lane, now)) {
-      navigator.seek(lane, now);
+      laneRouter.seek(lane, now);
     }
   }
 
@@ -310,7 +310,7 @@ final class Dispatcher implements NodeConnection.Listener {
     lane.backOff(overloaded, now, links.pace, env.random());
     lane.hold(call);
     if (lane.doubtsRoute && now >= lane.nextLocateNanos) {
-      navigator.seek(lane, now);
+      laneRouter.seek(lane, now);
     }
   }
 
@@ -386,7 +386,7 @@ final class Dispatcher implements NodeConnection.Listener {
         advance(lane, env.nanos());
       }
     } else if (!fromManager) {
-      navigator.onNoNews(lane, answer.route() == null);
+      laneRouter.onNoNews(lane, answer.route() == null);
     }
     return news;
   }
@@ -407,7 +407,7 @@ final class Dispatcher implements NodeConnection.Listener {
         () ->
             affected.stream()
                 .filter(lane -> !lane.isEmpty())
-                .forEach(lane -> navigator.seek(lane, env.nanos())));
+                .forEach(lane -> laneRouter.seek(lane, env.nanos())));
   }
 
   private List<Lane> lanesAt(NodeConnection link) {
@@ -421,7 +421,7 @@ final class Dispatcher implements NodeConnection.Listener {
       for (Lane lane : lanesAt(link)) {
         lane.doubtsRoute = true;
         sweeper.agenda.wake(lane);
-        navigator.seek(lane, env.nanos());
+        laneRouter.seek(lane, env.nanos());
       }
     }
   }
@@ -475,7 +475,7 @@ final class Dispatcher implements NodeConnection.Listener {
   private void drop(Call call, String reason) {
     Outcome outcome = call.outcomeWithoutAnswer();
     forget(call, outcome);
-    endings.add(call.callback, outcome, reason.getBytes(StandardCharsets.UTF_8));
+    deferredOutcomes.add(call.callback, outcome, reason.getBytes(StandardCharsets.UTF_8));
   }
 
   private void finish(Call call, Outcome outcome, byte[] body) {

@@ -8,7 +8,7 @@ import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
-import dev.understudy.service.events.Outset;
+import dev.understudy.service.events.OldestCursor;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -35,7 +35,7 @@ public final class Watches {
   Routes routes;
   final Reads reads;
 
-  /** See {@link Navigator#refresh}. */
+  /** See {@link LaneRouter#refresh}. */
   final IntPredicate refreshRoute;
 
   final Set<FeedReader> feeds = new LinkedHashSet<>();
@@ -94,7 +94,7 @@ public final class Watches {
     // Nodes of the first level would take it for a cursor of another history.
     return switchboard.heardLevel() < Levels.SECOND
         ? Cursor.OLDEST
-        : Outset.at(clock.millis(env.nanos()));
+        : OldestCursor.at(clock.millis(env.nanos()));
   }
 
   /** Reads what a key has now. It fails as any read does. */

@@ -9,7 +9,7 @@ import dev.understudy.env.Rights;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.Tls;
 import dev.understudy.service.EventType;
-import dev.understudy.service.Schema;
+import dev.understudy.service.schema.Schema;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

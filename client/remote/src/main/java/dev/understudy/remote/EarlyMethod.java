@@ -2,8 +2,8 @@ package dev.understudy.remote;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
-import dev.understudy.service.Schema;
-import dev.understudy.service.Signature;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.Signature;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;

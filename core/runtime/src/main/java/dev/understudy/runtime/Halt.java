@@ -4,7 +4,7 @@ package dev.understudy.runtime;
 public final class Halt extends Error {
   private static final long serialVersionUID = 1;
 
-  Halt(String reason) {
+  public Halt(String reason) {
     super(reason, null, false, false);
   }
 

@@ -48,7 +48,7 @@ public final class Leash extends Thread implements LeftThread {
   private static final AtomicInteger ALL_INITIALISERS = new AtomicInteger();
 
   private final Object lock = new Object();
-  private final Slack slack = new Slack();
+  private final LeashCheckChoice leashCheckChoice = new LeashCheckChoice();
   private volatile boolean pulled;
   private volatile boolean hasSlack = true;
 
@@ -90,15 +90,15 @@ public final class Leash extends Thread implements LeftThread {
     if (initialisers > 0) {
       return;
     }
-    if (!hasSlack || slack.endsAt(isLoop, System.nanoTime(), allocatedBytes())) {
-      if (hasSlack && slack.isCleaningUp()) {
+    if (!hasSlack || leashCheckChoice.endsAt(isLoop, System.nanoTime(), allocatedBytes())) {
+      if (hasSlack && leashCheckChoice.isCleaningUp()) {
         // A finally block may use a call that an interrupt fails, as to give a buffer back.
         var unused = interrupted();
       } else {
         interrupt();
       }
       throw new Pulled();
-    } else if (isLoop && !slack.hasThrown()) {
+    } else if (isLoop && !leashCheckChoice.hasThrown()) {
       // A loop that has swallowed its interrupt must not go back to sleep.
       interrupt();
     }

@@ -21,8 +21,8 @@ import org.slf4j.LoggerFactory;
  * on, so every callback passes through {@link #guard}. While that thread sleeps, another may take a
  * turn in its place: see {@link #runSoonest}.
  */
-final class Loop {
-  final Ticks ticks = new Ticks();
+public final class Loop {
+  public final PacingTicks ticks = new PacingTicks();
 
   private final String name;
   private final IoEventLoopGroup group;
@@ -61,11 +61,11 @@ final class Loop {
             ended -> fail(new IllegalStateException("the thread of " + name + " has ended")));
   }
 
-  SingleThreadEventLoop netty() {
+  public SingleThreadEventLoop netty() {
     return netty;
   }
 
-  Poller poller() {
+  public Poller poller() {
     return poller;
   }
 
@@ -75,21 +75,21 @@ final class Loop {
   }
 
   /** Whether this turn runs on another thread than the loop's own. */
-  boolean isBorrowed() {
+  public boolean isBorrowed() {
     return borrower != null;
   }
 
-  boolean isStopped() {
+  public boolean isStopped() {
     return stopped;
   }
 
   /** A thread beside the loop, which starts with its first task. */
-  ExecutorService newHelper(String job) {
+  public ExecutorService newHelper(String job) {
     return Executors.newSingleThreadExecutor(OwnThreads.factory(name + "-" + job));
   }
 
   /** Hands a task to the loop, from any thread. A stopped loop drops it. */
-  void execute(Runnable task) {
+  public void execute(Runnable task) {
     try {
       netty.execute(() -> guard(task));
     } catch (RejectedExecutionException rejected) {
@@ -101,7 +101,7 @@ final class Loop {
    * As {@link #execute}, from outside the loop. But if the loop sleeps, the task and the end of its
    * turn run on the calling thread, which saves a wake-up. It never overtakes an earlier task.
    */
-  void runSoonest(Runnable task) {
+  public void runSoonest(Runnable task) {
     if (!poller.tryBorrow()) {
       execute(task);
       return;
@@ -121,12 +121,12 @@ final class Loop {
     }
   }
 
-  Timer schedule(long delayNanos, Runnable task) {
+  public Timer schedule(long delayNanos, Runnable task) {
     var future = netty.schedule(() -> guard(task), delayNanos, TimeUnit.NANOSECONDS);
     return () -> future.cancel(false);
   }
 
-  void atEndOfTurn(Runnable task) {
+  public void atEndOfTurn(Runnable task) {
     endOfTurn.add(task);
     if (!endDue && !stopped) {
       endDue = true;
@@ -163,7 +163,7 @@ final class Loop {
     spinNanos = nanos;
   }
 
-  void guard(Runnable task) {
+  public void guard(Runnable task) {
     try {
       if (!stopped) {
         task.run();
@@ -173,14 +173,14 @@ final class Loop {
     }
   }
 
-  void fail(Throwable cause) {
+  public void fail(Throwable cause) {
     if (!stopped) {
       stopped = true;
       onFatal.accept(cause);
     }
   }
 
-  void log(Environment.Level level, String message) {
+  public void log(Environment.Level level, String message) {
     var logger = LoggerFactory.getLogger(name);
     String line = LogLine.of(message);
     switch (level) {

@@ -53,7 +53,7 @@ public final class OwnThreads {
    * A pool of at most so many threads, which end when it has had no work for a second. A task that
    * can get no thread runs on its giver's.
    */
-  static ExecutorService onDemand(String name, int threads) {
+  public static ExecutorService onDemand(String name, int threads) {
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threads, threads, 1, TimeUnit.SECONDS, new LinkedBlockingQueue<>(), factory(name)) {
@@ -69,7 +69,7 @@ public final class OwnThreads {
   }
 
   /** Its threads do not keep the process alive. */
-  static ThreadFactory factory(String name) {
+  public static ThreadFactory factory(String name) {
     ThreadFactory plain = new DefaultThreadFactory(name, true);
     return work -> {
       Thread thread = plain.newThread(work);

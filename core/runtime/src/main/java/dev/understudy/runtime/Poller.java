@@ -23,12 +23,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Netty's wait for sockets, with three additions. While the loop's thread sleeps in it, another
  * thread may borrow the loop. And a connection may do a read itself, without Netty's pipeline. And
- * between {@link Ticks}, the loop waits for everything but its sockets.
+ * between {@link PacingTicks}, the loop waits for everything but its sockets.
  *
  * <p>The loop's thread takes the loop back before it touches any channel or task. To Netty a
  * borrower is just another thread, whose calls it queues.
  */
-final class Poller implements IoHandler {
+public final class Poller implements IoHandler {
   /** Makes Netty take what the sockets have now. */
   private static final IoHandlerContext NO_WAIT =
       new IoHandlerContext() {
@@ -51,7 +51,7 @@ final class Poller implements IoHandler {
   final Stopwatch busy = new Stopwatch();
 
   private final IoHandler epoll;
-  private final Ticks ticks;
+  private final PacingTicks ticks;
   private volatile @Nullable Thread resting;
   private final IdentityHashMap<Object, Watched> byHandle = new IdentityHashMap<>();
 
@@ -60,7 +60,7 @@ final class Poller implements IoHandler {
 
   private boolean lent;
 
-  Poller(ThreadAwareExecutor loop, Ticks ticks) {
+  Poller(ThreadAwareExecutor loop, PacingTicks ticks) {
     this.ticks = ticks;
     epoll = EpollIoHandler.newFactory().newHandler(loop);
   }
@@ -75,7 +75,7 @@ final class Poller implements IoHandler {
   }
 
   /** Asks the reader first whenever the channel has bytes. If it says false, Netty reads them. */
-  void offerReads(Channel channel, BooleanSupplier reader) {
+  public void offerReads(Channel channel, BooleanSupplier reader) {
     Objects.requireNonNull(byHandle.get(channel.unsafe())).reader = reader;
   }
 

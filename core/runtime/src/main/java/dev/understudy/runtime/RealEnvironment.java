@@ -8,6 +8,15 @@ import dev.understudy.env.LeftThread;
 import dev.understudy.env.Network;
 import dev.understudy.env.Pacing;
 import dev.understudy.env.Timer;
+import dev.understudy.runtime.disk.BootFiles;
+import dev.understudy.runtime.disk.DataDirectory;
+import dev.understudy.runtime.disk.LaneDisk;
+import dev.understudy.runtime.disk.MappedMemory;
+import dev.understudy.runtime.disk.ReadThreads;
+import dev.understudy.runtime.disk.Storage;
+import dev.understudy.runtime.net.NettyNetwork;
+import dev.understudy.runtime.net.Ports;
+import dev.understudy.runtime.obituary.ObituaryProcess;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -43,7 +52,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   private final String name;
   private final List<Worker> workers = new CopyOnWriteArrayList<>();
   private final ExecutorService bulkWorker;
-  private final Readers readers;
+  private final ReadThreads readThreads;
   private final ExecutorService watcher;
 
   private RealEnvironment(
@@ -55,7 +64,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     bootMemory = openBootMemory(options);
     name = options.name();
     bulkWorker = loop.newHelper("copies");
-    readers = new Readers(name + "-reads-");
+    readThreads = new ReadThreads(name + "-reads-");
     watcher = loop.newHelper("directory");
   }
 
@@ -104,7 +113,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   /** A server may be unable to start a thread later, and it cannot do without these. */
   private void startThreads() {
     bulkWorker.execute(() -> {});
-    readers.execute(() -> {});
+    readThreads.execute(() -> {});
   }
 
   /**
@@ -130,8 +139,8 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
   }
 
   /** Has the companion send this loop's obituaries. It must come before their first use. */
-  public void setCompanion(Companion companion) {
-    network.obituaries.companion = companion;
+  public void setCompanion(ObituaryProcess obituaryProcess) {
+    network.obituaries.obituaryProcess = obituaryProcess;
   }
 
   /** Runs a task on the loop. Safe from any thread; a stopped loop drops it. */
@@ -204,14 +213,15 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
 
   @Override
   public <T> void offloadRead(Supplier<T> work, Consumer<T> then) {
-    runOn(readers, work, then);
+    runOn(readThreads, work, then);
   }
 
   @Override
   public boolean readTogether(List<? extends Runnable> reads) {
     return directory != null
         && !directory.isSlowToRead()
-        && readers.runAll(reads.stream().<Runnable>map(read -> () -> loop.guard(read)).toList());
+        && readThreads.runAll(
+            reads.stream().<Runnable>map(read -> () -> loop.guard(read)).toList());
   }
 
   @Override
@@ -238,7 +248,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     long now = nanos();
     return workers.stream()
         .mapToLong(worker -> worker.diskWaitNanos(now))
-        .reduce(readers.diskWaitNanos(now), Math::max);
+        .reduce(readThreads.diskWaitNanos(now), Math::max);
   }
 
   @Override
@@ -298,7 +308,7 @@ public final class RealEnvironment implements Environment, Executor, AutoCloseab
     loop.close();
     workers.forEach(Worker::shutdown);
     bulkWorker.shutdown();
-    readers.shutdown();
+    readThreads.shutdown();
     watcher.shutdownNow();
     network.close();
     bootMemory.close();

@@ -2,6 +2,11 @@ package dev.understudy.runtime;
 
 import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
+import dev.understudy.runtime.tls.CertificateSubjects;
+import dev.understudy.runtime.tls.Credentials;
+import dev.understudy.runtime.tls.TlsGate;
+import dev.understudy.runtime.tls.TlsMemory;
+import dev.understudy.runtime.tls.TrustedPeers;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -32,12 +37,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Mutual TLS 1.3 under the cluster's own authority. A certificate's {@linkplain Subjects subject}
- * names its holder. New connections use the files as they were a second or two ago, and open ones
- * end when the other side's authority is no longer among them.
+ * Mutual TLS 1.3 under the cluster's own authority. A certificate's {@linkplain CertificateSubjects
+ * subject} names its holder. New connections use the files as they were a second or two ago, and
+ * open ones end when the other side's authority is no longer among them.
  */
 public final class Tls {
-  static final String AUTHORITY = "ca";
+  public static final String AUTHORITY = "ca";
 
   private static final Logger LOG = LoggerFactory.getLogger("tls");
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
@@ -117,7 +122,7 @@ public final class Tls {
   }
 
   /** As {@link #accept}, for a channel that this side dials. */
-  ChannelHandler dial(Channel channel, Runnable onDistrust) {
+  public ChannelHandler dial(Channel channel, Runnable onDistrust) {
     return handlers(channel, Side.DIALER, onDistrust);
   }
 
@@ -252,7 +257,7 @@ public final class Tls {
   }
 
   /** Why a connection failed, in terms of what to mend. */
-  String explain(Throwable failure) {
+  public String explain(Throwable failure) {
     Instant now = Instant.now();
     if (current.own.isOver(now)) {
       return current.own.describe(now);
@@ -271,11 +276,11 @@ public final class Tls {
 
   /** Who the other side's verified certificate says it is. */
   public static Identity identityOf(SSLSession session) throws SSLPeerUnverifiedException {
-    return Subjects.read(session.getPeerPrincipal().getName());
+    return CertificateSubjects.read(session.getPeerPrincipal().getName());
   }
 
   /** The name of its two files, without their endings. */
-  static String fileOf(Identity holder) {
+  public static String fileOf(Identity holder) {
     return holder.toString().replace(':', '-');
   }
 }

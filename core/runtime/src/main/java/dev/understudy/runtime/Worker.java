@@ -1,6 +1,7 @@
 package dev.understudy.runtime;
 
 import dev.understudy.env.Stopwatch;
+import dev.understudy.runtime.disk.DiskWait;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.BlockingQueue;
@@ -10,7 +11,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import org.jspecify.annotations.Nullable;
 
 /** Runs tasks in order on one thread, which starts with the first and can be replaced. */
-final class Worker implements Executor {
+public final class Worker implements Executor {
   final Stopwatch busy = new Stopwatch();
 
   private final BlockingQueue<Runnable> tasks = new LinkedBlockingQueue<>();
@@ -18,7 +19,7 @@ final class Worker implements Executor {
   private final String name;
   private volatile @Nullable Leash current;
 
-  Worker(String name) {
+  public Worker(String name) {
     this.name = name;
   }
 
@@ -31,7 +32,7 @@ final class Worker implements Executor {
   }
 
   /** Whether it has a thread, or could start one now. */
-  synchronized boolean tryStart() {
+  public synchronized boolean tryStart() {
     return current != null || OwnThreads.tryStarting(this::startThread);
   }
 
@@ -52,14 +53,14 @@ final class Worker implements Executor {
   }
 
   /** Ends the thread after the tasks given so far. */
-  synchronized void shutdown() {
+  public synchronized void shutdown() {
     if (current != null) {
       tasks.add(() -> current = null);
     }
   }
 
   /** Threads that were left to a slow call count too. It is for the loop. */
-  long diskWaitNanos(long nowNanos) {
+  public long diskWaitNanos(long nowNanos) {
     return waits.stream().mapToLong(wait -> wait.nanos(nowNanos)).max().orElse(0);
   }
 

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.runtime.Loops.Heard;
+import dev.understudy.runtime.net.Severable;
 import java.util.concurrent.BlockingQueue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -3,6 +3,8 @@ package dev.understudy.runtime;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import dev.understudy.runtime.disk.DataDirectory;
+import dev.understudy.runtime.tls.Keys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -15,6 +15,8 @@ import dev.understudy.env.Network;
 import dev.understudy.env.Receiver;
 import dev.understudy.env.Rights;
 import dev.understudy.runtime.Loops.Heard;
+import dev.understudy.runtime.net.SendBudget;
+import dev.understudy.runtime.tls.Keys;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;

@@ -58,7 +58,7 @@ class PacingTest {
   void aLoopSendsOnceInAGapAndReadsTwice() {
     gapAfter(16, 5, 300);
     long gap = gapAfter(16, 5, 300);
-    Ticks ticks = new Ticks();
+    PacingTicks ticks = new PacingTicks();
     ticks.follow(pacing);
     List<String> sent = new ArrayList<>();
     assertEquals(0, ticks.restNanos(nowNanos));

@@ -7,6 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.understudy.env.Disk;
+import dev.understudy.runtime.disk.DataDirectory;
+import dev.understudy.runtime.disk.DirectFile;
+import dev.understudy.runtime.disk.Storage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -14,6 +14,9 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Connection;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
+import dev.understudy.runtime.tls.CertificateSubjects;
+import dev.understudy.runtime.tls.Credentials;
+import dev.understudy.runtime.tls.Keys;
 import java.io.IOException;
 import java.io.InputStream;
 import java.math.BigInteger;
@@ -192,18 +195,18 @@ class TlsTest {
   @Test
   void aNewPairThatNamesAnotherHolderIsNotTakenUp() throws Exception {
     Identity node = new Identity(Rights.NODE, 1);
-    Credentials inUse = selfSigned(Subjects.of(node));
+    Credentials inUse = selfSigned(CertificateSubjects.of(node));
     for (String other :
         List.of("OU=client", "OU=gateway", "OU=server,OU=node:2", "OU=server,OU=manager:1")) {
       Credentials unfit = selfSigned(other);
       assertThrows(SetupException.class, () -> unfit.requireFitToReplace(inUse, node), other);
     }
     selfSigned("OU=server").requireFitToReplace(inUse, node);
-    selfSigned(Subjects.of(node)).requireFitToReplace(selfSigned("OU=server"), node);
+    selfSigned(CertificateSubjects.of(node)).requireFitToReplace(selfSigned("OU=server"), node);
 
     Credentials client = selfSigned("OU=client");
     for (Rights role : List.of(Rights.GATEWAY, Rights.OPERATOR)) {
-      Credentials own = selfSigned(Subjects.of(Identity.any(role)));
+      Credentials own = selfSigned(CertificateSubjects.of(Identity.any(role)));
       assertThrows(SetupException.class, () -> client.requireFitToReplace(own, Identity.any(role)));
       own.requireFitToReplace(client, Identity.any(Rights.CLIENT));
     }
@@ -417,12 +420,13 @@ class TlsTest {
 
   @Test
   void aNodesSubjectKeepsTheUnitThatReleasedClientsDemand() {
-    assertTrue(Subjects.of(new Identity(Rights.NODE, 1)).startsWith("OU=server,"));
+    assertTrue(CertificateSubjects.of(new Identity(Rights.NODE, 1)).startsWith("OU=server,"));
   }
 
   @Test
   void aMistypedIdDoesNotMakeACertificateThatPassesForAll() {
-    assertThrows(SSLPeerUnverifiedException.class, () -> Subjects.read("OU=server,OU=node:one"));
+    assertThrows(
+        SSLPeerUnverifiedException.class, () -> CertificateSubjects.read("OU=server,OU=node:one"));
   }
 
   private static void copy(Path from, Path to, String... files) throws IOException {

@@ -9,6 +9,17 @@ import dev.understudy.api.Store;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.call.CommandHeader;
+import dev.understudy.service.call.Contract;
+import dev.understudy.service.call.TypedMethod;
+import dev.understudy.service.encoding.JavaType;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.saved.StateCheck;
+import dev.understudy.service.saved.StateCodec;
+import dev.understudy.service.schema.RowGuard;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.SchemaGate;
+import dev.understudy.service.schema.StoredType;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class BoundService implements Service {
   private final Class<?> implementation;
   private final Contract contract;
-  private final Factory factory;
+  private final ServiceFactory factory;
   private final JavaType state;
 
   /** Null for a service that takes a store. */
@@ -39,7 +50,7 @@ public final class BoundService implements Service {
   BoundService(
       Class<?> implementation,
       Contract contract,
-      Factory factory,
+      ServiceFactory factory,
       @Nullable StateCodec stateCodec,
       JavaType state,
       JavaType earlierState) {
@@ -56,7 +67,7 @@ public final class BoundService implements Service {
   private BoundService(
       Class<?> implementation,
       Contract contract,
-      Factory factory,
+      ServiceFactory factory,
       @Nullable StateCodec stateCodec,
       JavaType state,
       JavaType earlierState,
@@ -136,7 +147,7 @@ public final class BoundService implements Service {
   public byte[] keyOf(byte[] bytes, int offset, int length) {
     try {
       Decoder command = new Decoder(bytes, offset, length);
-      return runnerOf(Heading.read(command)).signature().keyBytes(command);
+      return runnerOf(CommandHeader.read(command)).signature().keyBytes(command);
     } catch (MalformedException unknown) {
       // Applying the command reports it.
       return new byte[0];
@@ -151,7 +162,7 @@ public final class BoundService implements Service {
   @Override
   public String methodOf(byte[] bytes, int offset, int length) {
     try {
-      return runnerOf(Heading.read(new Decoder(bytes, offset, length))).signature().name();
+      return runnerOf(CommandHeader.read(new Decoder(bytes, offset, length))).signature().name();
     } catch (MalformedException unknown) {
       return "an unknown method";
     }
@@ -171,8 +182,8 @@ public final class BoundService implements Service {
     return new ContextLoader(implementation.getClassLoader());
   }
 
-  private TypedMethod runnerOf(Heading heading) {
-    return runners[description.positionOf(heading)];
+  private TypedMethod runnerOf(CommandHeader commandHeader) {
+    return runners[description.positionOf(commandHeader)];
   }
 
   private final class Machine implements StateMachine {
@@ -180,7 +191,7 @@ public final class BoundService implements Service {
     private final RowGuard guard = new RowGuard();
     private final Supplier<Object> instances;
     private Object instance;
-    private Factory.Rules rules = Factory.Rules.PRESENT;
+    private ServiceFactory.Rules rules = ServiceFactory.Rules.PRESENT;
     private boolean isLoadedInPart;
 
     Machine(Store store, Runnable onContextUsed) {
@@ -235,13 +246,13 @@ public final class BoundService implements Service {
     }
 
     private byte[] run(Decoder command) {
-      Heading heading;
+      CommandHeader commandHeader;
       TypedMethod method;
       try {
-        heading = Heading.read(command);
+        commandHeader = CommandHeader.read(command);
         method =
-            (rules == Factory.Rules.EARLIER ? earlierRunners : runners)
-                [description.positionOf(heading)];
+            (rules == ServiceFactory.Rules.EARLIER ? earlierRunners : runners)
+                [description.positionOf(commandHeader)];
       } catch (MalformedException unknown) {
         // Going on would skip a write that other replicas applied.
         throw new LinkageError(
@@ -250,8 +261,8 @@ public final class BoundService implements Service {
       }
       try (ContextLoader unused = inOwnContext()) {
         byte[] result =
-            method.run(instance, command, rules == Factory.Rules.PRESENT ? guard : null);
-        heading.requireReadable(result);
+            method.run(instance, command, rules == ServiceFactory.Rules.PRESENT ? guard : null);
+        commandHeader.requireReadable(result);
         return result;
       } finally {
         guard.requireNoGap();
@@ -298,7 +309,7 @@ public final class BoundService implements Service {
 
     @Override
     public ReleasedMachine asReleased() {
-      rules = rules == Factory.Rules.PRESENT ? Factory.Rules.RELEASED : rules;
+      rules = rules == ServiceFactory.Rules.PRESENT ? ServiceFactory.Rules.RELEASED : rules;
       guard.onRepeatingRelease();
       return new Released();
     }
@@ -306,7 +317,7 @@ public final class BoundService implements Service {
     private final class Released implements ReleasedMachine {
       @Override
       public void repeatEarlierRelease(boolean repeats) {
-        rules = repeats ? Factory.Rules.EARLIER : Factory.Rules.RELEASED;
+        rules = repeats ? ServiceFactory.Rules.EARLIER : ServiceFactory.Rules.RELEASED;
       }
 
       @Override
@@ -318,7 +329,7 @@ public final class BoundService implements Service {
       public byte[] save() {
         Encoder out = new Encoder(256).putInt(0);
         try (ContextLoader unused = inOwnContext()) {
-          JavaType type = rules == Factory.Rules.EARLIER ? earlierState : state;
+          JavaType type = rules == ServiceFactory.Rules.EARLIER ? earlierState : state;
           type.writer().write(((HeapState<?>) instance).save(), out);
         }
         out.setInt(0, Integer.reverseBytes(out.length() - Integer.BYTES));

@@ -16,12 +16,12 @@ public final class CutShort extends Error {
   }
 
   /** The refusal keeps its class and text, which a service may catch and earlier logs hold. */
-  static RuntimeException by(RuntimeException refusal) {
+  public static RuntimeException by(RuntimeException refusal) {
     refusal.addSuppressed(of(refusal, "store"));
     return refusal;
   }
 
-  static byte[] unlessEncoded(Supplier<byte[]> encoder) {
+  public static byte[] unlessEncoded(Supplier<byte[]> encoder) {
     try {
       return encoder.get();
     } catch (RuntimeException unfit) {
@@ -38,7 +38,7 @@ public final class CutShort extends Error {
    *
    * @param ofARecord what a record's constructor last threw as the call decoded it
    */
-  static void throwIfBehind(Throwable thrown, @Nullable Throwable ofARecord) {
+  public static void throwIfBehind(Throwable thrown, @Nullable Throwable ofARecord) {
     @Nullable Throwable cause = thrown;
     for (int left = MOST_CAUSES; cause != null && left > 0; left--, cause = cause.getCause()) {
       if (cause instanceof MalformedException || cause.equals(ofARecord)) {

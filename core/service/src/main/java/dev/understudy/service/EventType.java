@@ -2,6 +2,13 @@ package dev.understudy.service;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.service.encoding.JavaType;
+import dev.understudy.service.encoding.JavaTypes;
+import dev.understudy.service.encoding.PlainValues;
+import dev.understudy.service.schema.Field;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.Shape;
+import dev.understudy.service.schema.StoredType;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Type;
@@ -81,7 +88,7 @@ public final class EventType {
           switch (of.required().kind()) {
             case BYTES -> Base64.getDecoder().decode((String) value);
             case BOOLEAN -> (Boolean) value ? "1" : "0";
-            case RECORD, LIST, SET, MAP -> Plain.toJson(value);
+            case RECORD, LIST, SET, MAP -> PlainValues.toJson(value);
             default -> value.toString();
           });
     }
@@ -89,7 +96,7 @@ public final class EventType {
 
   /** As {@link Shape#plain}, but it passes over the fields of a later version. */
   public @Nullable Object plain(byte[] event) {
-    return Plain.read(shape, new Decoder(event));
+    return PlainValues.read(shape, new Decoder(event));
   }
 
   /**

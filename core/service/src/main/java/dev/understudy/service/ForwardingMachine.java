@@ -1,5 +1,7 @@
 package dev.understudy.service;
 
+import dev.understudy.service.saved.StateCheck;
+
 /** Passes everything on to another machine, for a subclass that watches or changes some of it. */
 public abstract class ForwardingMachine implements StateMachine {
   private final StateMachine machine;

@@ -11,7 +11,7 @@ public final class Misuse extends IllegalStateException {
     super(rule);
   }
 
-  static Misuse inResult(IllegalArgumentException bad) {
+  public static Misuse inResult(IllegalArgumentException bad) {
     return new Misuse("the result cannot be sent: " + bad.getMessage());
   }
 

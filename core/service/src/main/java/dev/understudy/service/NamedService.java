@@ -1,6 +1,8 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Store;
+import dev.understudy.service.schema.CodeHistory;
+import dev.understudy.service.schema.Schema;
 import java.util.List;
 
 /**
@@ -48,7 +50,7 @@ public record NamedService(Service service, long version, boolean hasArrivedChec
   public byte[] schema() {
     return Schema.decode(service.schema())
         .withVersions(List.of(version))
-        .withLineage(Lineage.ofArrival(version, hasArrivedChecked))
+        .withLineage(CodeHistory.ofArrival(version, hasArrivedChecked))
         .encode();
   }
 

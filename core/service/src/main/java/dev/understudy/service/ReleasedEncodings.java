@@ -1,6 +1,12 @@
 package dev.understudy.service;
 
 import dev.understudy.protocol.wire.Decoder;
+import dev.understudy.service.call.CommandHeader;
+import dev.understudy.service.call.Results;
+import dev.understudy.service.encoding.Scalars;
+import dev.understudy.service.encoding.Tuples;
+import dev.understudy.service.encoding.ValueCodec;
+import dev.understudy.service.schema.Shape;
 
 /** What the converter of released heap data must know of this package. Nothing else uses it. */
 public final class ReleasedEncodings {
@@ -19,7 +25,7 @@ public final class ReleasedEncodings {
   /** How many bytes of a command come before its arguments. */
   public static int headingLength(byte[] command) {
     Decoder in = new Decoder(command);
-    Heading.read(in);
+    CommandHeader.read(in);
     return in.position();
   }
 

@@ -1,6 +1,8 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Store;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.schema.Schema;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -3,6 +3,9 @@ package dev.understudy.service;
 import dev.understudy.api.Events;
 import dev.understudy.api.KeepFor;
 import dev.understudy.api.Store;
+import dev.understudy.service.encoding.JavaType;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.schema.RowGuard;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 

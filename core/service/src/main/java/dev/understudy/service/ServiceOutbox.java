@@ -2,6 +2,9 @@ package dev.understudy.service;
 
 import dev.understudy.api.Outbox;
 import dev.understudy.api.Store;
+import dev.understudy.service.call.LaterCall;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.RowLimits;
 import java.util.function.Consumer;
 
 /** The {@link Outbox} that an instance of a service is given. */

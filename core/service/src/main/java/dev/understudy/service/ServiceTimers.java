@@ -2,6 +2,12 @@ package dev.understudy.service;
 
 import dev.understudy.api.Store;
 import dev.understudy.api.Timers;
+import dev.understudy.service.call.LaterCall;
+import dev.understudy.service.encoding.Names;
+import dev.understudy.service.rows.DueIndex;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.TimerRow;
+import dev.understudy.service.rows.TimerTable;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.function.Consumer;

@@ -4,6 +4,12 @@ import dev.understudy.api.HeapState;
 import dev.understudy.api.KeyState;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
+import dev.understudy.service.call.Contract;
+import dev.understudy.service.encoding.JavaType;
+import dev.understudy.service.encoding.JavaTypes;
+import dev.understudy.service.saved.StateCodec;
+import dev.understudy.service.schema.ParameterNames;
+import dev.understudy.service.schema.Schema;
 import java.lang.reflect.AnnotatedParameterizedType;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.ParameterizedType;
@@ -38,7 +44,7 @@ public final class Services {
   }
 
   private static BoundService bindInContext(Class<?> implementation, Map<String, String> settings) {
-    Factory factory = new Factory(implementation, settings);
+    ServiceFactory factory = new ServiceFactory(implementation, settings);
     Contract contract =
         Contract.of(interfaceOf(implementation), each -> ParameterNames.of(each, implementation));
     factory.requireLaterCallsOf(contract.type());
@@ -90,7 +96,7 @@ public final class Services {
     known
         .keySet()
         .retainAll(
-            new Factory(implementation, Map.of())
+            new ServiceFactory(implementation, Map.of())
                 .choices().stream().map(Schema.Choice::name).toList());
     return bind(implementation, known);
   }

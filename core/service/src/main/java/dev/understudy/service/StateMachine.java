@@ -1,5 +1,6 @@
 package dev.understudy.service;
 
+import dev.understudy.service.saved.StateCheck;
 import java.util.Arrays;
 import java.util.List;
 

@@ -4,7 +4,7 @@ package dev.understudy.service;
 public final class UnknownConstant extends VersionGap {
   private static final long serialVersionUID = 1;
 
-  UnknownConstant(String detail) {
+  public UnknownConstant(String detail) {
     super("could not decode a value: " + detail);
   }
 }

@@ -1,6 +1,8 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Store;
+import dev.understudy.service.schema.CodeHistory;
+import dev.understudy.service.schema.Schema;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
@@ -127,7 +129,7 @@ public final class Versions implements Service {
     ownFirst.add(0, ownVersion);
     return Schema.decode(own.schema())
         .withVersions(ownFirst)
-        .withLineage(Lineage.ofArrival(ownVersion, hasArrivedChecked))
+        .withLineage(CodeHistory.ofArrival(ownVersion, hasArrivedChecked))
         .encode();
   }
 

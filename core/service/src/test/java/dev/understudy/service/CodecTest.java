@@ -10,6 +10,8 @@ import dev.understudy.api.Key;
 import dev.understudy.api.ServiceException;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import dev.understudy.service.call.TypedMethod;
+import dev.understudy.service.encoding.TwinKeys;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;

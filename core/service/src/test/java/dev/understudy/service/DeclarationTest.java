@@ -10,6 +10,8 @@ import dev.understudy.api.Read;
 import dev.understudy.api.Setting;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import dev.understudy.service.call.Contract;
+import dev.understudy.service.schema.Schemas;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

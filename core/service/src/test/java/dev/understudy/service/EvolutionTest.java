@@ -10,6 +10,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Write;
+import dev.understudy.service.call.TypedMethod;
+import dev.understudy.service.schema.Schemas;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import dev.understudy.api.Key;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import dev.understudy.service.schema.Schema;
 import org.junit.jupiter.api.Test;
 
 class KeySpellingTest {

@@ -11,6 +11,10 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Store;
 import dev.understudy.api.Write;
+import dev.understudy.service.call.TypedMethod;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.Schemas;
+import dev.understudy.service.schema.UpgradeRules;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -112,11 +116,11 @@ class MeaningTest {
     assertRefused("logged_by", WithRow.class, recorded);
     assertNull(Schemas.objection(schemaOf(Bare.class), recorded));
 
-    byte[] vouched = Admissions.vouchedFor(schemaOf(WithRow.class));
-    assertNull(Admissions.objection(vouched, recorded));
-    byte[] noted = Admissions.noting(recorded, List.of(recorded, vouched));
-    assertNull(Admissions.objection(schemaOf(WithRow.class), noted));
-    assertNotNull(Admissions.objection(schemaOf(WithSwapped.class), noted));
+    byte[] vouched = UpgradeRules.vouchedFor(schemaOf(WithRow.class));
+    assertNull(UpgradeRules.objection(vouched, recorded));
+    byte[] noted = UpgradeRules.noting(recorded, List.of(recorded, vouched));
+    assertNull(UpgradeRules.objection(schemaOf(WithRow.class), noted));
+    assertNotNull(UpgradeRules.objection(schemaOf(WithSwapped.class), noted));
   }
 
   @Test
@@ -135,7 +139,7 @@ class MeaningTest {
 
     assertNull(objectionAfter(running, running));
     assertNotNull(objectionAfter(version(2, swapped), running));
-    assertNotNull(Admissions.objectionToUpgrade(swapped, running));
+    assertNotNull(UpgradeRules.objectionToUpgrade(swapped, running));
     assertNotNull(objectionAfter(version(2, compiled("-g", "String to, String from")), running));
     assertNotNull(objectionAfter(running, version(2, compiled("-g", "String to, String from"))));
   }
@@ -168,14 +172,14 @@ class MeaningTest {
   }
 
   private static @Nullable String objectionAfter(byte[] node, byte[] admitted) {
-    return Admissions.objection(node, Admissions.noting(admitted, List.of(admitted)));
+    return UpgradeRules.objection(node, UpgradeRules.noting(admitted, List.of(admitted)));
   }
 
   /** In a cluster that has enabled no codec. */
   private static @Nullable String objectionAfterTrying(byte[] node, byte[] tried) {
     Schema full = Schema.decode(tried);
     byte[] bare = new Schema(full.name(), full.methods(), full.state(), full.settings()).encode();
-    return Admissions.objection(node, Admissions.noting(bare, List.of(tried)));
+    return UpgradeRules.objection(node, UpgradeRules.noting(bare, List.of(tried)));
   }
 
   private byte[] compiled(String option, String parameters) throws Exception {
@@ -289,7 +293,7 @@ class MeaningTest {
             .withVersions(List.of(5L))
             .encode();
 
-    assertNull(Schemas.objection(Admissions.vouchedFor(schemaOf(WithRow.class)), released));
+    assertNull(Schemas.objection(UpgradeRules.vouchedFor(schemaOf(WithRow.class)), released));
     byte[] enabled = Schemas.toEnable(List.of(schemaOf(WithRow.class)), released);
     assertEquals(List.of(5L), Schema.decode(enabled).versions());
     assertRefused("Codec", WithSwapped.class, enabled);

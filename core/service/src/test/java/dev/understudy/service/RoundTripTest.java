@@ -11,6 +11,7 @@ import dev.understudy.api.HeapState;
 import dev.understudy.api.Key;
 import dev.understudy.api.Read;
 import dev.understudy.api.Write;
+import dev.understudy.service.call.TypedMethod;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -10,6 +10,13 @@ import dev.understudy.api.Key;
 import dev.understudy.api.Store;
 import dev.understudy.api.Timers;
 import dev.understudy.api.Write;
+import dev.understudy.service.schema.CodeHistory;
+import dev.understudy.service.schema.Field;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.Shape;
+import dev.understudy.service.schema.Signature;
+import dev.understudy.service.schema.StoredType;
+import dev.understudy.service.schema.UpgradeRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,13 +53,13 @@ class WithdrawnMethodTest {
   void aMethodThatOneNodesTimersMayNameKeepsItsParameters() {
     byte[] first = Services.bind(First.class).schema();
     byte[] tried = Services.bind(Tried.Code.class).schema();
-    byte[] enabled = Admissions.noting(first, List.of(first, tried));
+    byte[] enabled = UpgradeRules.noting(first, List.of(first, tried));
     String objection =
-        String.valueOf(Admissions.objection(Services.bind(Swapped.Code.class).schema(), enabled));
+        String.valueOf(UpgradeRules.objection(Services.bind(Swapped.Code.class).schema(), enabled));
 
     assertTrue(objection.contains("refund"), objection);
-    assertNull(Admissions.objection(first, enabled));
-    assertNull(Admissions.objection(tried, enabled));
+    assertNull(UpgradeRules.objection(first, enabled));
+    assertNull(UpgradeRules.objection(tried, enabled));
   }
 
   enum Tier {
@@ -66,11 +73,11 @@ class WithdrawnMethodTest {
   void aRestoreNeedsWhatOneNodeMayHaveStored(Class<?> version) {
     byte[] first = Services.bind(First.class).schema();
     byte[] tried = Services.bind(version).schema();
-    byte[] saved = Admissions.noting(first, List.of(first, tried));
+    byte[] saved = UpgradeRules.noting(first, List.of(first, tried));
 
-    assertNotNull(Admissions.lackOfTriedVersion(first, saved));
-    assertNull(Admissions.lackOfTriedVersion(tried, saved));
-    assertNull(Admissions.lackOfTriedVersion(first, Admissions.noting(first, List.of(first))));
+    assertNotNull(UpgradeRules.lackOfTriedVersion(first, saved));
+    assertNull(UpgradeRules.lackOfTriedVersion(tried, saved));
+    assertNull(UpgradeRules.lackOfTriedVersion(first, UpgradeRules.noting(first, List.of(first))));
   }
 
   private static byte[] withoutNames(long version) {
@@ -94,17 +101,17 @@ class WithdrawnMethodTest {
 
   @Test
   void savedTimersAreNotRestoredOntoNewCodeThatMayHaveSwappedTheirArguments() {
-    byte[] saved = Admissions.noting(withoutNames(1), List.of(withoutNames(1)));
+    byte[] saved = UpgradeRules.noting(withoutNames(1), List.of(withoutNames(1)));
 
-    assertNotNull(Admissions.doubtOfSavedCalls(withoutNames(2), saved));
-    assertNull(Admissions.doubtOfSavedCalls(withoutNames(1), saved));
+    assertNotNull(UpgradeRules.doubtOfSavedCalls(withoutNames(2), saved));
+    assertNull(UpgradeRules.doubtOfSavedCalls(withoutNames(1), saved));
   }
 
   @Test
   void aVersionIsStillCheckedOnceALaterOneHasRun() {
     byte[] schema = withoutNames(1);
     for (int version = 1; version <= 3; version++) {
-      schema = Admissions.noting(schema, List.of(withoutNames(version)));
+      schema = UpgradeRules.noting(schema, List.of(withoutNames(version)));
     }
 
     assertFalse(Schema.decode(schema).lineage().checksLoadsOf(1));
@@ -113,11 +120,11 @@ class WithdrawnMethodTest {
 
   @Test
   void aVersionThatInheritsAnothersDataComesAfterIt() {
-    Lineage restored =
+    CodeHistory restored =
         Schema.decode(
-                Admissions.inheriting(
-                    Admissions.noting(withoutNames(2), List.of(withoutNames(2))),
-                    Admissions.noting(withoutNames(1), List.of(withoutNames(1)))))
+                UpgradeRules.inheriting(
+                    UpgradeRules.noting(withoutNames(2), List.of(withoutNames(2))),
+                    UpgradeRules.noting(withoutNames(1), List.of(withoutNames(1)))))
             .lineage();
 
     assertTrue(restored.checksLoadsOf(2));
@@ -125,20 +132,20 @@ class WithdrawnMethodTest {
   }
 
   private static Schema arrivedChecked(int version) {
-    return Schema.decode(withoutNames(version)).withLineage(Lineage.ofArrival(version, true));
+    return Schema.decode(withoutNames(version)).withLineage(CodeHistory.ofArrival(version, true));
   }
 
   private static byte[] leftByAnEarlierLeader() {
     return Schema.decode(withoutNames(1))
         .withLineage(
-            new Lineage(
+            new CodeHistory(
                 List.of(1L, 2L, 3L), List.of(), List.of(), List.of(), true, null, List.of()))
         .encode();
   }
 
   @Test
   void underALeaderOfAnEarlierReleaseANodeChecksTheVersionThatIsNewToIt() {
-    Lineage told = Schema.decode(leftByAnEarlierLeader()).lineage();
+    CodeHistory told = Schema.decode(leftByAnEarlierLeader()).lineage();
 
     assertTrue(told.settledBy(List.of(arrivedChecked(3))).checksLoadsOf(3));
     assertFalse(told.settledBy(List.of(Schema.decode(withoutNames(3)))).checksLoadsOf(3));
@@ -148,7 +155,8 @@ class WithdrawnMethodTest {
   void theNextLeaderGoesByTheFirstNodeThatHadEachVersion() {
     List<byte[]> admitted =
         List.of(withoutNames(2), arrivedChecked(2).encode(), arrivedChecked(3).encode());
-    Lineage settled = Schema.decode(Admissions.noting(leftByAnEarlierLeader(), admitted)).lineage();
+    CodeHistory settled =
+        Schema.decode(UpgradeRules.noting(leftByAnEarlierLeader(), admitted)).lineage();
 
     assertFalse(settled.checksLoadsOf(2));
     assertTrue(settled.checksLoadsOf(3));
@@ -157,9 +165,10 @@ class WithdrawnMethodTest {
   @Test
   void aPrimaryOfAnEarlierReleaseDoesNotTurnOffACheckForTheReadersOfItsLog() {
     byte[] old = leftByAnEarlierLeader();
-    byte[] settled = Admissions.noting(old, List.of(withoutNames(2), arrivedChecked(3).encode()));
+    byte[] settled = UpgradeRules.noting(old, List.of(withoutNames(2), arrivedChecked(3).encode()));
 
-    for (byte[] heard : List.of(Admissions.newer(old, settled), Admissions.newer(settled, old))) {
+    for (byte[] heard :
+        List.of(UpgradeRules.newer(old, settled), UpgradeRules.newer(settled, old))) {
       assertTrue(Schema.decode(heard).lineage().checksLoadsOf(3));
       assertFalse(Schema.decode(heard).lineage().checksLoadsOf(2));
     }
@@ -168,10 +177,10 @@ class WithdrawnMethodTest {
   @Test
   void aPartitionThatHeardOnlyAnEarlierReleaseDoesNotTurnOffACheck() {
     byte[] old = leftByAnEarlierLeader();
-    byte[] settled = Admissions.noting(old, List.of(withoutNames(2), arrivedChecked(3).encode()));
+    byte[] settled = UpgradeRules.noting(old, List.of(withoutNames(2), arrivedChecked(3).encode()));
     byte[] promoted =
-        Admissions.reconciled(List.of(old, new byte[0], settled)).stream()
-            .reduce(withoutNames(3), Admissions::inheriting);
+        UpgradeRules.reconciled(List.of(old, new byte[0], settled)).stream()
+            .reduce(withoutNames(3), UpgradeRules::inheriting);
 
     assertTrue(Schema.decode(promoted).lineage().checksLoadsOf(3));
     assertFalse(Schema.decode(promoted).lineage().checksLoadsOf(2));
@@ -179,7 +188,7 @@ class WithdrawnMethodTest {
 
   @Test
   void aNewDiskDoesNotChangeWhatIsSettled() {
-    byte[] settled = Admissions.noting(leftByAnEarlierLeader(), List.of(withoutNames(3)));
+    byte[] settled = UpgradeRules.noting(leftByAnEarlierLeader(), List.of(withoutNames(3)));
 
     assertFalse(
         Schema.decode(settled).lineage().settledBy(List.of(arrivedChecked(3))).checksLoadsOf(3));
@@ -189,12 +198,12 @@ class WithdrawnMethodTest {
   void aVersionThatCameUnderAnEarlierReleaseMayMigrateWithoutAMark() {
     byte[] released =
         Schema.decode(withoutNames(1))
-            .withLineage(new Lineage(List.of(1L, 2L), List.of(), List.of(), List.of()))
+            .withLineage(new CodeHistory(List.of(1L, 2L), List.of(), List.of(), List.of()))
             .encode();
-    byte[] upgraded = Admissions.noting(released, List.of(withoutNames(2), withoutNames(3)));
+    byte[] upgraded = UpgradeRules.noting(released, List.of(withoutNames(2), withoutNames(3)));
     byte[] restored =
-        Admissions.inheriting(
-            Admissions.noting(withoutNames(2), List.of(withoutNames(2))), released);
+        UpgradeRules.inheriting(
+            UpgradeRules.noting(withoutNames(2), List.of(withoutNames(2))), released);
 
     assertFalse(Schema.decode(upgraded).lineage().checksLoadsOf(2));
     assertTrue(Schema.decode(upgraded).lineage().checksLoadsOf(3));

@@ -6,7 +6,7 @@ import dev.understudy.gateway.pipeline.Pipeline;
 import dev.understudy.gateway.pipeline.Reply;
 import dev.understudy.gateway.pipeline.Wire;
 import dev.understudy.protocol.Write;
-import dev.understudy.runtime.SendBudget;
+import dev.understudy.runtime.net.SendBudget;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFutureListener;

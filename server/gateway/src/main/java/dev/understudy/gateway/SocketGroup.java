@@ -2,7 +2,7 @@ package dev.understudy.gateway;
 
 import dev.understudy.gateway.pipeline.Backend;
 import dev.understudy.gateway.pipeline.Budget;
-import dev.understudy.runtime.SendBudget;
+import dev.understudy.runtime.net.SendBudget;
 import io.netty.channel.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.Set;

@@ -3,8 +3,8 @@ package dev.understudy.gateway;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.remote.Connection;
-import dev.understudy.service.Contract;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.Contract;
+import dev.understudy.service.call.TypedMethod;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;

@@ -34,10 +34,10 @@ record Batch(long salt, long sequence, long position, Footprint before, int reco
    */
   static final int SHAPE = 2;
 
-  /** A {@link Manifest}. Shapes of all partitions follow. */
+  /** A {@link LogManifest}. Shapes of all partitions follow. */
   static final int MANIFEST = 3;
 
-  /** A {@link Manifest.Witnessed}. One ends each batch, as its {@link #secondCheck}. */
+  /** A {@link LogManifest.Witnessed}. One ends each batch, as its {@link #secondCheck}. */
   static final int WITNESSED = 4;
 
   /** A partition's number, and the index and term of an entry known to be committed. */

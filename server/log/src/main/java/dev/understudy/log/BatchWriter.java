@@ -61,7 +61,7 @@ final class BatchWriter {
 
   /** What goes into one batch. */
   private static final class Changes {
-    final List<Partition> partitions = new ArrayList<>();
+    final List<LoggedPartition> partitions = new ArrayList<>();
     final List<Carry> carries = new ArrayList<>();
     final List<Runnable> whenDurable = new ArrayList<>();
     boolean manifest;
@@ -76,7 +76,8 @@ final class BatchWriter {
   }
 
   /** Consecutive entries that are written again, so that their old segment can go. */
-  private record Carry(Partition partition, int cuts, List<Entry> entries, SectionIndex moved) {}
+  private record Carry(
+      LoggedPartition partition, int cuts, List<Entry> entries, SectionIndex moved) {}
 
   BatchWriter(SharedLog log, long salt, long sequence, long position) {
     this.log = log;
@@ -105,7 +106,7 @@ final class BatchWriter {
     return since == 0 ? 0 : Math.max(1, env.nanos() - since);
   }
 
-  void onChange(Partition partition, long bytes) {
+  void onChange(LoggedPartition partition, long bytes) {
     waiting.bytes += bytes;
     waiting.largestBytes = Math.max(waiting.largestBytes, bytes);
     if (!partition.queued) {
@@ -142,7 +143,7 @@ final class BatchWriter {
   }
 
   /** Stores durable entries again. Whether they then lie in the new place is not promised. */
-  void carry(Partition partition, List<Entry> entries, Runnable done) {
+  void carry(LoggedPartition partition, List<Entry> entries, Runnable done) {
     waiting.carries.add(
         new Carry(partition, partition.cuts, entries, new SectionIndex(log.sparePages)));
     waiting.whenDurable.add(done);
@@ -194,7 +195,7 @@ final class BatchWriter {
     return through;
   }
 
-  void putShape(Partition partition) {
+  void putShape(LoggedPartition partition) {
     partition.encodeShape(out.putByte(Batch.SHAPE));
   }
 
@@ -266,12 +267,12 @@ final class BatchWriter {
   private int[] putPartitions(Changes changes, boolean withManifest) {
     boolean isShort = changes.partitions.size() > 1 && env.rarely("log: a short batch");
     fullBytes = out.wholeLength() + (isShort ? 1 : log.bufferBytes());
-    List<Partition> served = new ArrayList<>(0);
+    List<LoggedPartition> served = new ArrayList<>(0);
     int[] changed = new int[changes.partitions.size()];
     for (int i = 0; i < changed.length; i++) {
-      log.walk.before(changes.partitions, i, Partition::warm);
-      log.walk.before(changes.partitions, i, Partition::warmForWriting);
-      Partition partition = changes.partitions.get(i);
+      log.walk.before(changes.partitions, i, LoggedPartition::warm);
+      log.walk.before(changes.partitions, i, LoggedPartition::warmForWriting);
+      LoggedPartition partition = changes.partitions.get(i);
       boolean hadRoom = !isFull();
       partition.queued = false;
       partition.writeChanges(this, withManifest);
@@ -287,7 +288,7 @@ final class BatchWriter {
     return changed;
   }
 
-  private void putOffRest(Partition partition, Changes changes) {
+  private void putOffRest(LoggedPartition partition, Changes changes) {
     long bytes = partition.unwrittenBytes();
     if (bytes > 0) {
       changes.bytes -= bytes;
@@ -297,14 +298,14 @@ final class BatchWriter {
 
   private void putManifest(Segment segment) {
     int start = out.length();
-    Manifest.CODEC.encode(log.manifest(segment.fileBytes), out.putByte(Batch.MANIFEST));
+    LogManifest.CODEC.encode(log.manifest(segment.fileBytes), out.putByte(Batch.MANIFEST));
     if (log.epoch() > 0) {
       out.putByte(Batch.EPOCH).putVar(log.epoch());
     }
-    List<Partition> all = log.all();
+    List<LoggedPartition> all = log.all();
     for (int i = 0; i < all.size(); i++) {
-      log.walk.before(all, i, Partition::warmShape);
-      Partition partition = all.get(i);
+      log.walk.before(all, i, LoggedPartition::warmShape);
+      LoggedPartition partition = all.get(i);
       if (partition.exists()) {
         putShape(partition);
         CommitPoints.put(partition, out);
@@ -338,7 +339,7 @@ final class BatchWriter {
     position = issuedPosition;
     log.proofs.onSynced(position);
     for (int i = 0; i < changes.partitions.size(); i++) {
-      log.walk.before(changes.partitions, i, Partition::warm);
+      log.walk.before(changes.partitions, i, LoggedPartition::warm);
       changes.partitions.get(i).onWritten();
     }
     for (Carry carry : changes.carries) {
@@ -352,9 +353,9 @@ final class BatchWriter {
     confirmLater(CONFIRM_NANOS);
   }
 
-  private void reportDurable(List<Partition> partitions) {
+  private void reportDurable(List<LoggedPartition> partitions) {
     for (int from = 0; from < partitions.size(); from += HINTED_PARTITIONS) {
-      List<Partition> some =
+      List<LoggedPartition> some =
           partitions.subList(from, Math.min(partitions.size(), from + HINTED_PARTITIONS));
       int[] numbers = new int[some.size()];
       Arrays.setAll(numbers, i -> some.get(i).number);
@@ -365,7 +366,7 @@ final class BatchWriter {
 
   /** Puts a failed batch back in front of what has come since. */
   private void retryLater(Changes failed) {
-    for (Partition partition : failed.partitions) {
+    for (LoggedPartition partition : failed.partitions) {
       partition.onWriteFailed();
       onChange(partition, 0);
     }

@@ -14,7 +14,7 @@ final class CommitPoints {
 
   private final Environment env;
   private final Runnable wantBatch;
-  private List<Partition> moved = List.of();
+  private List<LoggedPartition> moved = List.of();
   private final PartitionWalk walk = new PartitionWalk();
   private boolean due;
   private long stores;
@@ -25,7 +25,7 @@ final class CommitPoints {
   }
 
   /** Called for the first move since the partition's point was stored. */
-  void onMoved(Partition partition) {
+  void onMoved(LoggedPartition partition) {
     if (moved.isEmpty()) {
       moved = new ArrayList<>();
       env.schedule(DELAY_NANOS, this::becomeDue);
@@ -52,8 +52,8 @@ final class CommitPoints {
       due = false;
       stores++;
       for (int i = 0; i < moved.size(); i++) {
-        walk.before(moved, i, Partition::warmPositions);
-        Partition partition = moved.get(i);
+        walk.before(moved, i, LoggedPartition::warmPositions);
+        LoggedPartition partition = moved.get(i);
         partition.commitQueued = false;
         put(partition, out);
       }
@@ -62,7 +62,7 @@ final class CommitPoints {
   }
 
   /** A checkpoint already shows that its entries were committed. */
-  static void put(Partition partition, Encoder out) {
+  static void put(LoggedPartition partition, Encoder out) {
     long index = Math.min(partition.committedIndex(), partition.writtenIndex());
     if (index > partition.checkpointedIndex()) {
       out.putByte(Batch.COMMITTED).putVar(partition.number);

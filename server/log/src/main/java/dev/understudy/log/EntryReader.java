@@ -51,14 +51,14 @@ final class EntryReader {
   private int rounds;
   private int failures;
   private boolean reading;
-  private @Nullable Gather gather;
+  private @Nullable ExcerptReader excerptReader;
 
   /** Its address is where its first entry lay when it was queued. */
   private record Request(
-      Partition partition,
+      LoggedPartition partition,
       long fromIndex,
       int maxBytes,
-      @Nullable Stretch stretch,
+      @Nullable SharedLogRange stretch,
       Consumer<List<Entries>> then,
       long address) {
     Request located() {
@@ -75,13 +75,15 @@ final class EntryReader {
   }
 
   void read(
-      Partition partition,
+      LoggedPartition partition,
       long fromIndex,
       int maxBytes,
-      @Nullable Stretch stretch,
+      @Nullable SharedLogRange sharedLogRange,
       Consumer<List<Entries>> then) {
     int limit = log.env.rarely("log: a short read") ? 1 : Math.max(1, maxBytes);
-    enqueue(new Request(partition, fromIndex, limit, stretch, then, partition.placeOf(fromIndex)));
+    enqueue(
+        new Request(
+            partition, fromIndex, limit, sharedLogRange, then, partition.placeOf(fromIndex)));
   }
 
   /** Runs a task once the reads that have begun are over, so that it may reuse their files. */
@@ -151,10 +153,10 @@ final class EntryReader {
     if (busy) {
       reading = true;
       ArrayDeque<Job> unanswered = new ArrayDeque<>(jobs);
-      gather =
-          new Gather(
+      excerptReader =
+          new ExcerptReader(
               log, jobs.stream().map(Job::excerpt).toList(), failed -> onRead(unanswered, failed));
-      gather.start();
+      excerptReader.start();
     }
   }
 
@@ -165,7 +167,7 @@ final class EntryReader {
   }
 
   private static Job plan(Request request, long windowEnd) {
-    Partition partition = request.partition;
+    LoggedPartition partition = request.partition;
     SectionIndex index = partition.sections();
     long cachedFrom = partition.firstCachedIndex();
     long end = request.stretch == null ? windowEnd : request.stretch.endPlace();
@@ -210,8 +212,8 @@ final class EntryReader {
 
   private void answerSome(ArrayDeque<Job> jobs, long loggedBytes) {
     for (long bytes = 0; !jobs.isEmpty(); ) {
-      Stretch stretch = jobs.element().request.stretch;
-      if (stretch != null && bytes >= stretch.bytesPerTurn() + loggedBytes) {
+      SharedLogRange sharedLogRange = jobs.element().request.stretch;
+      if (sharedLogRange != null && bytes >= sharedLogRange.bytesPerTurn() + loggedBytes) {
         long end = log.segments.usedEnd();
         log.env.schedule(0, () -> answerSome(jobs, Math.max(0, log.segments.usedEnd() - end)));
         return;
@@ -219,7 +221,7 @@ final class EntryReader {
       bytes += jobs.element().excerpt.sizeBytes() + ANSWER_WEIGHT_BYTES;
       answer(jobs.remove());
     }
-    gather = null;
+    excerptReader = null;
     log.env.atEndOfTurn(this::mendSuspects);
   }
 
@@ -242,7 +244,7 @@ final class EntryReader {
   }
 
   private void answer(Job job) {
-    Partition partition = job.request.partition;
+    LoggedPartition partition = job.request.partition;
     Excerpt excerpt = job.excerpt;
     List<Entries> entries = intactStartOf(excerpt);
     if (entries == null || partition.cuts != job.cuts) {
@@ -273,7 +275,7 @@ final class EntryReader {
    * if one has yet to be searched for a wrong bit.
    */
   private @Nullable List<Entries> intactStartOf(Excerpt excerpt) {
-    Gather read = Objects.requireNonNull(gather);
+    ExcerptReader read = Objects.requireNonNull(excerptReader);
     boolean mayBeMended = false;
     List<Entries> intact = new ArrayList<>(excerpt.sections());
     for (int section = 0; section < excerpt.sections(); section++) {

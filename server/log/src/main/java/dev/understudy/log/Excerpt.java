@@ -24,7 +24,7 @@ final class Excerpt {
   private final @Nullable LongSection last;
 
   /** Takes so many slots from that one on, less the entries before the index. */
-  Excerpt(Partition owner, int slot, int sections, long fromIndex) {
+  Excerpt(LoggedPartition owner, int slot, int sections, long fromIndex) {
     SectionIndex index = owner.sections();
     partition = owner.number;
     addresses = new long[sections];
@@ -86,7 +86,7 @@ final class Excerpt {
           apart != null
               ? apart.parse()
               : Section.parse(new Decoder(bytes, offsets[section], length(section)));
-      if ((found.partition() | Partition.SHELF) != (partition | Partition.SHELF)
+      if ((found.partition() | LoggedPartition.SHELF) != (partition | LoggedPartition.SHELF)
           || found.firstIndex() > firstIndexes[section]
           || found.lastIndex() < lastIndex(section)) {
         return null;

@@ -15,7 +15,7 @@ final class FoundPartition {
   Positions shape = new Positions();
   long checkpointedIndex;
   boolean damaged;
-  byte[] note = Partition.NO_NOTE;
+  byte[] note = LoggedPartition.NO_NOTE;
 
   /** Whether a batch that changed it was lost, and no whole shape has been seen since. */
   private boolean missedChange;
@@ -44,12 +44,12 @@ final class FoundPartition {
     shape = new Positions();
     checkpointedIndex = 0;
     damaged = false;
-    note = Partition.NO_NOTE;
+    note = LoggedPartition.NO_NOTE;
     missedChange = false;
   }
 
   void onShape(Decoder in) {
-    note = Partition.NO_NOTE;
+    note = LoggedPartition.NO_NOTE;
     damaged = in.getBoolean();
     long checkpointed = in.getVar();
     shape = Positions.decode(in);

@@ -75,7 +75,10 @@ public interface PartitionLog {
 
   /** As {@link #read}, without decoding. Those who name the same stretch share all their reads. */
   void readRuns(
-      long fromIndex, int maxBytes, @Nullable Stretch stretch, Consumer<List<Entries>> then);
+      long fromIndex,
+      int maxBytes,
+      @Nullable SharedLogRange sharedLogRange,
+      Consumer<List<Entries>> then);
 
   /** Where an entry lies among the bytes of all partitions, if it would be read from the disk. */
   long placeOf(long index);

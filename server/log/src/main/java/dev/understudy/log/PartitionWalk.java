@@ -14,7 +14,7 @@ final class PartitionWalk {
   private long warmth;
 
   /** Comes before each step of the walk. */
-  void before(List<Partition> partitions, int next, ToLongFunction<Partition> read) {
+  void before(List<LoggedPartition> partitions, int next, ToLongFunction<LoggedPartition> read) {
     if (next % TOGETHER == 0) {
       long sum = 0;
       for (int i = next; i < Math.min(partitions.size(), next + TOGETHER); i++) {

@@ -16,7 +16,7 @@ final class Salvage {
    * Asks for a checkpoint that covers damaged entries, if the running state has them. Cutting the
    * log instead would take that state with it. A state that cannot be saved is not waited for long.
    */
-  boolean awaitsCheckpointPast(Partition partition, long damagedIndex) {
+  boolean awaitsCheckpointPast(LoggedPartition partition, long damagedIndex) {
     boolean awaits =
         damagedIndex > partition.checkpointedIndex()
             && !partition.isShelved()
@@ -32,20 +32,20 @@ final class Salvage {
   }
 
   /** Takes the last index and the address of a damaged section, which may have gone since. */
-  void onDamage(Partition partition, long last, long address) {
+  void onDamage(LoggedPartition partition, long last, long address) {
     SectionIndex index = partition.sections();
     if (last > partition.baseIndex() && index.address(index.slotOf(last)) == address) {
       long first = index.firstIndex(index.slotOf(last));
       log.env.log(
           Environment.Level.ALARM,
           "entries %d to %d of partition %d are damaged on disk"
-              .formatted(first, last, partition.number & ~Partition.SHELF));
+              .formatted(first, last, partition.number & ~LoggedPartition.SHELF));
       giveUp(partition, first, last);
     }
   }
 
   /** Only entries beyond the checkpoint are a loss. */
-  private void giveUp(Partition partition, long first, long last) {
+  private void giveUp(LoggedPartition partition, long first, long last) {
     long safe = partition.checkpointedIndex();
     if (first <= safe) {
       log.env.reached("log: damage below a checkpoint");

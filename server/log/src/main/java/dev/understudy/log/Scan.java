@@ -27,7 +27,7 @@ final class Scan {
 
   long sequence;
   long position;
-  @Nullable Manifest manifest;
+  @Nullable LogManifest manifest;
   long epoch;
 
   /** The clean-stop record, if the last intact batch has one. */
@@ -179,7 +179,7 @@ final class Scan {
       }
       case Batch.SHAPE -> partition(in.getVarInt()).onShape(in);
       case Batch.MANIFEST -> {
-        Manifest next = Manifest.CODEC.decode(in);
+        LogManifest next = LogManifest.CODEC.decode(in);
         if (manifest != null && !manifest.self().sameDisk(next.self())) {
           newDamage.clear();
         }
@@ -189,7 +189,7 @@ final class Scan {
         partitions.values().forEach(FoundPartition::forgetShape);
         lostTrack = false;
       }
-      case Batch.WITNESSED -> Manifest.Witnessed.CODEC.decode(in);
+      case Batch.WITNESSED -> LogManifest.Witnessed.CODEC.decode(in);
       case Batch.COMMITTED -> partition(in.getVarInt()).onCommitted(in);
       case Batch.KNOWN_DAMAGE -> newDamage.removeIf(Damage.Known.CODEC.decode(in)::explains);
       case Batch.NOTE -> partition(in.getVarInt()).note = in.getBytes();

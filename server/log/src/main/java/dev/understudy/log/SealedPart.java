@@ -3,12 +3,12 @@ package dev.understudy.log;
 /** How much of one partition's log the {@link Seal} covers. */
 final class SealedPart {
   private final SharedLog log;
-  private final Partition partition;
+  private final LoggedPartition partition;
   private long sealedIndex;
   private int cutsWhenSealed;
   private boolean sealing;
 
-  SealedPart(SharedLog log, Partition partition) {
+  SealedPart(SharedLog log, LoggedPartition partition) {
     this.log = log;
     this.partition = partition;
   }

@@ -49,10 +49,10 @@ public final class SharedLog implements NodeLog {
   Damage.Known knownDamage;
 
   private final LogSettings settings;
-  private final Map<Integer, Partition> partitions = new HashMap<>();
+  private final Map<Integer, LoggedPartition> partitions = new HashMap<>();
 
   /** The same in a list, where a walk does not wait for one cache miss after another. */
-  private final List<Partition> inOrder = new ArrayList<>();
+  private final List<LoggedPartition> inOrder = new ArrayList<>();
 
   private final Member self;
   private final List<Mark> earlierBoots;
@@ -73,7 +73,7 @@ public final class SharedLog implements NodeLog {
    */
   public static void open(
       Environment env, int node, LogSettings settings, Observer observer, Consumer<NodeLog> ready) {
-    new Recovery(
+    new LogRecovery(
             env,
             node,
             found -> new SharedLog(env, node, settings, observer, found).boot(found, ready))
@@ -81,7 +81,11 @@ public final class SharedLog implements NodeLog {
   }
 
   private SharedLog(
-      Environment env, int node, LogSettings settings, Observer observer, Recovery.Outcome found) {
+      Environment env,
+      int node,
+      LogSettings settings,
+      Observer observer,
+      LogRecovery.Outcome found) {
     this.env = env;
     this.settings = settings;
     this.observer = observer;
@@ -96,7 +100,7 @@ public final class SharedLog implements NodeLog {
     salt = scan.salt == 0 ? Batch.newSalt(env.random()) : scan.salt;
     // After an untraced loss the disk takes a new id. Unlike a flag, that needs nobody to clear it,
     // and it still tells the managers if this boot ends before it has reached them.
-    Manifest last = lostUnknown ? null : scan.manifest;
+    LogManifest last = lostUnknown ? null : scan.manifest;
     self = new Member(node, last == null ? newId() : last.self().disk(), newId());
     List<Mark> boots = new ArrayList<>();
     if (last != null) {
@@ -117,7 +121,7 @@ public final class SharedLog implements NodeLog {
     sealer = new Sealer(this);
     reader = new EntryReader(this);
     trimmer = new Trimmer(this, settings);
-    new Sweeper(this, settings.ageNanos()).schedule();
+    new SegmentExpiry(this, settings.ageNanos()).schedule();
   }
 
   @Override
@@ -158,8 +162,8 @@ public final class SharedLog implements NodeLog {
   @Override
   public List<Integer> partitions() {
     return all().stream()
-        .filter(Partition::exists)
-        .map(each -> each.number & ~Partition.SHELF)
+        .filter(LoggedPartition::exists)
+        .map(each -> each.number & ~LoggedPartition.SHELF)
         .distinct()
         .sorted()
         .toList();
@@ -167,7 +171,7 @@ public final class SharedLog implements NodeLog {
 
   @Override
   public boolean holds(int partition) {
-    return Stream.of(partition, partition | Partition.SHELF)
+    return Stream.of(partition, partition | LoggedPartition.SHELF)
         .map(partitions::get)
         .anyMatch(each -> each != null && each.exists());
   }
@@ -177,10 +181,10 @@ public final class SharedLog implements NodeLog {
     return numbered(partition);
   }
 
-  private Partition numbered(int partition) {
-    Partition known = partitions.get(partition);
+  private LoggedPartition numbered(int partition) {
+    LoggedPartition known = partitions.get(partition);
     if (known == null) {
-      known = new Partition(this, partition);
+      known = new LoggedPartition(this, partition);
       add(known);
     }
     return known;
@@ -195,20 +199,20 @@ public final class SharedLog implements NodeLog {
 
   @Override
   public void shelve(int partition, long baseIndex, long baseTerm) {
-    Partition current = numbered(partition);
-    numbered(partition | Partition.SHELF).takeOver(current);
+    LoggedPartition current = numbered(partition);
+    numbered(partition | LoggedPartition.SHELF).takeOver(current);
     current.reset(baseIndex, baseTerm);
   }
 
   @Override
   public @Nullable PartitionLog shelved(int partition) {
-    Partition known = partitions.get(partition | Partition.SHELF);
+    LoggedPartition known = partitions.get(partition | LoggedPartition.SHELF);
     return known != null && known.exists() ? known : null;
   }
 
   @Override
   public void unshelve(int partition) {
-    Partition shelf = numbered(partition | Partition.SHELF);
+    LoggedPartition shelf = numbered(partition | LoggedPartition.SHELF);
     shelf.dropUnsynced();
     numbered(partition).takeOver(shelf);
     removeShelved(partition);
@@ -216,17 +220,17 @@ public final class SharedLog implements NodeLog {
 
   @Override
   public void joinShelved(int partition) {
-    numbered(partition).prepend(numbered(partition | Partition.SHELF));
+    numbered(partition).prepend(numbered(partition | LoggedPartition.SHELF));
     removeShelved(partition);
   }
 
   @Override
   public void removeShelved(int partition) {
-    clear(partition | Partition.SHELF);
+    clear(partition | LoggedPartition.SHELF);
   }
 
   private void clear(int number) {
-    Partition known = partitions.get(number);
+    LoggedPartition known = partitions.get(number);
     if (known != null) {
       known.clear();
     }
@@ -325,12 +329,12 @@ public final class SharedLog implements NodeLog {
     listener = newListener;
   }
 
-  private void add(Partition partition) {
+  private void add(LoggedPartition partition) {
     partitions.put(partition.number, partition);
     inOrder.add(partition);
   }
 
-  List<Partition> all() {
+  List<LoggedPartition> all() {
     return inOrder;
   }
 
@@ -346,14 +350,14 @@ public final class SharedLog implements NodeLog {
     return Math.max(LEAST_BUFFER_BYTES, Math.min(MOST_BUFFER_BYTES, settings.cacheBytes() / 4));
   }
 
-  Manifest manifest(long segmentBytes) {
-    return new Manifest(self, cluster, earlierBoots, List.of(), segmentBytes);
+  LogManifest manifest(long segmentBytes) {
+    return new LogManifest(self, cluster, earlierBoots, List.of(), segmentBytes);
   }
 
-  void reportDurable(Partition partition) {
+  void reportDurable(LoggedPartition partition) {
     reportLogged(partition);
     if (!partition.isShelved() || partition.exists()) {
-      listener.onDurable(partition.number & ~Partition.SHELF);
+      listener.onDurable(partition.number & ~LoggedPartition.SHELF);
     }
   }
 
@@ -381,17 +385,17 @@ public final class SharedLog implements NodeLog {
   void limitCache() {
     if (cachedRuns.weightBytes() - unsyncedBytes() > settings.cacheBytes()
         || env.rarely("log: an early eviction")) {
-      all().forEach(Partition::evictHalf);
+      all().forEach(LoggedPartition::evictHalf);
     }
   }
 
-  private void boot(Recovery.Outcome outcome, Consumer<NodeLog> ready) {
+  private void boot(LogRecovery.Outcome outcome, Consumer<NodeLog> ready) {
     Scan scan = outcome.scan();
     scan.partitions
-        .tailMap(Partition.SHELF)
+        .tailMap(LoggedPartition.SHELF)
         .forEach(
             (number, shelved) -> {
-              FoundPartition current = scan.partitions.get(number & ~Partition.SHELF);
+              FoundPartition current = scan.partitions.get(number & ~LoggedPartition.SHELF);
               if (current != null) {
                 current.shareSectionsWith(shelved);
               }
@@ -401,7 +405,7 @@ public final class SharedLog implements NodeLog {
     // succeed without writing it. So its entries are written again, with this boot's manifest.
     scan.takeLastSections(
         (number, entries) -> {
-          Partition partition = partitions.get(number);
+          LoggedPartition partition = partitions.get(number);
           if (partition != null) {
             List<Entry> held = entries.stream().filter(partition::holds).toList();
             if (!held.isEmpty()) {
@@ -410,7 +414,7 @@ public final class SharedLog implements NodeLog {
           }
         });
     reportDamage(scan.sawNewDamage() && scan.failedReads.isEmpty());
-    scan.failedReads.forEach(place -> new Reread(this, place).schedule());
+    scan.failedReads.forEach(place -> new UnreadablePlace(this, place).schedule());
     if (proofs.behind) {
       env.log(Environment.Level.ALARM, OLD_IMAGE_ALARM);
     }
@@ -431,9 +435,9 @@ public final class SharedLog implements NodeLog {
         hasUnreadParts ? found.settleAroundUnread(sparePages) : found.settle(sparePages);
     if (found.damaged || found.note.length > 0 || !found.shape.isUntouched()) {
       // Nobody counts on a shelved log to be complete.
-      boolean damaged = (found.damaged || lostUnknown) && number < Partition.SHELF;
-      Partition partition =
-          new Partition(
+      boolean damaged = (found.damaged || lostUnknown) && number < LoggedPartition.SHELF;
+      LoggedPartition partition =
+          new LoggedPartition(
               this, number, found.shape, sections, damaged, found.committedIndex(), found.note);
       partition.unreadIndex = found.unreadIndex;
       partition.endBeforeDamage = lostUnknown ? null : found.endBeforeDamage;
@@ -442,7 +446,7 @@ public final class SharedLog implements NodeLog {
   }
 
   private void reportDamage(boolean sawDamage) {
-    long flagged = all().stream().filter(Partition::isDamaged).count();
+    long flagged = all().stream().filter(LoggedPartition::isDamaged).count();
     if (lostUnknown) {
       env.reached("log: untraced damage");
       env.log(Environment.Level.ALARM, NEW_DISK_ALARM);
@@ -456,7 +460,7 @@ public final class SharedLog implements NodeLog {
     }
   }
 
-  private void reportLogged(Partition partition) {
+  private void reportLogged(LoggedPartition partition) {
     long index = partition.durableIndex();
     if (index >= 0 && !partition.isShelved()) {
       observer.onLogged(partition.number, index, partition.termAt(index));

@@ -1,6 +1,6 @@
 package dev.understudy.log;
 
-import dev.understudy.env.Stroll;
+import dev.understudy.env.SlicedWalk;
 import dev.understudy.env.Timer;
 import dev.understudy.protocol.Entry;
 import java.util.ArrayList;
@@ -38,7 +38,7 @@ final class Trimmer {
 
   private final SharedLog log;
   private final LogSettings given;
-  private final Stroll stroll;
+  private final SlicedWalk slicedWalk;
 
   /** Those that were given, or less where the disk is short of space. */
   private LogSettings settings;
@@ -68,7 +68,7 @@ final class Trimmer {
     this.given = settings;
     this.settings = settings;
     int visits = Math.max(1, settings.segmentBytes() / SEGMENT_BYTES_PER_VISIT);
-    stroll = new Stroll(log.env, Math.min(Stroll.USUAL_STRETCH, visits));
+    slicedWalk = new SlicedWalk(log.env, Math.min(SlicedWalk.USUAL_STRETCH, visits));
   }
 
   /** A new segment has begun, or a second has passed without one. */
@@ -139,7 +139,7 @@ final class Trimmer {
     if (log.segments.count() > 1 && (isOverLimit() || leavesTail())) {
       keepsNothingForOthers = isOverLimit();
       Step step = new Step();
-      stroll.through(log.all(), step::survey, step::decide);
+      slicedWalk.through(log.all(), step::survey, step::decide);
     } else {
       endReview();
     }
@@ -152,7 +152,7 @@ final class Trimmer {
     }
   }
 
-  private boolean pins(Partition partition, long end) {
+  private boolean pins(LoggedPartition partition, long end) {
     return partition.sections().lastIndexBelow(end) > floor(partition);
   }
 
@@ -169,12 +169,12 @@ final class Trimmer {
   }
 
   /** The entries after this index must stay. */
-  private long floor(Partition partition) {
+  private long floor(LoggedPartition partition) {
     return keepsNothingForOthers ? partition.checkpointedIndex() : partition.unneededIndex();
   }
 
   /** About what the entries after an index take. */
-  private static long bytesAfter(Partition partition, long index) {
+  private static long bytesAfter(LoggedPartition partition, long index) {
     long held = Math.max(1, partition.lastIndex() - partition.baseIndex());
     return partition.sections().bytes() / held * (partition.lastIndex() - index);
   }
@@ -193,10 +193,10 @@ final class Trimmer {
   }
 
   /** Asks a few at a time. Those that have not answered lose their turn to the others. */
-  private void askForCheckpoints(List<Partition> due, int atOnce, long allowed) {
+  private void askForCheckpoints(List<LoggedPartition> due, int atOnce, long allowed) {
     long now = log.env.nanos();
     due.sort(Comparator.comparingLong(partition -> partition.checkpointAskedNanos));
-    List<Partition> ready =
+    List<LoggedPartition> ready =
         due.stream()
             .filter(
                 each ->
@@ -204,10 +204,10 @@ final class Trimmer {
                         || now - each.checkpointAskedNanos >= AGAIN_NANOS)
             .toList();
     int room = (int) Math.max(0, Math.min(allowed, atOnce - (due.size() - ready.size())));
-    stroll.through(ready.subList(0, Math.min(room, ready.size())), this::ask, this::endReview);
+    slicedWalk.through(ready.subList(0, Math.min(room, ready.size())), this::ask, this::endReview);
   }
 
-  private void ask(Partition partition) {
+  private void ask(LoggedPartition partition) {
     partition.checkpointAskedNanos = log.env.nanos();
     partition.unansweredAsks++;
     asksThisStep++;
@@ -216,7 +216,7 @@ final class Trimmer {
     }
   }
 
-  private void carry(Partition partition, long end) {
+  private void carry(LoggedPartition partition, long end) {
     if (partition.carrying || carries >= MAX_CARRIES || carriedBytes >= log.bufferBytes()) {
       return;
     }
@@ -260,13 +260,13 @@ final class Trimmer {
             ? List.of(oldestEnd)
             : log.segments.endsBeforeTail(settings.tailBytes());
 
-    private final List<Partition> pinning = new ArrayList<>();
-    private final List<Partition> due = new ArrayList<>();
+    private final List<LoggedPartition> pinning = new ArrayList<>();
+    private final List<LoggedPartition> due = new ArrayList<>();
     private int lastUnneeded = ends.size() - 1;
     private int holders;
     private long neededBytes;
 
-    void survey(Partition partition) {
+    void survey(LoggedPartition partition) {
       if (!partition.hasEntries()) {
         return;
       }
@@ -295,7 +295,7 @@ final class Trimmer {
 
     private void drop(long end) {
       int handoversBefore = handovers;
-      stroll.through(
+      slicedWalk.through(
           log.all(),
           partition -> raiseBase(partition, end),
           () -> {
@@ -310,7 +310,7 @@ final class Trimmer {
           });
     }
 
-    private void raiseBase(Partition partition, long end) {
+    private void raiseBase(LoggedPartition partition, long end) {
       if (partition.hasEntries() && pins(partition, end)) {
         pinning.add(partition);
       } else if (partition.hasEntries()) {
@@ -337,7 +337,7 @@ final class Trimmer {
       boolean forced = isOverLimit() && neededBytes < size / 2;
       int asksBeforeCarrying = !forced ? Integer.MAX_VALUE : farOver ? 0 : ASKS_BEFORE_CARRYING;
       int atOnce = Math.max(LEAST_CHECKPOINTS, holders / (holders > MANY_PARTITIONS ? 8 : 16));
-      stroll.through(
+      slicedWalk.through(
           pinning,
           partition -> release(partition, nearLimit, asksBeforeCarrying),
           () ->
@@ -345,7 +345,7 @@ final class Trimmer {
                   due, atOnce, nearLimit ? atOnce : asksInAStep(holders) - asksThisStep));
     }
 
-    private void release(Partition partition, boolean nearLimit, int asksBeforeCarrying) {
+    private void release(LoggedPartition partition, boolean nearLimit, int asksBeforeCarrying) {
       if (!pins(partition, oldestEnd)) {
         // Nothing else may bring the review that finds the segment free.
         reviewSoon();

@@ -2,19 +2,19 @@ package dev.understudy.manager;
 
 import dev.understudy.env.Environment;
 import dev.understudy.manager.decide.Planner;
-import dev.understudy.manager.group.Stragglers;
+import dev.understudy.manager.group.LateManagers;
 import dev.understudy.manager.health.Fleet;
-import dev.understudy.manager.health.Judges;
+import dev.understudy.manager.health.HealthJudges;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.Callers;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.link.NodeLinks;
 import dev.understudy.manager.serve.Builds;
-import dev.understudy.manager.serve.Debts;
+import dev.understudy.manager.serve.ConfigPusher;
 import dev.understudy.manager.serve.Departures;
 import dev.understudy.manager.serve.OperatorDesk;
-import dev.understudy.manager.serve.Pusher;
 import dev.understudy.manager.serve.StatusQueue;
+import dev.understudy.manager.serve.SupervisorWaits;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.Health;
 import dev.understudy.manager.state.NodeEntry;
@@ -45,14 +45,14 @@ final class Leadership implements NodeLinks.Listener {
   private final Callers callers;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Judges judges;
-  private final Pusher pusher;
+  private final HealthJudges judges;
+  private final ConfigPusher pusher;
   private final Planner planner;
   private final Departures departures;
   private final OperatorDesk operations;
-  private final Debts debts;
+  private final SupervisorWaits supervisorWaits;
   private final StatusQueue statuses;
-  private final Stragglers stragglers;
+  private final LateManagers lateManagers;
   private @Nullable Charter charter;
 
   /** The partitions that can go on by the batch that is being applied. */
@@ -76,9 +76,9 @@ final class Leadership implements NodeLinks.Listener {
     agenda = new Agenda(env);
     fleet = new Fleet(state, agenda, links::of, raft.term());
     fleet.judgeOnlyWhile(raft::hearsMajority);
-    judges = Judges.of(fleet);
+    judges = HealthJudges.of(fleet);
     pusher =
-        new Pusher(
+        new ConfigPusher(
             state, agenda, fleet, raft.cluster(), raft.term(), this::charter, env::wallMillis);
     planner = new Planner(state, agenda, judges, raft::propose, options.policy(), pusher);
     planner.expectCommitsToTake(raft.syncNanos());
@@ -87,9 +87,9 @@ final class Leadership implements NodeLinks.Listener {
     planner.layOutAt(builds::levelOfNewCluster);
     builds.watch(agenda, planner.orders());
     operations = new OperatorDesk(state, agenda, fleet, planner, pusher, raft, builds);
-    debts = new Debts(state, fleet, operations.view());
+    supervisorWaits = new SupervisorWaits(state, fleet, operations.view());
     statuses = new StatusQueue(agenda, status);
-    stragglers = new Stragglers(env, options.address(), raft, state, planner::onSeated);
+    lateManagers = new LateManagers(env, options.address(), raft, state, planner::onSeated);
     agenda.note(
         Event.Kind.MANAGER_ELECTED,
         options.id(),
@@ -223,7 +223,7 @@ final class Leadership implements NodeLinks.Listener {
   }
 
   void end() {
-    stragglers.close();
+    lateManagers.close();
     agenda.end();
     planner.end();
   }
@@ -357,7 +357,7 @@ final class Leadership implements NodeLinks.Listener {
                     state.version(),
                     report.sequence(),
                     judges.vitals().intervalNanos(view) / 1_000_000,
-                    debts.of(view, report),
+                    supervisorWaits.of(view, report),
                     fleet.views().size(),
                     links.managers(),
                     state.level(),

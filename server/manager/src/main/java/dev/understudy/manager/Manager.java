@@ -2,7 +2,7 @@ package dev.understudy.manager;
 
 import dev.understudy.env.Environment;
 import dev.understudy.manager.group.Coordinator;
-import dev.understudy.manager.group.Hearing;
+import dev.understudy.manager.group.LeaderReachability;
 import dev.understudy.manager.group.ManagerWriteOffs;
 import dev.understudy.manager.group.Rebuilds;
 import dev.understudy.manager.link.Callers;
@@ -29,10 +29,10 @@ import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
+import dev.understudy.raft.ElectionWait;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.Replicated;
 import dev.understudy.raft.Seat;
-import dev.understudy.raft.Wait;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -66,7 +66,7 @@ public final class Manager {
   private final NodeLinks links;
   private final RouteServer routes;
   private final Raft raft;
-  private final Hearing hearing;
+  private final LeaderReachability leaderReachability;
   private final Rebuilds rebuilds;
   private final List<Runnable> leavers = new ArrayList<>();
   private ClusterState state;
@@ -118,7 +118,8 @@ public final class Manager {
             counter);
     switchboard.accept(Hello.Purpose.OPERATIONS, OperatorMessage.CODEC, Operators::new);
     raft = Raft.start(env, switchboard, options.raft(), new Log());
-    hearing = new Hearing(env, raft, options.id(), node -> state.isDown(node));
+    leaderReachability =
+        new LeaderReachability(env, raft, options.id(), node -> state.isDown(node));
     rebuilds =
         new Rebuilds(
             new Coordinator(env, options.id(), options.address(), raft, links, this::memory));
@@ -139,7 +140,7 @@ public final class Manager {
    */
   public void warmUp() {
     if (state.isLaidOut()) {
-      int times = 1 + REHEARSALS_PER_SIZE * state.plan().partitions() / Rehearsal.PARTITIONS;
+      int times = 1 + REHEARSALS_PER_SIZE * state.plan().partitions() / FailoverWarmUp.PARTITIONS;
       rehearse(Math.min(MAX_REHEARSALS, times), state.enabledSchema());
     } else {
       env.schedule(FOUNDING_PERIOD_NANOS, this::warmUp);
@@ -148,7 +149,7 @@ public final class Manager {
 
   private void rehearse(int times, byte[] schema) {
     if (times > 0) {
-      new Rehearsal(env, schema).run(times % 2 == 0, () -> rehearse(times - 1, schema));
+      new FailoverWarmUp(env, schema).run(times % 2 == 0, () -> rehearse(times - 1, schema));
     }
   }
 
@@ -280,7 +281,7 @@ public final class Manager {
 
   private void onGroupMessage(NodeLink link, ReportMessage.ForGroup message) {
     if (message instanceof ReportMessage.Reach reach) {
-      hearing.onReach(link.life().node(), reach);
+      leaderReachability.onReach(link.life().node(), reach);
     } else if (message instanceof RebuildMessage rebuilding) {
       rebuilds.onMessage(link, rebuilding);
     }
@@ -362,12 +363,12 @@ public final class Manager {
 
     @Override
     public void onGroupChanged() {
-      hearing.onGroupChanged();
+      leaderReachability.onGroupChanged();
     }
 
     @Override
     public void onOffer(int follower, long weight) {
-      hearing.onOffer(follower, weight);
+      leaderReachability.onOffer(follower, weight);
     }
 
     @Override
@@ -442,7 +443,7 @@ public final class Manager {
     }
 
     private OperatorMessage.Reply answerWithoutLeading(OperatorMessage.Request request) {
-      Wait wait = raft.waiting();
+      ElectionWait wait = raft.waiting();
       if (wait != null && request instanceof OperatorMessage.AskStatus) {
         return new OperatorMessage.Leaderless(wait.explanation(), wait.awaited(), List.of());
       } else if (wait != null && request instanceof OperatorMessage.WriteOff off) {

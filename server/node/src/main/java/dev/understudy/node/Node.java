@@ -13,9 +13,9 @@ import dev.understudy.node.mail.PostOffice;
 import dev.understudy.node.readers.LogCalls;
 import dev.understudy.node.readers.OlderReaders;
 import dev.understudy.node.readers.ReaderHolds;
-import dev.understudy.node.replica.Budget;
-import dev.understudy.node.replica.DueQueue;
 import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.admission.HeapBudget;
+import dev.understudy.node.replica.due.DueQueue;
 import dev.understudy.node.session.ManagerSession;
 import dev.understudy.node.session.Managers;
 import dev.understudy.node.session.StartNotice;
@@ -37,14 +37,14 @@ import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.service.Admissions;
-import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.NodeStates;
-import dev.understudy.state.work.Ailment;
+import dev.understudy.state.work.ProcessDamage;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -136,7 +136,7 @@ public final class Node {
   }
 
   /** What a call has done to this process that only a restart mends, if anything. */
-  public @Nullable Ailment ailment() {
+  public @Nullable ProcessDamage processDamage() {
     return running == null ? null : running.state.ailment();
   }
 
@@ -207,7 +207,7 @@ public final class Node {
     private final NodeState state;
     private final NodeParts parts;
     private final ReaderHolds holds;
-    private final Budget budget = Budget.of(options.state().calls());
+    private final HeapBudget budget = HeapBudget.of(options.state().calls());
     private final Runnable tick = this::onTick;
     private byte[] schema = service.schema();
     private int partitions;
@@ -237,7 +237,7 @@ public final class Node {
               log,
               state,
               options.state().wasLoggedBy(Schema.decode(schema).version())
-                  ? Admissions.vouchedFor(schema)
+                  ? UpgradeRules.vouchedFor(schema)
                   : schema,
               options.loops(),
               options.rack(),

@@ -4,9 +4,9 @@ import dev.understudy.api.ServiceException;
 import dev.understudy.node.calls.CallMeter;
 import dev.understudy.process.web.Metrics;
 import dev.understudy.protocol.CallMessage.Status;
-import dev.understudy.service.Glance;
-import dev.understudy.service.Schema;
+import dev.understudy.service.call.CallPeek;
 import dev.understudy.service.events.EventQuery;
+import dev.understudy.service.schema.Schema;
 import java.util.Locale;
 import org.agrona.collections.Int2ObjectHashMap;
 
@@ -70,7 +70,7 @@ final class MethodMeters implements CallMeter {
       meter.errors[kindOf(status).ordinal()]++;
       return;
     }
-    ServiceException thrown = method == EventQuery.METHOD_ID ? null : Glance.thrownIn(body);
+    ServiceException thrown = method == EventQuery.METHOD_ID ? null : CallPeek.thrownIn(body);
     if (thrown != null) {
       meter.errors[(thrown.wasDropped() ? Kind.DROPPED : Kind.THROWN).ordinal()]++;
     }

@@ -82,7 +82,7 @@ public final class NodeCommand implements Callable<Integer> {
     // Earlier releases kept a heap service in memory whatever --store said.
     boolean onDisk =
         Objects.requireNonNullElse(store, StoreKind.of(settings)) == StoreKind.DISK
-            && (bound.usesStore() || !Nameplate.saysMemory(server.directory()));
+            && (bound.usesStore() || !DirectoryOwner.saysMemory(server.directory()));
     int workers = onDisk ? (int) settings.number("workers", usualWorkers()) : 1;
     // Only the inbox is known to do what it did in the first release.
     String loggedBy =

@@ -13,10 +13,10 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.report.DiskUse;
-import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.DiskStore;
-import dev.understudy.state.work.Ailment;
+import dev.understudy.state.work.ProcessDamage;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -70,13 +70,13 @@ public final class NodeRole implements ProcessRole, Observer {
 
   @Override
   public boolean needsRestart() {
-    return node.ailment() != null || node.isStoreStuck();
+    return node.processDamage() != null || node.isStoreStuck();
   }
 
   @Override
   public @Nullable String doom() {
-    Ailment ailment = node.ailment();
-    return ailment != null && ailment.fatal() ? ailment.reason() : null;
+    ProcessDamage processDamage = node.processDamage();
+    return processDamage != null && processDamage.fatal() ? processDamage.reason() : null;
   }
 
   @Override

@@ -12,15 +12,15 @@ import dev.understudy.process.support.Termination;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.process.web.WebServer;
 import dev.understudy.rocks.Migration;
-import dev.understudy.runtime.Companion;
 import dev.understudy.runtime.Halt;
 import dev.understudy.runtime.LogPipe;
 import dev.understudy.runtime.OwnThreads;
-import dev.understudy.runtime.Ports;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.faults.FaultyEnvironment;
+import dev.understudy.runtime.net.Ports;
+import dev.understudy.runtime.obituary.ObituaryProcess;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -54,7 +54,7 @@ public final class Server implements Endpoints.Roles {
   private final long turnGapNanos;
   private final List<Hosted> hosted = new ArrayList<>();
   private final @Nullable FaultFile faults;
-  private @Nullable Companion companion;
+  private @Nullable ObituaryProcess obituaryProcess;
   private volatile boolean leaving;
   private BiConsumer<Environment, ProcessRole> onReady = (loop, role) -> {};
 
@@ -111,7 +111,7 @@ public final class Server implements Endpoints.Roles {
     if (options.bind == null) {
       Hosts.requireReachable(options.host, options.managers().stream().map(Address::host).toList());
     }
-    Nameplate.claim(options.directory, identity);
+    DirectoryOwner.claim(options.directory, identity);
     LogPipe.install();
     if (isNode && Runtime.getRuntime().maxMemory() > ACCOMPANIED_HEAP_BYTES) {
       startCompanion();
@@ -149,7 +149,7 @@ public final class Server implements Endpoints.Roles {
 
   private void startCompanion() {
     try {
-      companion = new Companion();
+      obituaryProcess = new ObituaryProcess();
     } catch (IOException failure) {
       System.err.println(
           name + " cannot start its companion, so its death will be noticed later: " + failure);
@@ -175,8 +175,8 @@ public final class Server implements Endpoints.Roles {
     FaultyEnvironment faulty = faults == null ? null : faults.start(runtime);
     RealEnvironment real = faulty == null ? RealEnvironment.start(runtime) : faulty.real();
     real.setTurnGap(turnGapNanos);
-    if (companion != null) {
-      real.setCompanion(companion);
+    if (obituaryProcess != null) {
+      real.setCompanion(obituaryProcess);
     }
     real.holdDirectory();
     Environment env = faulty == null ? real : faulty;

@@ -18,7 +18,7 @@ final class Election {
   private static final long UNREACHABLE_NANOS = 200_000_000;
 
   /** After this silence the leader is sent something at every tick, for its kernel to answer. */
-  private static final long QUIET_NANOS = Replica.TICK_NANOS * 3 / 2;
+  private static final long QUIET_NANOS = RaftReplica.TICK_NANOS * 3 / 2;
 
   /** A voter that heard the leader this recently refuses to help replace it. */
   private static final long LOYALTY_NANOS = 250_000_000;
@@ -30,7 +30,7 @@ final class Election {
   private static final long PAUSED_NANOS = 100_000_000;
   private static final int MAX_BACKOFF_DOUBLINGS = 3;
 
-  private final Replica replica;
+  private final RaftReplica replica;
   private final Environment env;
   private Ballot ballot = Ballot.forTrial();
 
@@ -56,7 +56,7 @@ final class Election {
     STANDING
   }
 
-  Election(Replica replica) {
+  Election(RaftReplica replica) {
     this.replica = replica;
     this.env = replica.env;
   }
@@ -74,15 +74,15 @@ final class Election {
     failures = 0;
     excusedForPause = false;
     if (heardLeaderTerm == replica.term()) {
-      replica.noise.onHeardAfter(env.nanos() - heardLeaderNanos);
+      replica.flakyLinks.onHeardAfter(env.nanos() - heardLeaderNanos);
     } else if (heardLeaderTerm != goneLeaderTerm) {
-      replica.noise.onLeaderReplacedAfter(env.nanos() - heardLeaderNanos);
+      replica.flakyLinks.onLeaderReplacedAfter(env.nanos() - heardLeaderNanos);
     }
     heardLeaderTerm = replica.term();
     heardLeaderNanos = env.nanos();
     long busyNanos = replica.state.busyNanos();
-    loyalUntilNanos = heardLeaderNanos + replica.noise.stretch(LOYALTY_NANOS) + busyNanos;
-    standIn(replica.noise.stretch(SILENCE_NANOS) + busyNanos + stagger(leader));
+    loyalUntilNanos = heardLeaderNanos + replica.flakyLinks.stretch(LOYALTY_NANOS) + busyNanos;
+    standIn(replica.flakyLinks.stretch(SILENCE_NANOS) + busyNanos + stagger(leader));
   }
 
   /** Tells a leader whose machine is gone from one that has only paused. */
@@ -104,10 +104,10 @@ final class Election {
   private boolean isLeaderUnreachable() {
     Seat leader = replica.follower.leader();
     return leader != null
-        && !replica.noise.isNoisy()
-        && env.nanos() - heardLeaderNanos >= UNREACHABLE_NANOS - Replica.TICK_NANOS
+        && !replica.flakyLinks.isNoisy()
+        && env.nanos() - heardLeaderNanos >= UNREACHABLE_NANOS - RaftReplica.TICK_NANOS
         && replica.links.unacknowledgedNanos(leader.address())
-            > Replica.TICK_NANOS + Connection.ACKNOWLEDGEMENT_NANOS;
+            > RaftReplica.TICK_NANOS + Connection.ACKNOWLEDGEMENT_NANOS;
   }
 
   /** The leader's process is known to be dead, so there is no silence to wait out. */

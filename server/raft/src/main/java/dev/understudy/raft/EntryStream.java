@@ -10,7 +10,7 @@ final class EntryStream {
   private static final int RESEND_AFTER_TICKS = 20;
   private static final int RESPONSIVE_TICKS = 5;
 
-  private final Replica replica;
+  private final RaftReplica replica;
   private final RaftLog log;
   private Seat seat;
   private int attempt;
@@ -38,7 +38,7 @@ final class EntryStream {
 
   private @Nullable Transfer transfer;
 
-  EntryStream(Replica replica, Seat seat, long sentIndex) {
+  EntryStream(RaftReplica replica, Seat seat, long sentIndex) {
     this.replica = replica;
     this.log = replica.log;
     this.seat = seat;
@@ -154,7 +154,7 @@ final class EntryStream {
       matchIndex = 0;
       confirmingIndex = 0;
     } else if (answered) {
-      replica.noise.onHeardAfter(silentTicks * Replica.TICK_NANOS);
+      replica.flakyLinks.onHeardAfter(silentTicks * RaftReplica.TICK_NANOS);
     }
     incarnation = from.incarnation();
     uncountedTicks = counts() || isElector() ? 0 : uncountedTicks;
@@ -242,8 +242,8 @@ final class EntryStream {
 
   /** Sends the snapshot file block by block, and resumes where the follower says it stands. */
   private final class Transfer {
-    private final Snapshot snapshot = replica.snapshots.current();
-    private final DiskFile file = replica.env.disk().open(Snapshots.FILE, Disk.Lane.BULK);
+    private final RaftSnapshot snapshot = replica.snapshots.current();
+    private final DiskFile file = replica.env.disk().open(RaftSnapshots.FILE, Disk.Lane.BULK);
     private long sentBytes;
     private long storedBytes;
     private boolean sentLast;

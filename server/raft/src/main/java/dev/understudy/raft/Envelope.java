@@ -18,7 +18,7 @@ record Envelope(Sender from, int zone, RaftMessage message) implements Restricte
    * Who speaks.
    *
    * @param cluster 0 if it has joined none
-   * @param incarnation 0 if it is doubted: see {@link Trust}
+   * @param incarnation 0 if it is doubted: see {@link DiskTrust}
    */
   record Sender(
       long cluster, long epoch, int id, Address address, DiskMark mark, long incarnation) {

@@ -21,7 +21,7 @@ final class Founding {
 
   private static final String UNASKED = "no manager was started with init";
 
-  private final Replica replica;
+  private final RaftReplica replica;
   private final RaftOptions options;
   private final boolean everUsed;
   private final Map<Address, Answer> answers = new LinkedHashMap<>();
@@ -32,7 +32,7 @@ final class Founding {
 
   private record Answer(Seat seat, RaftMessage.Standing standing, long atNanos) {}
 
-  Founding(Replica replica, RaftOptions options, boolean everUsed) {
+  Founding(RaftReplica replica, RaftOptions options, boolean everUsed) {
     this.replica = replica;
     this.options = options;
     this.everUsed = everUsed;
@@ -98,7 +98,7 @@ final class Founding {
       return false;
     }
     long term = replica.term() + 1;
-    long cluster = Recovery.newId(replica.env);
+    long cluster = RaftRecovery.newId(replica.env);
     replica.storage.promise(replica.storage.promises().inCluster(cluster).inTerm(term, 0));
     replica.storage.append(new Membership(seats).toEntry(term));
     replica.env.log(Environment.Level.INFO, "created cluster %016x".formatted(cluster));

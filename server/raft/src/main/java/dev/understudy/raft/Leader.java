@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class Leader {
   private static final int QUORUM_TICKS = 12;
 
-  private static final long STANDSTILL_TICKS = 3_000_000_000L / Replica.TICK_NANOS;
+  private static final long STANDSTILL_TICKS = 3_000_000_000L / RaftReplica.TICK_NANOS;
 
   /** It ends too, since those that this leader never heard may hear each other. */
   private static final int IRREPLACEABLE_TICKS = 96;
@@ -29,7 +29,7 @@ final class Leader {
   /** Disks that have all turned slow differ by less. */
   private static final int OUTDONE_TICKS = 10;
 
-  private final Replica replica;
+  private final RaftReplica replica;
   private final RaftLog log;
   private final Map<Integer, EntryStream> feeds = new TreeMap<>();
   private final long firstIndex;
@@ -53,7 +53,7 @@ final class Leader {
    * @param doubt a command without which nothing of this term may commit, and so confirm anyone
    */
   Leader(
-      Replica replica,
+      RaftReplica replica,
       long electionNanos,
       List<Envelope.Sender> electors,
       byte @Nullable [] doubt) {
@@ -61,7 +61,8 @@ final class Leader {
     this.replica = replica;
     this.log = replica.log;
 
-    this.quorumTicks = QUORUM_TICKS + Math.min(electionNanos / Replica.TICK_NANOS, QUORUM_TICKS);
+    this.quorumTicks =
+        QUORUM_TICKS + Math.min(electionNanos / RaftReplica.TICK_NANOS, QUORUM_TICKS);
     matchFeedsToSeats();
     // No limit applies to these entries, since a full backlog can commit only behind them.
     append(new LogEntry(replica.term(), LogEntry.Kind.TERM_START, new byte[0]));
@@ -94,7 +95,7 @@ final class Leader {
   }
 
   boolean hearsMajority() {
-    long ticks = replica.noise.stretch(HEARD_TICKS);
+    long ticks = replica.flakyLinks.stretch(HEARD_TICKS);
     return log.membership()
         .isMajority(
             seat -> {
@@ -179,7 +180,7 @@ final class Leader {
     Membership membership = log.membership();
     boolean replaceable = membership.isMajority(this::couldElectAnother);
     if (!membership.isMajority(seat -> isInTouch(seat, replaceable))) {
-      replica.noise.onSilenceGivenUpOn();
+      replica.flakyLinks.onSilenceGivenUpOn();
       replica.stepDown("a majority of the managers has stopped answering, or has been rebooted");
       return;
     }
@@ -247,7 +248,7 @@ final class Leader {
 
   private boolean couldElectAnother(Seat seat) {
     EntryStream feed = feeds.get(seat.id());
-    return feed != null && feed.wasHeardWithin(2 * replica.noise.stretch(quorumTicks));
+    return feed != null && feed.wasHeardWithin(2 * replica.flakyLinks.stretch(quorumTicks));
   }
 
   /**
@@ -260,7 +261,7 @@ final class Leader {
     }
     boolean waits = !replaceable && !feed.isKnownNotToCount();
     return feed.uncountedTicks()
-        <= (waits ? IRREPLACEABLE_TICKS : replica.noise.stretch(quorumTicks));
+        <= (waits ? IRREPLACEABLE_TICKS : replica.flakyLinks.stretch(quorumTicks));
   }
 
   private long durableAt(Seat seat) {
@@ -295,7 +296,9 @@ final class Leader {
    */
   private void reincarnate(Seat seat) {
     append(
-        log.membership().with(seat.givenTo(Recovery.newId(replica.env))).toEntry(replica.term()));
+        log.membership()
+            .with(seat.givenTo(RaftRecovery.newId(replica.env)))
+            .toEntry(replica.term()));
     matchFeedsToSeats();
   }
 

@@ -37,7 +37,7 @@ record LogFileContents(List<LogBatch> batches, boolean damaged) {
   }
 
   /** The log that goes on from a snapshot, which may be newer than this file. */
-  RaftLog logAfter(Snapshot snapshot) {
+  RaftLog logAfter(RaftSnapshot snapshot) {
     RaftLog log = new RaftLog();
     log.restartAt(snapshot);
     if (batches.isEmpty() || baseIndex() > snapshot.index()) {

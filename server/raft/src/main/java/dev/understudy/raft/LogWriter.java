@@ -31,7 +31,7 @@ final class LogWriter {
   private final List<DiskMark> witnessed;
   private Promises promises;
   private LogOrigin lineage;
-  private Snapshot snapshot;
+  private RaftSnapshot snapshot;
   private long sequence;
   private @Nullable Promises syncedPromises;
   private long syncedSequence;
@@ -47,7 +47,7 @@ final class LogWriter {
   private long writingSinceNanos;
   private long lastSyncNanos;
 
-  LogWriter(Environment env, Recovery.Result recovered, long boot, Runnable onSynced) {
+  LogWriter(Environment env, RaftRecovery.Result recovered, long boot, Runnable onSynced) {
     this.env = env;
     this.log = recovered.log();
     this.onSynced = onSynced;
@@ -126,7 +126,7 @@ final class LogWriter {
   }
 
   /** Goes on from a snapshot that is durable, keeping the later entries if they follow from it. */
-  void rebase(Snapshot durable) {
+  void rebase(RaftSnapshot durable) {
     if (log.contains(durable.index(), durable.term())) {
       // One generation stays in memory, so that a follower slightly behind needs no snapshot.
       log.compactThrough(snapshot.index());
@@ -140,7 +140,7 @@ final class LogWriter {
   }
 
   /** Forgets every entry. The file is replaced whole, with whatever else this turn changes. */
-  void restartAt(Snapshot durable) {
+  void restartAt(RaftSnapshot durable) {
     log.restartAt(durable);
     writtenIndex = 0;
     durableIndex = 0;

@@ -80,7 +80,7 @@ public interface Raft {
   boolean isLeaderless();
 
   /** What keeps the group from electing a leader, if this manager can tell. */
-  @Nullable Wait waiting();
+  @Nullable ElectionWait waiting();
 
   /** Why {@link #writeOff} would refuse, or nothing. Ask the leader, or any while they wait. */
   String objectionToWritingOff(int id);

@@ -107,7 +107,7 @@ final class RaftLog {
   }
 
   /** Forgets everything, and goes on from a snapshot. */
-  void restartAt(Snapshot snapshot) {
+  void restartAt(RaftSnapshot snapshot) {
     held.clear();
     memberships.clear();
     memberships.put(snapshot.index(), snapshot.membership());

@@ -14,8 +14,8 @@ final class RaftNode implements Raft {
 
   private final Environment env;
   private final Replicated state;
-  private final Applier applier;
-  private @Nullable Replica replica;
+  private final RaftApplier applier;
+  private @Nullable RaftReplica replica;
   private long announcedTerm;
   private @Nullable Seat announcedLeader;
   private List<Seat> announcedSeats = List.of();
@@ -25,7 +25,7 @@ final class RaftNode implements Raft {
   private RaftNode(Environment env, Replicated state) {
     this.env = env;
     this.state = state;
-    this.applier = new Applier(env, state);
+    this.applier = new RaftApplier(env, state);
   }
 
   static RaftNode start(
@@ -35,8 +35,9 @@ final class RaftNode implements Raft {
       Limits limits,
       Replicated state) {
     RaftNode node = new RaftNode(env, state);
-    Replica.Host host = new Replica.Host(env, switchboard, options, limits, state, node.applier);
-    new Recovery(env, options, node.applier, recovered -> node.onRecovered(host, recovered))
+    RaftReplica.Host host =
+        new RaftReplica.Host(env, switchboard, options, limits, state, node.applier);
+    new RaftRecovery(env, options, node.applier, recovered -> node.onRecovered(host, recovered))
         .start();
     return node;
   }
@@ -93,7 +94,7 @@ final class RaftNode implements Raft {
     if (replica == null || !replica.log.membership().isVoter(replica.id(), replica.disk())) {
       return false;
     }
-    return replica.roll.awaitsOthersToStart()
+    return replica.answeringManagers.awaitsOthersToStart()
         || (isUpToDate()
             && replica.counts()
             && new Membership(seats()).isVoter(replica.id(), replica.disk()));
@@ -123,12 +124,12 @@ final class RaftNode implements Raft {
 
   @Override
   public boolean isLeaderless() {
-    return replica != null && !replica.isStartingOver() && replica.roll.isLeaderless();
+    return replica != null && !replica.isStartingOver() && replica.answeringManagers.isLeaderless();
   }
 
   @Override
-  public @Nullable Wait waiting() {
-    return replica == null ? null : replica.roll.waiting();
+  public @Nullable ElectionWait waiting() {
+    return replica == null ? null : replica.answeringManagers.waiting();
   }
 
   @Override
@@ -139,10 +140,10 @@ final class RaftNode implements Raft {
     } else if (!replica.log.membership().everyone(replica.writtenOff()).contains(seat)) {
       return "";
     }
-    Wait wait = waiting();
+    ElectionWait wait = waiting();
     if (wait == null) {
       return changeSeats(seating -> seating.objectionToWritingOff(seat));
-    } else if (wait.kind() != Wait.Kind.EVIDENCE) {
+    } else if (wait.kind() != ElectionWait.Kind.EVIDENCE) {
       return "a write-off would not help: " + wait.explanation();
     }
     return wait.awaited().contains(id) ? "" : "manager:" + id + " answers; " + wait.explanation();
@@ -230,8 +231,8 @@ final class RaftNode implements Raft {
     return replica != null && replica.term() == announcedTerm ? replica.leader() : null;
   }
 
-  private void onRecovered(Replica.Host host, Recovery.Result recovered) {
-    replica = new Replica(host, recovered, this::notifySoon);
+  private void onRecovered(RaftReplica.Host host, RaftRecovery.Result recovered) {
+    replica = new RaftReplica(host, recovered, this::notifySoon);
     replica.start();
     notifySoon();
   }
@@ -244,7 +245,7 @@ final class RaftNode implements Raft {
   }
 
   private void notifyState() {
-    Replica running = Objects.requireNonNull(replica);
+    RaftReplica running = Objects.requireNonNull(replica);
     applier.announceCluster(running.cluster());
     if (announcedTerm != 0 && !isLeader()) {
       announcedTerm = 0;

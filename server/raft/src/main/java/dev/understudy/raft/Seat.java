@@ -13,7 +13,7 @@ import dev.understudy.protocol.wire.Records;
  * @param disk the id that the manager's directory was given, or 0 until the manager first answers
  * @param voter false for a learner, which the leader promotes once it has caught up
  * @param incarnation the one that counts here, of the processes that run on copies of that disk.
- *     See {@link Trust}.
+ *     See {@link DiskTrust}.
  */
 public record Seat(int id, Address address, long disk, boolean voter, long incarnation) {
   static final Codec<Seat> CODEC = Codec.of(Seat::encode, Seat::decode);

@@ -7,10 +7,10 @@ final class Seating {
   static final String BUSY = "another change of managers is under way; try again";
   static final String HANDING_OVER = "that manager leads and is handing over; ask its successor";
 
-  private final Replica replica;
+  private final RaftReplica replica;
   private final Leader leader;
 
-  Seating(Replica replica, Leader leader) {
+  Seating(RaftReplica replica, Leader leader) {
     this.replica = replica;
     this.leader = leader;
   }

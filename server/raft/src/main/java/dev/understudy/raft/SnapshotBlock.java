@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One frame of a snapshot file, and the unit in which the file is sent. */
-record SnapshotBlock(Snapshot snapshot, List<Piece> pieces, boolean last) {
+record SnapshotBlock(RaftSnapshot snapshot, List<Piece> pieces, boolean last) {
   static final Codec<SnapshotBlock> CODEC = Codec.of(SnapshotBlock::encode, SnapshotBlock::decode);
 
   /** A piece's share of a block beyond its bytes, rounded up. */
@@ -30,7 +30,7 @@ record SnapshotBlock(Snapshot snapshot, List<Piece> pieces, boolean last) {
   }
 
   static SnapshotBlock decode(Decoder in) {
-    return new SnapshotBlock(Snapshot.decode(in), PIECES.decode(in), in.getBoolean());
+    return new SnapshotBlock(RaftSnapshot.decode(in), PIECES.decode(in), in.getBoolean());
   }
 
   /** Reads the block at a position, or gives null if it is damaged. */

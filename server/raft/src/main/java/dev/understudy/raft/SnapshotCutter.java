@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Cuts the state's chunks into blocks of bounded size. */
 final class SnapshotCutter {
-  private final Snapshot snapshot;
+  private final RaftSnapshot snapshot;
   private final Iterator<byte[]> chunks;
   private final int blockBytes;
   private byte @Nullable [] chunk;
   private int offset;
 
-  SnapshotCutter(Snapshot snapshot, Iterator<byte[]> chunks, int blockBytes) {
+  SnapshotCutter(RaftSnapshot snapshot, Iterator<byte[]> chunks, int blockBytes) {
     this.snapshot = snapshot;
     this.chunks = chunks;
     this.blockBytes = blockBytes;

@@ -111,7 +111,7 @@ class DiskFaultTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {LogWriter.FILE, Snapshots.FILE})
+  @ValueSource(strings = {LogWriter.FILE, RaftSnapshots.FILE})
   void aFlippedBitOrAMissingFileMakesALearnerThatIsPromotedAgain(String file) {
     Group group = Group.running(1, 3, EARLY_SNAPSHOTS, 5000);
     Group.Manager victim = group.followers().get(0);
@@ -144,7 +144,7 @@ class DiskFaultTest {
     }
     Group.Manager wiped = group.followers().get(0);
     Seat seat = group.seat(wiped.id);
-    group.awaitLeader().machine.drive().flipBit(Snapshots.FILE, 3000);
+    group.awaitLeader().machine.drive().flipBit(RaftSnapshots.FILE, 3000);
     wiped.machine.wipe();
     wiped.start();
     group.awaitVoterOnNewDisk(seat);
@@ -164,8 +164,8 @@ class DiskFaultTest {
     wiped.machine.wipe();
     wiped.start();
     Drive drive = wiped.machine.drive();
-    group.world.await(() -> drive.list().containsKey(Snapshots.FILE), Group.PATIENCE);
-    drive.flipBit(Snapshots.FILE, 3000);
+    group.world.await(() -> drive.list().containsKey(RaftSnapshots.FILE), Group.PATIENCE);
+    drive.flipBit(RaftSnapshots.FILE, 3000);
     group.awaitVoterOnNewDisk(seat);
     group.awaitAllCaughtUp();
     assertEquals(2, group.reached("snapshot installed"));
@@ -194,7 +194,7 @@ class DiskFaultTest {
     group.commitMany(200, 100);
     group.world.runFor(ofSeconds(1));
     Group.Manager unlucky = group.followers().get(0);
-    unlucky.machine.drive().failReads(Snapshots.FILE::equals);
+    unlucky.machine.drive().failReads(RaftSnapshots.FILE::equals);
     unlucky.machine.kill();
     unlucky.start();
     group.world.runFor(ofSeconds(1));

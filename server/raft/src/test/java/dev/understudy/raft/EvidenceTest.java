@@ -38,7 +38,8 @@ class EvidenceTest {
     group.get(0).machine.kill();
     group.get(0).start();
     assertFalse(group.commitsWithin(ofSeconds(5)), "a proof does not make a doubted one sure");
-    assertEquals(new Wait(Wait.Kind.EVIDENCE, List.of(2)), group.get(0).raft.waiting());
+    assertEquals(
+        new ElectionWait(ElectionWait.Kind.EVIDENCE, List.of(2)), group.get(0).raft.waiting());
     group.get(2).machine.wipe();
     group.get(2).start();
     assertTrue(group.commitsWithin(ofSeconds(2)));
@@ -209,7 +210,8 @@ class EvidenceTest {
 
       assertFalse(first.leads() || copy.leads());
       assertEquals(!thirdRebootsToo, original.leads());
-      assertEquals(new Wait(Wait.Kind.EVIDENCE, List.of(third.id)), first.raft.waiting());
+      assertEquals(
+          new ElectionWait(ElectionWait.Kind.EVIDENCE, List.of(third.id)), first.raft.waiting());
       original.machine.kill();
       heal.run();
       group.commit();

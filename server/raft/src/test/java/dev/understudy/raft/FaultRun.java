@@ -104,7 +104,7 @@ final class FaultRun {
         reboots && survivors.stream().anyMatch(each -> each.raft.sureOfDisk() == 0),
         "needless wait");
     for (Group.Manager survivor : survivors) {
-      Wait wait = survivor.raft.waiting();
+      ElectionWait wait = survivor.raft.waiting();
       if (wait != null) {
         wait.awaited().forEach(survivor.raft::writeOff);
       }
@@ -208,8 +208,8 @@ final class FaultRun {
       stop(victim, victim.machine::powerLoss);
       if (random.nextBoolean()) {
         victim.machine.wipe();
-      } else if (drive.list().containsKey(Snapshots.FILE)) {
-        drive.flipBit(Snapshots.FILE, random.nextLong(drive.list().get(Snapshots.FILE)));
+      } else if (drive.list().containsKey(RaftSnapshots.FILE)) {
+        drive.flipBit(RaftSnapshots.FILE, random.nextLong(drive.list().get(RaftSnapshots.FILE)));
       } else {
         drive.flipBit(LogWriter.FILE, random.nextInt(30));
       }

@@ -25,7 +25,7 @@ class FormatTest {
         new Membership(List.of(new Seat(0, address, 5, true), new Seat(1, address, 6, false, 7)));
     SnapshotBlock block =
         new SnapshotBlock(
-            new Snapshot(1, 2, 3, 4, seats),
+            new RaftSnapshot(1, 2, 3, 4, seats),
             List.of(new SnapshotBlock.Piece(new byte[9], true)),
             true);
     List<RaftMessage> samples =

@@ -183,7 +183,7 @@ final class Group {
 
   /** Waits until a running manager says that the group waits for that one, and writes it off. */
   void writeOff(Manager gone) {
-    Wait wait = new Wait(Wait.Kind.EVIDENCE, List.of(gone.id));
+    ElectionWait wait = new ElectionWait(ElectionWait.Kind.EVIDENCE, List.of(gone.id));
     Predicate<Manager> waits = m -> m.machine.isRunning() && wait.equals(m.raft.waiting());
     world.await(() -> managers.stream().anyMatch(waits), PATIENCE);
     managers.stream().filter(waits).findFirst().orElseThrow().raft.writeOff(gone.id);

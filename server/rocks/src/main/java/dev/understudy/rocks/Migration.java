@@ -4,9 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import dev.understudy.runtime.DurableFiles;
 import dev.understudy.runtime.Natives;
 import dev.understudy.runtime.SetupException;
+import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.runs.StoreFiles;

@@ -1,7 +1,7 @@
 package dev.understudy.rocks;
 
 import dev.understudy.protocol.wire.Decoder;
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
 import java.nio.ByteBuffer;

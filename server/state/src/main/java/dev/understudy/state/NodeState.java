@@ -3,8 +3,8 @@ package dev.understudy.state;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Role;
 import dev.understudy.state.ids.Mode;
-import dev.understudy.state.mail.Jams;
-import dev.understudy.state.work.Ailment;
+import dev.understudy.state.mail.BlockedKeys;
+import dev.understudy.state.work.ProcessDamage;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
@@ -59,7 +59,7 @@ public interface NodeState {
   long stalledNanos();
 
   /** What a call has done to this process that only a restart mends, if anything. */
-  @Nullable Ailment ailment();
+  @Nullable ProcessDamage ailment();
 
   /** Reports how long a live write took to commit or sync, which sets the pace of copies. */
   void observeWriteLatency(long nanos);
@@ -68,7 +68,7 @@ public interface NodeState {
 
   Holdbacks holdbacks();
 
-  Jams jams();
+  BlockedKeys jams();
 
   /** The copies that are being received. */
   List<CopyProgress> copies();

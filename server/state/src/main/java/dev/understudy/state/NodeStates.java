@@ -1,17 +1,17 @@
 package dev.understudy.state;
 
 import dev.understudy.env.Environment;
-import dev.understudy.env.Stroll;
+import dev.understudy.env.SlicedWalk;
 import dev.understudy.log.NodeLog;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.service.Lineage;
 import dev.understudy.service.NamedService;
-import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
+import dev.understudy.service.schema.CodeHistory;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
@@ -19,11 +19,11 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.mail.Jams;
+import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.memory.MemoryEngine;
 import dev.understudy.state.released.Converter;
 import dev.understudy.state.runs.RunEngine;
-import dev.understudy.state.work.Ailment;
+import dev.understudy.state.work.ProcessDamage;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -57,7 +57,7 @@ public final class NodeStates implements NodeState {
   private final TreeMap<Integer, Mode> modes = new TreeMap<>();
   private long modeChanges;
   private volatile Role role = Role.UNKNOWN;
-  private final Jams jams;
+  private final BlockedKeys blockedKeys;
   private final Holdbacks holdbacks = new Holdbacks();
   private final List<Listener> listeners = new ArrayList<>(1);
 
@@ -69,7 +69,7 @@ public final class NodeStates implements NodeState {
 
   private final Schema ownSchema;
   private volatile boolean mayHoldLaterRows;
-  private volatile Lineage lineage = Lineage.NONE;
+  private volatile CodeHistory codeHistory = CodeHistory.NONE;
   private long enabledVersion = Versions.UNNAMED;
   private volatile int partitionCount;
   private LongSupplier clusterTime = () -> 0;
@@ -129,10 +129,11 @@ public final class NodeStates implements NodeState {
     Host host = new Host(env, service, settings, observer, new EngineEvents());
     engine = store == null ? new MemoryEngine(host) : new RunEngine(host, store);
 
-    ReplicaSizes census = new ReplicaSizes(new Stroll(env), partitions, settings.ballastBytes());
+    ReplicaSizes census =
+        new ReplicaSizes(new SlicedWalk(env), partitions, settings.ballastBytes());
     space = new SpaceGauge(env, log, engine, () -> census.sizes(copies()));
     converter = new Converter(host, engine);
-    jams = new Jams(settings.calls().backlogBytes(), space::isShort);
+    blockedKeys = new BlockedKeys(settings.calls().backlogBytes(), space::isShort);
     fetcher = into -> Copies.ofParts(env, switchboard, into, settings.copy());
     copies =
         new Copies(
@@ -194,7 +195,7 @@ public final class NodeStates implements NodeState {
   public void onSchema(byte[] enabledSchema) {
     Schema enabled = Schema.decode(enabledSchema);
     mayHoldLaterRows = !enabled.lineage().codecs().isEmpty();
-    lineage = enabled.lineage().settledBy(List.of(ownSchema));
+    codeHistory = enabled.lineage().settledBy(List.of(ownSchema));
     if (!usesStore && enabledVersion != enabled.version()) {
       enabledVersion = enabled.version();
       holdbacks.onNewVersion();
@@ -202,8 +203,8 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
-  public Jams jams() {
-    return jams;
+  public BlockedKeys jams() {
+    return blockedKeys;
   }
 
   @Override
@@ -260,7 +261,7 @@ public final class NodeStates implements NodeState {
   }
 
   @Override
-  public @Nullable Ailment ailment() {
+  public @Nullable ProcessDamage ailment() {
     return engine.ailment();
   }
 
@@ -328,8 +329,8 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
-    public Jams jams() {
-      return jams;
+    public BlockedKeys jams() {
+      return blockedKeys;
     }
 
     @Override
@@ -378,8 +379,8 @@ public final class NodeStates implements NodeState {
     }
 
     @Override
-    public Lineage lineage() {
-      return lineage;
+    public CodeHistory lineage() {
+      return codeHistory;
     }
 
     @Override

@@ -1,6 +1,6 @@
 package dev.understudy.state;
 
-import dev.understudy.env.Stroll;
+import dev.understudy.env.SlicedWalk;
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.report.DiskUse.Size;
 import java.util.ArrayList;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * sizes are those of the time before, unless a replica has come or gone since.
  */
 final class ReplicaSizes {
-  private final Stroll stroll;
+  private final SlicedWalk slicedWalk;
   private final Map<Integer, PartitionHandle> handles;
   private final long ballastBytes;
   private @Nullable List<Size> latest;
@@ -23,8 +23,8 @@ final class ReplicaSizes {
 
   private boolean counting;
 
-  ReplicaSizes(Stroll stroll, Map<Integer, PartitionHandle> handles, long ballastBytes) {
-    this.stroll = stroll;
+  ReplicaSizes(SlicedWalk slicedWalk, Map<Integer, PartitionHandle> handles, long ballastBytes) {
+    this.slicedWalk = slicedWalk;
     this.handles = handles;
     this.ballastBytes = ballastBytes;
   }
@@ -45,13 +45,13 @@ final class ReplicaSizes {
     List<Size> known = latest;
     List<Size> found = new ArrayList<>();
     int count = handles.size();
-    if (known == null || count != latestHandles || count <= stroll.stretch()) {
+    if (known == null || count != latestHandles || count <= slicedWalk.stretch()) {
       handles.values().forEach(handle -> count(handle, found));
       keep(found, count);
       return found;
     } else if (!counting) {
       counting = true;
-      stroll.through(
+      slicedWalk.through(
           new ArrayList<>(handles.values()),
           handle -> count(handle, found),
           () -> {

@@ -5,12 +5,12 @@ import static org.junit.jupiter.api.Assertions.assertNotNull;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
-import dev.understudy.service.SystemRows;
 import dev.understudy.service.events.EventFinder;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.events.EventWriter;
 import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.archive.ChangedRows;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;

@@ -3,9 +3,9 @@ package dev.understudy.state;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.api.Rows;
-import dev.understudy.service.DueIndex;
-import dev.understudy.service.SystemRows;
 import dev.understudy.service.events.EventWriter;
+import dev.understudy.service.rows.DueIndex;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.archive.ChangedRows;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,13 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
-import dev.understudy.service.SystemRows;
 import dev.understudy.service.events.EventFinder;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventPage.Verdict;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.events.EventWriter;
-import dev.understudy.service.events.Outset;
+import dev.understudy.service.events.OldestCursor;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.archive.ChangedRows;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -34,7 +34,8 @@ class OutsetTest {
     new EventWriter(rows).expire(DAY + 2 * SECOND, DAY + 2 * SECOND);
     emit("bob", DAY, DAY + 9 * SECOND);
 
-    assertEquals(List.of(Verdict.HOLDS, Verdict.HOLDS), verdictsOn(Outset.at(DAY + 5 * SECOND)));
+    assertEquals(
+        List.of(Verdict.HOLDS, Verdict.HOLDS), verdictsOn(OldestCursor.at(DAY + 5 * SECOND)));
   }
 
   @Test
@@ -44,7 +45,7 @@ class OutsetTest {
     new EventWriter(rows).expire(DAY + 9 * SECOND, DAY + 9 * SECOND);
 
     assertEquals(
-        List.of(Verdict.TOO_OLD, Verdict.TOO_OLD), verdictsOn(Outset.at(DAY + 5 * SECOND)));
+        List.of(Verdict.TOO_OLD, Verdict.TOO_OLD), verdictsOn(OldestCursor.at(DAY + 5 * SECOND)));
   }
 
   private void emit(String key, long keepMillis, long atMillis) {

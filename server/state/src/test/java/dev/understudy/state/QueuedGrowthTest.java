@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.World;
 import dev.understudy.protocol.Entry;
-import dev.understudy.service.Dropped;
+import dev.understudy.service.call.DroppedResults;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +31,7 @@ class QueuedGrowthTest implements PartitionState.Completed {
 
   private boolean lackedSpace(int write) {
     return new String(ran.get(write).effect().result(), StandardCharsets.ISO_8859_1)
-        .contains(Dropped.NO_SPACE);
+        .contains(DroppedResults.NO_SPACE);
   }
 
   @Override

@@ -3,7 +3,7 @@ package dev.understudy.state;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.service.Dropped;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.ids.Restoration.Stage;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep.Standing;
@@ -16,10 +16,10 @@ class StandingTest {
     for (Stage stage : Stage.values()) {
       for (long backup : new long[] {0, 1, -1, 0x7f7f7f7f7f7f7f7fL}) {
         Standing standing = new Standing(stage, backup, 3, new Position(5, 1L << 40));
-        assertFalse(Dropped.is(Standing.CODEC.toBytes(standing)));
+        assertFalse(DroppedResults.is(Standing.CODEC.toBytes(standing)));
       }
     }
-    assertTrue(Dropped.is(Dropped.result("")));
-    assertTrue(Dropped.is(Dropped.result("it ran out of time")));
+    assertTrue(DroppedResults.is(DroppedResults.result("")));
+    assertTrue(DroppedResults.is(DroppedResults.result("it ran out of time")));
   }
 }

@@ -15,7 +15,7 @@ import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -37,7 +37,7 @@ public final class World implements AutoCloseable {
 
   private final long seed;
   private final Shard[] shards;
-  private final Crew crew;
+  private final RoundThreads roundThreads;
   private final List<Machine> machines = new ArrayList<>();
   private final List<Shard.Notice> notices = new ArrayList<>();
   private final PriorityQueue<Action> actions =
@@ -62,7 +62,7 @@ public final class World implements AutoCloseable {
     shards = new Shard[threads == 1 ? 1 : threads * SHARDS_PER_THREAD];
     Arrays.setAll(shards, i -> new Shard());
     mailroom = new Mailroom(threads == 1 ? 1 : threads * LANES_PER_THREAD);
-    crew = new Crew(threads);
+    roundThreads = new RoundThreads(threads);
   }
 
   /** Adds a machine outside the racks. */
@@ -165,7 +165,7 @@ public final class World implements AutoCloseable {
   /** Between windows: runs now what machines have left under keys for the next window. */
   public void deliverKeyed() {
     mailroom.collect();
-    crew.run(mailroom.lanes(), mailroom::deliver);
+    roundThreads.run(mailroom.lanes(), mailroom::deliver);
   }
 
   /** Whether no cut, isolation or loss of power parts the two, either way. */
@@ -210,7 +210,7 @@ public final class World implements AutoCloseable {
       shards[0].runBefore(end);
     } else {
       int lanes = mailroom.lanes();
-      crew.run(
+      roundThreads.run(
           lanes + shards.length,
           task -> {
             if (task < shards.length) {
@@ -284,6 +284,6 @@ public final class World implements AutoCloseable {
 
   @Override
   public void close() {
-    crew.close();
+    roundThreads.close();
   }
 }

@@ -18,13 +18,13 @@ import org.jspecify.annotations.Nullable;
 final class Clients {
   private final List<@Nullable LoadDriver> drivers = new ArrayList<>();
   private final List<Environment> environments = new ArrayList<>();
-  private final Cluster cluster;
+  private final EmulatedCluster cluster;
   private int busy;
 
   /** The phase that a client joins when it starts late. */
   private @Nullable BiConsumer<LoadDriver, Runnable> current;
 
-  Clients(Cluster cluster) {
+  Clients(EmulatedCluster cluster) {
     this.cluster = cluster;
   }
 

@@ -6,17 +6,21 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.Admissions;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.ForwardingMachine;
-import dev.understudy.service.Glance;
-import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
 import dev.understudy.service.WrappedService;
+import dev.understudy.service.call.CallPeek;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.schema.UpgradeRules;
+import dev.understudy.simulation.audit.CallWatch;
+import dev.understudy.simulation.audit.ReadClockAudit;
+import dev.understudy.simulation.audit.SystemCalls;
 import dev.understudy.simulation.check.SystemWrites;
+import dev.understudy.simulation.inboxes.MisbehavingService;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.workload.check.Finding;
@@ -42,7 +46,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** The version of the service that each node starts with, and what each write ran with. */
-final class Deployment implements Reruns {
+public final class Deployment implements Reruns {
   private final List<BoundService> versions = new ArrayList<>();
 
   /** Whether the model needs to know what each write ran with. */
@@ -63,14 +67,14 @@ final class Deployment implements Reruns {
   /** By seed, the results of the writes that have thrown. */
   private final Map<Long, byte[]> thrown = new ConcurrentHashMap<>();
 
-  private final ReadTimes readTimes = new ReadTimes();
+  private final ReadClockAudit readClockAudit = new ReadClockAudit();
   private final SystemCalls systemCalls = new SystemCalls();
 
   private final BiPredicate<Integer, EntryId> survives;
 
   private record Applied(int partition, EntryId entry, Inputs inputs) {}
 
-  Deployment(
+  public Deployment(
       BoundService service,
       boolean isUsersOwn,
       boolean misbehaves,
@@ -90,7 +94,7 @@ final class Deployment implements Reruns {
    * @param zeroNanos the true time from which the scenario's times count
    */
   List<Fault> rollOut(BoundService next, List<Host> nodes, Scenario scenario, long zeroNanos) {
-    String objection = Admissions.objectionToUpgrade(next.schema(), versions.get(0).schema());
+    String objection = UpgradeRules.objectionToUpgrade(next.schema(), versions.get(0).schema());
     if (objection != null) {
       throw new ScenarioException("the new version would be refused: " + objection);
     }
@@ -106,7 +110,7 @@ final class Deployment implements Reruns {
   }
 
   /** The service for a loop of a node that starts now. */
-  Service service(Machine machine) {
+  public Service service(Machine machine) {
     int own =
         machine.trueNanos() >= upgradeNanos.getOrDefault(machine.name(), Long.MAX_VALUE) ? 1 : 0;
     if (versions.get(own).usesStore()) {
@@ -120,11 +124,11 @@ final class Deployment implements Reruns {
     Service code = versions.get(version);
     Service watched =
         records ? new WrappedService(code, store -> recorded(version, store, machine)) : code;
-    return misbehaves ? Misbehaving.of(watched) : watched;
+    return misbehaves ? MisbehavingService.of(watched) : watched;
   }
 
   /** Only an entry that was applied counts: a deposed primary may have run the same id in vain. */
-  void onApplied(int partition, Entry entry, long nanos) {
+  public void onApplied(int partition, Entry entry, long nanos) {
     entry.carried().forEach(each -> onApplied(partition, each, nanos));
     Write write = entry.write();
     if (write == null || !records) {
@@ -134,9 +138,9 @@ final class Deployment implements Reruns {
     long seed = PartitionMachine.seedOf(entry, write);
     if (SystemCommand.isIn(write) && SystemCommand.callOf(entry) != null) {
       byte[] result = Objects.requireNonNull(entry.effect()).result();
-      if (!misbehaves || !Dropped.is(result)) {
+      if (!misbehaves || !DroppedResults.is(result)) {
         // An exception is the service's own answer, here as in a client's call.
-        byte[] answer = Dropped.is(result) ? thrown.getOrDefault(seed, result) : result;
+        byte[] answer = DroppedResults.is(result) ? thrown.getOrDefault(seed, result) : result;
         systemCalls.onApplied(
             named, answer, versions.get(versions.size() - 1).description(), nanos);
       }
@@ -153,12 +157,12 @@ final class Deployment implements Reruns {
   /**
    * Whether a timer's or a message's call may fail. The history's check judges a user's service.
    */
-  boolean mayFailCalls() {
+  public boolean mayFailCalls() {
     return misbehaves || isUsersOwn;
   }
 
   /** Whether a primary may be unable to run what another version has left. */
-  boolean mayPutOffCalls() {
+  public boolean mayPutOffCalls() {
     return versions.size() > 1;
   }
 
@@ -211,7 +215,7 @@ final class Deployment implements Reruns {
 
   @Override
   public LongStream timesOf(Request read) {
-    return readTimes.of(read);
+    return readClockAudit.of(read);
   }
 
   @Override
@@ -230,7 +234,7 @@ final class Deployment implements Reruns {
       public byte[] write(byte[] command, long wallMillis, long seed) {
         bySeed.putIfAbsent(seed, new Inputs(wallMillis, seed, version));
         byte[] result = super.write(command, wallMillis, seed);
-        if (!Dropped.isOverlong(result) && Glance.thrownIn(result) != null) {
+        if (!DroppedResults.isOverlong(result) && CallPeek.thrownIn(result) != null) {
           thrown.put(seed, result);
         }
         return result;
@@ -239,7 +243,7 @@ final class Deployment implements Reruns {
       @Override
       public byte[] read(byte[] command) {
         KeyedStore keyed = (KeyedStore) store;
-        readTimes.add(
+        readClockAudit.add(
             new String(keyed.key(), StandardCharsets.UTF_8),
             machine.trueNanos(),
             keyed.readMillis());

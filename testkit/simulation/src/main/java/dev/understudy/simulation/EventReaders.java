@@ -14,8 +14,10 @@ import dev.understudy.service.BoundService;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
+import dev.understudy.simulation.audit.ProcessObserver;
 import dev.understudy.simulation.check.EventsInOrder;
 import dev.understudy.simulation.check.Verdicts;
+import dev.understudy.simulation.inboxes.EmittingInbox;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -65,13 +67,13 @@ final class EventReaders {
     }
   }
 
-  EventReaders(Watch watch, BoundService service, Simulation options) {
+  EventReaders(ProcessObserver processObserver, BoundService service, Simulation options) {
     boolean isInbox = options.subject.isInbox();
     checker =
-        watch.checkers.expectEvents(
+        processObserver.checkers.expectEvents(
             (entry, emitted) ->
                 isInbox ? EmittingInbox.objection(service.description(), entry, emitted) : null);
-    verdicts = watch.verdicts;
+    verdicts = processObserver.verdicts;
     partitions = options.scenario.fleet().partitions();
     seed = options.seed;
     expiresInTime = isInbox;

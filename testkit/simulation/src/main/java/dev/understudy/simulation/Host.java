@@ -6,6 +6,7 @@ import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.manager.Manager;
 import dev.understudy.node.Node;
+import dev.understudy.simulation.operators.RemovalOperator;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import java.time.Duration;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * One process of a scenario and the faults that are on it. Each of its loops is an emulated machine
  * of its own, and they all fail together. A supervisor restarts a process that stops itself.
  */
-final class Host {
+public final class Host {
   private static final Duration FIRST_RESTART = Duration.ofSeconds(1);
   private static final int MAX_RESTART_DOUBLINGS = 5;
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(30);
@@ -33,47 +34,47 @@ final class Host {
   /** For how long a write that met a full disk may still be on its way back. */
   private static final long FULL_MEMORY_NANOS = 5_000_000_000L;
 
-  final String name;
-  final List<Machine> loops;
-  final List<Fault> faults = new ArrayList<>();
-  boolean damaged;
-  boolean everFaulted;
+  public final String name;
+  public final List<Machine> loops;
+  public final List<Fault> faults = new ArrayList<>();
+  public boolean damaged;
+  public boolean everFaulted;
 
   /** When a fault of the scenario last damaged its disks, or the end of time if none has. */
-  long damagedNanos = Long.MAX_VALUE;
+  public long damagedNanos = Long.MAX_VALUE;
 
   /** Whether an operator is replacing this manager, so that it may have no vote. */
-  boolean unseated;
+  public boolean unseated;
 
-  Removals.Stage removal = Removals.Stage.NONE;
+  public RemovalOperator.Stage removal = RemovalOperator.Stage.NONE;
 
   /** Set by a story that does things to its disks of which the emulator is not told. */
   boolean mayHalt;
 
   /** Whether its disks have ever been harmed, full or written off. */
-  boolean everHurt;
+  public boolean everHurt;
 
   /** When one of its disks was last seen to be full. */
-  long fullNanos = Long.MIN_VALUE;
+  public long fullNanos = Long.MIN_VALUE;
 
   /** What has ever been done to its disks. */
-  final Set<Monitor.Harm> harms = EnumSet.noneOf(Monitor.Harm.class);
+  public final Set<Monitor.Harm> harms = EnumSet.noneOf(Monitor.Harm.class);
 
   /** Those of them that its disks may still show. */
-  final Set<Monitor.Harm> presentHarms = EnumSet.noneOf(Monitor.Harm.class);
+  public final Set<Monitor.Harm> presentHarms = EnumSet.noneOf(Monitor.Harm.class);
 
   /** Whether it has stopped, saying that its disks hold a last copy. */
-  boolean leftWithLastCopy;
+  public boolean leftWithLastCopy;
 
   /** The feature level of the build that it last started with, and the highest so far. */
-  int level;
+  public int level;
 
-  int highestLevel;
+  public int highestLevel;
 
   /** What runs on each loop, if it is a node. */
-  final @Nullable Node[] nodes;
+  public final @Nullable Node[] nodes;
 
-  @Nullable Manager manager;
+  public @Nullable Manager manager;
 
   private final World world;
   private final Program program;
@@ -104,18 +105,18 @@ final class Host {
   }
 
   /** Stops the process in the given way, and keeps it down until a matching {@link #release}. */
-  void hold(Consumer<Machine> stop) {
+  public void hold(Consumer<Machine> stop) {
     holds++;
     stop(stop);
   }
 
-  void release() {
+  public void release() {
     holds--;
     startIfFree();
   }
 
   /** A planned stop, which ends in a hold: at once, if something else stops the process first. */
-  void leave(Runnable then, Runnable onSlow) {
+  public void leave(Runnable then, Runnable onSlow) {
     if (!isRunning() || afterLeaving != null) {
       hold(Machine::kill);
       then.run();
@@ -161,7 +162,7 @@ final class Host {
   }
 
   /** What its readiness probe would say. */
-  boolean isReady() {
+  public boolean isReady() {
     if (afterLeaving != null || has(Kind.PAUSE)) {
       return false;
     }
@@ -170,15 +171,15 @@ final class Host {
         : Arrays.stream(nodes).allMatch(node -> node != null && node.isReady());
   }
 
-  boolean isBeingRemoved() {
-    return removal == Removals.Stage.ORDERED || removal == Removals.Stage.DONE;
+  public boolean isBeingRemoved() {
+    return removal == RemovalOperator.Stage.ORDERED || removal == RemovalOperator.Stage.DONE;
   }
 
-  boolean wasEverHurt() {
+  public boolean wasEverHurt() {
     return everHurt || mayHalt;
   }
 
-  void onHarm(Monitor.Harm harm) {
+  public void onHarm(Monitor.Harm harm) {
     harms.add(harm);
     switch (harm) {
       case EMPTIED -> presentHarms.clear();
@@ -188,16 +189,16 @@ final class Host {
     }
   }
 
-  boolean mayFailToWrite() {
+  public boolean mayFailToWrite() {
     return mayHalt || has(Kind.FULL_DISK) || fullNanos > world.nanos() - FULL_MEMORY_NANOS;
   }
 
   /** Whether its disks give it a reason to stop, as they are now. */
-  boolean hasReasonToHalt() {
+  public boolean hasReasonToHalt() {
     return mayFailToWrite() || !presentHarms.isEmpty();
   }
 
-  void onHalted() {
+  public void onHalted() {
     stop(Machine::kill);
     int halted = life;
     world.after(
@@ -210,12 +211,12 @@ final class Host {
   }
 
   /** Whoever ends a fault also restarts a process that it had stopped. */
-  void revive() {
+  public void revive() {
     halts = 0;
     startIfFree();
   }
 
-  boolean isRunning() {
+  public boolean isRunning() {
     return loops.get(0).isRunning();
   }
 
@@ -227,16 +228,16 @@ final class Host {
   }
 
   /** Since when no fault has begun or ended on it, or the end of time if it is not healthy. */
-  long healthySince() {
+  public long healthySince() {
     return isHealthy() ? changedAt : Long.MAX_VALUE;
   }
 
   /** Changes whenever the process stops or starts. */
-  int life() {
+  public int life() {
     return life;
   }
 
-  boolean isOut() {
+  public boolean isOut() {
     return (!isRunning() && halts == 0)
         || has(Kind.PAUSE)
         || has(Kind.ISOLATE)
@@ -248,7 +249,7 @@ final class Host {
   }
 
   /** Sets the machines as the lasting faults demand. Where two overlap, the later one counts. */
-  void applyFaults() {
+  public void applyFaults() {
     changedAt = world.nanos();
     everFaulted |= !faults.isEmpty();
     for (Machine machine : loops) {

@@ -4,10 +4,12 @@ import dev.understudy.emulator.Clock;
 import dev.understudy.emulator.World;
 import dev.understudy.service.BoundService;
 import dev.understudy.settings.Tuning;
+import dev.understudy.simulation.audit.ProcessObserver;
 import dev.understudy.simulation.check.EventsInOrder;
 import dev.understudy.simulation.check.MessageLedger;
 import dev.understudy.simulation.check.MessagesOnce;
 import dev.understudy.simulation.check.TimersOnce;
+import dev.understudy.simulation.faults.ReachabilityTracker;
 import dev.understudy.simulation.trace.Narrator;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.load.Load;
@@ -35,8 +37,8 @@ final class Settling {
   private final long setBackMillis;
 
   private final World world;
-  private final Watch watch;
-  private final Circumstances circumstances;
+  private final ProcessObserver processObserver;
+  private final ReachabilityTracker reachabilityTracker;
   private final BoundService service;
   private final BooleanSupplier mustStop;
   private final BooleanSupplier wasDisturbed;
@@ -44,8 +46,8 @@ final class Settling {
   Settling(
       Simulation options,
       World world,
-      Watch watch,
-      Circumstances circumstances,
+      ProcessObserver processObserver,
+      ReachabilityTracker reachabilityTracker,
       BoundService service,
       BooleanSupplier mustStop,
       BooleanSupplier wasDisturbed) {
@@ -57,17 +59,20 @@ final class Settling {
             .mapToLong(fault -> Math.max(0, -fault.byNanos()) / 1_000_000)
             .sum();
     this.world = world;
-    this.watch = watch;
-    this.circumstances = circumstances;
+    this.processObserver = processObserver;
+    this.reachabilityTracker = reachabilityTracker;
     this.service = service;
     this.mustStop = mustStop;
     this.wasDisturbed = wasDisturbed;
     BoundService latest = Objects.requireNonNullElse(options.subject.nextVersion(), service);
-    timers = latest.description().hasDueWork() ? watch.checkers.expectTimers() : null;
-    readers = latest.description().hasEvents() ? new EventReaders(watch, service, options) : null;
+    timers = latest.description().hasDueWork() ? processObserver.checkers.expectTimers() : null;
+    readers =
+        latest.description().hasEvents()
+            ? new EventReaders(processObserver, service, options)
+            : null;
     messages =
         latest.description().hasOutbox()
-            ? watch.checkers.expectMessages(
+            ? processObserver.checkers.expectMessages(
                 Tuning.state(options.scenario.settings()).calls().backlogBytes(),
                 call -> Narrator.describe(latest.description(), call))
             : null;
@@ -81,7 +86,7 @@ final class Settling {
       awaitMessages(messages.ledger);
     }
     clients.begin(LoadDriver::readBack);
-    world.runUntil(() -> mustStop() || clients.areDone(), Run.OVERTIME);
+    world.runUntil(() -> mustStop() || clients.areDone(), SimulationRun.OVERTIME);
     if (timers != null) {
       awaitTimers(timers);
     }
@@ -90,7 +95,7 @@ final class Settling {
     }
     if (load.isApplication() && !mustStop()) {
       clients.begin(LoadDriver::check);
-      world.runUntil(() -> mustStop() || clients.areDone(), Run.OVERTIME);
+      world.runUntil(() -> mustStop() || clients.areDone(), SimulationRun.OVERTIME);
       if (!couldSettle()) {
         load.excuseFailedCheck();
       }
@@ -107,7 +112,8 @@ final class Settling {
           .findFirst()
           .ifPresent(
               partition ->
-                  watch.verdicts.broken(TimersOnce.RULE, partition, "a timer has not fired"));
+                  processObserver.verdicts.broken(
+                      TimersOnce.RULE, partition, "a timer has not fired"));
     }
   }
 
@@ -116,10 +122,10 @@ final class Settling {
     world.deliverKeyed();
     all.closeAccounts();
     long pastMillis = pastMillis();
-    await(() -> all.objection(circumstances::canCommit, pastMillis) == null);
+    await(() -> all.objection(reachabilityTracker::canCommit, pastMillis) == null);
     String objection = mustStop() ? null : all.objection(this::hasServedClients, pastMillis);
     if (objection != null) {
-      watch.verdicts.broken(EventsInOrder.RULE, -1, objection);
+      processObserver.verdicts.broken(EventsInOrder.RULE, -1, objection);
     }
   }
 
@@ -131,10 +137,10 @@ final class Settling {
     String missing =
         mustStop() ? null : sent.missing((from, to) -> hasServed(from) && hasServed(to));
     if (!mustStop()) {
-      sent.compare(watch.verdicts);
+      sent.compare(processObserver.verdicts);
     }
     if (missing != null) {
-      watch.verdicts.broken(MessagesOnce.RULE, -1, missing);
+      processObserver.verdicts.broken(MessagesOnce.RULE, -1, missing);
     }
   }
 
@@ -154,12 +160,13 @@ final class Settling {
 
   /** Whether the partition can commit, and has owed service for the last 15 s. */
   private boolean hasServed(int partition) {
-    return circumstances.canCommit(partition)
-        && (!wasDisturbed.getAsBoolean() || watch.checkers.backInTime().hasOwed(partition));
+    return reachabilityTracker.canCommit(partition)
+        && (!wasDisturbed.getAsBoolean()
+            || processObserver.checkers.backInTime().hasOwed(partition));
   }
 
   private boolean hasServedClients(int partition) {
-    return hasServed(partition) && circumstances.wasInReach(partition);
+    return hasServed(partition) && reachabilityTracker.wasInReach(partition);
   }
 
   /** A time that has come by any clock. */

@@ -90,7 +90,7 @@ public final class Simulation {
 
   private Result run(boolean catches) {
     try (World world = new World(seed, ScenarioHardware.of(scenario), threads)) {
-      Run run = new Run(this, world);
+      SimulationRun run = new SimulationRun(this, world);
       try {
         return run.toEnd();
       } catch (RuntimeException | AssertionError | StackOverflowError thrown) {

@@ -10,7 +10,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Condition;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.simulation.StoryClient.Pending;
 import java.time.Duration;
 import java.util.ArrayList;

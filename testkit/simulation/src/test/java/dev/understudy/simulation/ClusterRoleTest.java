@@ -13,7 +13,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.state.archive.LogLinks;
 import dev.understudy.state.archive.LogMessage;
 import java.util.ArrayList;

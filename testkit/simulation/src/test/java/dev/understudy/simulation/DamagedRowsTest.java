@@ -15,6 +15,7 @@ import dev.understudy.env.Environment.Level;
 import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.protocol.operations.OperatorMessage;
+import dev.understudy.simulation.audit.LostRows;
 import dev.understudy.state.runs.StoreFiles;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;

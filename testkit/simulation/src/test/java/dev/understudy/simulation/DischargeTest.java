@@ -12,8 +12,8 @@ import dev.understudy.protocol.wire.Levels;
 import dev.understudy.simulation.TwoRegions.Command;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
-import dev.understudy.state.standby.Canvass;
-import dev.understudy.state.standby.Discharge;
+import dev.understudy.state.standby.EmptyingPermit;
+import dev.understudy.state.standby.StationPoll;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,9 +30,9 @@ class DischargeTest {
         discharge(regions, regions.standby.canvass(env)).start(env, done, failed);
   }
 
-  private static Command discharge(TwoRegions regions, Canvass standby) {
+  private static Command discharge(TwoRegions regions, StationPoll standby) {
     return (env, done, failed) ->
-        new Discharge(
+        new EmptyingPermit(
                 standby,
                 elder -> regions.source.canvass(env),
                 (rival, then) -> then.accept(false),
@@ -42,7 +42,7 @@ class DischargeTest {
   }
 
   /** The command goes on to empty those. */
-  private static void findClosed(Canvass standby, Runnable found, Consumer<String> failed) {
+  private static void findClosed(StationPoll standby, Runnable found, Consumer<String> failed) {
     standby.once(
         unused -> new AskStation(false),
         all -> {
@@ -124,11 +124,11 @@ class DischargeTest {
     }
   }
 
-  private static Canvass holdingBackTheCommit(
+  private static StationPoll holdingBackTheCommit(
       TwoRegions.Region region, Environment env, List<Runnable> held) {
     Duration patience = Duration.ofSeconds(20);
     Operator managers = new Operator(env, region.cluster.managerAddresses);
-    return new Canvass(
+    return new StationPoll(
         env,
         region.address,
         region.partitions,

@@ -14,7 +14,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Drain;
 import dev.understudy.protocol.operations.OperatorMessage.NodeStatus;
 import dev.understudy.protocol.operations.OperatorMessage.Status;
 import dev.understudy.protocol.operations.OperatorMessage.Undrain;
-import dev.understudy.service.Dropped;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Duration;
 import java.util.List;
@@ -52,7 +52,7 @@ class DiskSpaceTest {
   private static void assertRefused(Story story, String body) {
     ServiceException refusal =
         assertThrows(ServiceException.class, () -> story.client.append(body));
-    assertTrue(refusal.wasDropped() && refusal.detail().contains(Dropped.NO_SPACE));
+    assertTrue(refusal.wasDropped() && refusal.detail().contains(DroppedResults.NO_SPACE));
   }
 
   @ParameterizedTest

@@ -14,8 +14,8 @@ import dev.understudy.api.Write;
 import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.Services;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.machine.ListPutOff;
 import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.Visit;
@@ -200,7 +200,7 @@ class FailedCallsTest {
     try (HeapRig rig = new HeapRig(FIRST, FIRST)) {
       byte[] call = FIRST.contract().method("take").encode("ann", GARBAGE, false);
 
-      assertTrue(Dropped.is(rig.operate(0, new Visit(1, 1, null, "ann", call), true)));
+      assertTrue(DroppedResults.is(rig.operate(0, new Visit(1, 1, null, "ann", call), true)));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Levels;
+import dev.understudy.simulation.operators.Upgrades;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

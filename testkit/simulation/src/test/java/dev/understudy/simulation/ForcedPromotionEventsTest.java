@@ -9,7 +9,7 @@ import dev.understudy.client.Client;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.Watches;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.service.events.EventPage;
 import java.util.ArrayList;
 import java.util.List;

@@ -31,7 +31,7 @@ import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.settings.Tuning;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.StateSettings;

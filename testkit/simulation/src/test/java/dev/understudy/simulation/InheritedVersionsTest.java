@@ -4,12 +4,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import dev.understudy.protocol.operations.OperatorMessage;
-import dev.understudy.service.Admissions;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Lineage;
 import dev.understudy.service.NamedService;
-import dev.understudy.service.Schema;
 import dev.understudy.service.Services;
+import dev.understudy.service.schema.CodeHistory;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.UpgradeRules;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +18,7 @@ class InheritedVersionsTest {
   private static final BoundService SOUND = Services.bind(StateGuardsTest.KeepingKeys.class);
   private static final BoundService LOSSY = Services.bind(StateGuardsTest.UnstarringKeys.class);
 
-  private static Schema withLineage(Schema own, Lineage lineage) {
+  private static Schema withLineage(Schema own, CodeHistory codeHistory) {
     return new Schema(
         own.name(),
         own.methods(),
@@ -27,12 +27,12 @@ class InheritedVersionsTest {
         own.versions(),
         own.codecs(),
         own.statesSameOrder(),
-        lineage,
+        codeHistory,
         own.groupsAreKeys());
   }
 
   /** The cluster gets what a restore gives it: a state of version 1, and the backup's lineage. */
-  private static void assertLossIsRefusedAfterInheriting(Lineage saved) {
+  private static void assertLossIsRefusedAfterInheriting(CodeHistory saved) {
     NamedService first = new NamedService(SOUND, 1, true);
     NamedService second = new NamedService(LOSSY, 2, true);
     try (HeapRig rig = new HeapRig(SOUND, first)) {
@@ -53,7 +53,8 @@ class InheritedVersionsTest {
   @Test
   void aLossyLoadIsRefusedAfterARestore() {
     assertLossIsRefusedAfterInheriting(
-        new Lineage(List.of(1L, 2L), List.of(), List.of(), List.of(2L), false, null, List.of()));
+        new CodeHistory(
+            List.of(1L, 2L), List.of(), List.of(), List.of(2L), false, null, List.of()));
   }
 
   @Test
@@ -66,10 +67,11 @@ class InheritedVersionsTest {
     Schema own = Schema.decode(new NamedService(LOSSY, 2, true).schema());
     byte[] before = withLineage(own, ofAnEarlierRelease(1L)).encode();
     byte[] after = withLineage(own, ofAnEarlierRelease(1L, 2L)).encode();
-    assertLossIsRefusedAfterInheriting(Schema.decode(Admissions.newer(before, after)).lineage());
+    assertLossIsRefusedAfterInheriting(Schema.decode(UpgradeRules.newer(before, after)).lineage());
   }
 
-  private static Lineage ofAnEarlierRelease(Long... versions) {
-    return new Lineage(List.of(versions), List.of(), List.of(), List.of(), true, null, List.of());
+  private static CodeHistory ofAnEarlierRelease(Long... versions) {
+    return new CodeHistory(
+        List.of(versions), List.of(), List.of(), List.of(), true, null, List.of());
   }
 }

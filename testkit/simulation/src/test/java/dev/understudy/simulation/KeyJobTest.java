@@ -14,7 +14,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.reach.KeyJob;
 import dev.understudy.state.reach.Primaries;

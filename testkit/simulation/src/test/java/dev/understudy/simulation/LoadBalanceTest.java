@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.client.Outcome;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

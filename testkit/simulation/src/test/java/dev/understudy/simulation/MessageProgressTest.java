@@ -16,8 +16,8 @@ import dev.understudy.env.Work;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.Services;
+import dev.understudy.service.call.DroppedResults;
 import java.time.Clock;
 import java.time.Duration;
 import java.util.Collections;
@@ -457,7 +457,7 @@ class MessageProgressTest {
       rig.restartAll(RELAY);
 
       String answer = String.valueOf(rig.call("take", "new", ""));
-      assertTrue(answer.contains(Dropped.NO_SPACE), answer);
+      assertTrue(answer.contains(DroppedResults.NO_SPACE), answer);
       readers.forEach(reader -> assertEquals(1L, rig.call("taken", reader)));
     }
   }

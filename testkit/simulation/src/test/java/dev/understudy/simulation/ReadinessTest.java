@@ -13,6 +13,8 @@ import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.operations.OperatorMessage.RemoveNode;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.simulation.audit.ProcessObserver;
+import dev.understudy.simulation.operators.Supervisor;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -332,14 +334,16 @@ class ReadinessTest {
   private static void assertANewClusterComesUp(int nodesAtOnce) {
     Scenario scenario = Scenario.parse("[fleet]\nnodes = 3\npartitions = 1");
     try (World world = new World(1, ScenarioHardware.of(scenario), 1)) {
-      Watch watch =
-          new Watch(world, scenario, Subject.inbox().service(scenario), false, null, null);
-      Cluster cluster = new Cluster(world, scenario, watch);
+      ProcessObserver processObserver =
+          new ProcessObserver(
+              world, scenario, Subject.inbox().service(scenario), false, null, null);
+      EmulatedCluster cluster = new EmulatedCluster(world, scenario, processObserver);
       startInTurn(world, cluster.managers, 1);
       startInTurn(world, cluster.nodes, nodesAtOnce);
 
       assertTrue(
-          world.runUntil(watch.checkers::allHaveStarted, ofMinutes(1)), "the partitions serve");
+          world.runUntil(processObserver.checkers::allHaveStarted, ofMinutes(1)),
+          "the partitions serve");
     }
   }
 

@@ -19,7 +19,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.protocol.operations.OperatorMessage.RecoveryOfAll;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
-import dev.understudy.service.Dropped;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.simulation.trace.Step;
 import dev.understudy.state.runs.StoreFiles;
 import java.time.Duration;
@@ -179,7 +179,7 @@ class RecoverTest {
                 || (hasStopped && read.outcome == Outcome.REFUSED)
                 || read.result().equals(appended + 1));
       } catch (ServiceException failed) {
-        assertTrue(failed.detail().contains(Dropped.LOST_ROWS), failed.detail());
+        assertTrue(failed.detail().contains(DroppedResults.LOST_ROWS), failed.detail());
       }
     }
   }

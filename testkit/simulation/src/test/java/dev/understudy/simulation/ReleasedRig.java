@@ -29,7 +29,7 @@ import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Service;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.StateSettings;
 import java.io.IOException;

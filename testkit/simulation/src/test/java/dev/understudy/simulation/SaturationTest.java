@@ -9,7 +9,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.Event;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -4,14 +4,14 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.env.Environment.Level;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.operations.Event;
-import dev.understudy.protocol.wire.Passage;
-import dev.understudy.simulation.trace.Sighting;
+import dev.understudy.protocol.wire.TracedMessage;
 import dev.understudy.simulation.trace.Step;
+import dev.understudy.simulation.trace.TracedEvent;
 import java.util.List;
 import java.util.function.Predicate;
 
 /** Picks events by their types, so that no change of wording can leave a story matching nothing. */
-interface Seen extends Predicate<Sighting> {
+interface Seen extends Predicate<TracedEvent> {
   static Seen event(Class<?> type) {
     return event(type, any -> true);
   }
@@ -26,7 +26,7 @@ interface Seen extends Predicate<Sighting> {
 
   static <M> Seen sent(Class<M> type, Predicate<M> test) {
     return event(
-        Passage.Sent.class,
+        TracedMessage.Sent.class,
         sent -> type.isInstance(sent.message()) && test.test(type.cast(sent.message())));
   }
 
@@ -36,7 +36,7 @@ interface Seen extends Predicate<Sighting> {
 
   static <M> Seen received(Class<M> type, Predicate<M> test) {
     return event(
-        Passage.Received.class,
+        TracedMessage.Received.class,
         got -> type.isInstance(got.message()) && test.test(type.cast(got.message())));
   }
 

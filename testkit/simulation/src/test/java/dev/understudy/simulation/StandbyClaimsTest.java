@@ -21,7 +21,8 @@ import dev.understudy.protocol.operations.OperatorMessage;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
+import dev.understudy.simulation.inboxes.PartitionInbox;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.RestoreStep;
@@ -31,7 +32,7 @@ import dev.understudy.state.machine.Transition.Promote;
 import dev.understudy.state.machine.Transition.Seal;
 import dev.understudy.state.machine.Visit;
 import dev.understudy.state.reach.Primaries;
-import dev.understudy.state.standby.Stakes;
+import dev.understudy.state.standby.PromotionStakes;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -220,7 +221,8 @@ class StandbyClaimsTest {
       regions.finish(regions.enlist(false));
       assertEquals(
           List.of(0),
-          Stakes.of(List.of(emptied, regions.stations(regions.standby).get(1))).unusable());
+          PromotionStakes.of(List.of(emptied, regions.stations(regions.standby).get(1)))
+              .unusable());
     }
   }
 

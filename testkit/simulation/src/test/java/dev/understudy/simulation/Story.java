@@ -14,8 +14,11 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage.Recovery;
 import dev.understudy.service.BoundService;
+import dev.understudy.simulation.audit.ProcessEndAudit;
+import dev.understudy.simulation.audit.ProcessObserver;
 import dev.understudy.simulation.check.Violation;
-import dev.understudy.simulation.trace.Sighting;
+import dev.understudy.simulation.faults.DiskHarms;
+import dev.understudy.simulation.trace.TracedEvent;
 import dev.understudy.workload.scenario.Scenario;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -42,14 +45,14 @@ final class Story implements AutoCloseable {
   static final Duration LIMIT = Duration.ofSeconds(15);
 
   final World world;
-  final Cluster cluster;
+  final EmulatedCluster cluster;
   final BoundService inbox;
   final StoryClient client;
-  final Harms harms;
-  private final Watch watch;
-  private final Mishaps mishaps;
+  final DiskHarms harms;
+  private final ProcessObserver processObserver;
+  private final ProcessEndAudit processEndAudit;
   private final int partitions;
-  private final List<Sighting> sightings = new ArrayList<>();
+  private final List<TracedEvent> sightings = new ArrayList<>();
 
   /** Set by a story that takes every disk which acknowledged some write. */
   boolean losesAWrite;
@@ -76,15 +79,15 @@ final class Story implements AutoCloseable {
     inbox = Subject.inbox().service(scenario);
     world = new World(seed, ScenarioHardware.of(scenario), 1);
     world.install(buildLevel);
-    watch = new Watch(world, scenario, inbox, false, null, null);
-    watch.witness = sightings::add;
-    watch.checkers.expectRecoveries();
-    cluster = new Cluster(world, scenario, watch);
-    harms = new Harms(world, cluster, watch.checkers, scenario.settings());
-    mishaps = new Mishaps(world, cluster, watch, harms, keepsEvents);
-    world.monitor(mishaps);
+    processObserver = new ProcessObserver(world, scenario, inbox, false, null, null);
+    processObserver.witness = sightings::add;
+    processObserver.checkers.expectRecoveries();
+    cluster = new EmulatedCluster(world, scenario, processObserver);
+    harms = new DiskHarms(world, cluster, processObserver.checkers, scenario.settings());
+    processEndAudit = new ProcessEndAudit(world, cluster, processObserver, harms, keepsEvents);
+    world.monitor(processEndAudit);
     cluster.start();
-    await(watch.checkers::allHaveStarted);
+    await(processObserver.checkers::allHaveStarted);
     client = new StoryClient(this);
     // A node that has just started owes the longest grace, which would hide a missing wait.
     run(Duration.ofSeconds(3));
@@ -109,17 +112,21 @@ final class Story implements AutoCloseable {
 
   Config config(String user) {
     return Objects.requireNonNull(
-        watch.checkers.configurations().of(Partitioning.partitionOf(user, partitions)));
+        processObserver.checkers.configurations().of(Partitioning.partitionOf(user, partitions)));
   }
 
   Stream<Config> configs() {
     return IntStream.range(0, partitions)
-        .mapToObj(each -> Objects.requireNonNull(watch.checkers.configurations().of(each)));
+        .mapToObj(
+            each -> Objects.requireNonNull(processObserver.checkers.configurations().of(each)));
   }
 
   /** Whether the checkers would owe the partition service if a node stayed away. */
   boolean isOwedServiceWithout(int absent) {
-    return watch.checkers.prospects().needsNoOperator(config(), node -> node != absent);
+    return processObserver
+        .checkers
+        .expectedAvailability()
+        .needsNoOperator(config(), node -> node != absent);
   }
 
   int primary() {
@@ -213,7 +220,7 @@ final class Story implements AutoCloseable {
 
   /** Shows the checkers a line as if that process had logged it. */
   void raise(Machine machine, Level level, String message) {
-    mishaps.onLog(world.nanos(), machine, level, message);
+    processEndAudit.onLog(world.nanos(), machine, level, message);
   }
 
   void wipe(int node) {
@@ -223,15 +230,15 @@ final class Story implements AutoCloseable {
 
   /** Lets a recovery lose what this dry run says, and no more. */
   void allowLoss(Recovery offer) {
-    watch.checkers.onLossAccepted(offer.partition(), offer.lastIndex());
+    processObserver.checkers.onLossAccepted(offer.partition(), offer.lastIndex());
   }
 
   /** Lets any partition be recovered, if it keeps all that those nodes' disks lead to. */
   void allowLossOfWhatIsNotOn(IntPredicate nodes) {
     world.deliverKeyed();
     for (int partition = 0; partition < partitions; partition++) {
-      long owed = watch.checkers.salvageable(partition, nodes);
-      watch.checkers.onLossAccepted(partition, owed, owed);
+      long owed = processObserver.checkers.salvageable(partition, nodes);
+      processObserver.checkers.onLossAccepted(partition, owed, owed);
     }
   }
 
@@ -266,7 +273,7 @@ final class Story implements AutoCloseable {
     int[] next = {sightings.size()};
     await(
         () -> {
-          List<Sighting> news = sightings.subList(next[0], sightings.size());
+          List<TracedEvent> news = sightings.subList(next[0], sightings.size());
           next[0] = sightings.size();
           return news.stream().anyMatch(wanted);
         });
@@ -294,7 +301,9 @@ final class Story implements AutoCloseable {
     world.close();
     if (modelled) {
       assertEquals(
-          losesAWrite, watch.checkers.hasExcusedLoss(), "whether a write went with all its disks");
+          losesAWrite,
+          processObserver.checkers.hasExcusedLoss(),
+          "whether a write went with all its disks");
     }
     assertEquals(List.of(), violations());
   }
@@ -309,7 +318,7 @@ final class Story implements AutoCloseable {
   }
 
   private List<Violation> violations() {
-    return modelled ? watch.verdicts.violations() : List.of();
+    return modelled ? processObserver.verdicts.violations() : List.of();
   }
 
   private static List<Machine> machines(List<Host> hosts) {
@@ -318,7 +327,7 @@ final class Story implements AutoCloseable {
 
   /** Moves those machines' wall clocks, as a fault that the checkers know of. */
   void jumpClocks(List<Machine> machines, Duration by) {
-    watch.hasClockJumps = true;
+    processObserver.hasClockJumps = true;
     machines.forEach(machine -> machine.clock().jump(by));
   }
 }

@@ -15,7 +15,7 @@ import dev.understudy.protocol.Member;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -8,20 +8,22 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.KeyState;
 import dev.understudy.api.Timers;
-import dev.understudy.node.replica.DueQueue;
+import dev.understudy.node.replica.due.DueQueue;
 import dev.understudy.protocol.LaterCalls;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.DueIndex;
 import dev.understudy.service.ForwardingMachine;
-import dev.understudy.service.Names;
-import dev.understudy.service.Schemas;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
-import dev.understudy.service.Setbacks;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.TimerRow;
 import dev.understudy.service.WrappedService;
+import dev.understudy.service.encoding.Names;
+import dev.understudy.service.rows.DueIndex;
+import dev.understudy.service.rows.OverdueCounts;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.TimerRow;
+import dev.understudy.service.schema.Schemas;
 import dev.understudy.simulation.Bell.Ring;
+import dev.understudy.simulation.inboxes.OwnInbox;
+import dev.understudy.simulation.inboxes.TimedInbox;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
@@ -281,7 +283,7 @@ class TimersTest {
   @Test
   void aRestoreThatPausesTimersHoldsThemUntilAnOperatorResumes() {
     List<RestoreStep.Run> pause =
-        List.of(runOf(Setbacks.group(), Setbacks.pauseKey(), new byte[0]));
+        List.of(runOf(OverdueCounts.group(), OverdueCounts.pauseKey(), new byte[0]));
     try (HeapRig rig = rigOf(Bell.InAStore.class)) {
       restore(rig, new RestoreStep(1, 0, false, new RequestIds(1000).encode(), pause));
       restore(rig, RestoreStep.bare(1, 1, true));

@@ -15,10 +15,10 @@ import dev.understudy.client.Watches;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.service.EventType;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.StoredEvent;
-import dev.understudy.state.standby.Stakes;
+import dev.understudy.state.standby.PromotionStakes;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,7 +179,7 @@ final class TokenUsers {
   }
 
   /** No write is there twice, and none is lost but from the stated time until the source knew. */
-  void assertLostOnly(Stakes stakes, long toldMillis) {
+  void assertLostOnly(PromotionStakes stakes, long toldMillis) {
     settle();
     for (User user : users) {
       List<Long> kept = list(user.key, "added");

@@ -24,13 +24,16 @@ import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Switchboard;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.Services;
+import dev.understudy.simulation.audit.ProcessEndAudit;
+import dev.understudy.simulation.audit.ProcessObserver;
+import dev.understudy.simulation.faults.DiskHarms;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.Transition;
 import dev.understudy.state.reach.Primaries;
-import dev.understudy.state.standby.Canvass;
-import dev.understudy.state.standby.Enlistment;
-import dev.understudy.state.standby.Stakes;
+import dev.understudy.state.standby.PromotionStakes;
+import dev.understudy.state.standby.StandbySetup;
+import dev.understudy.state.standby.StationPoll;
 import dev.understudy.state.standby.Switchover;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Duration;
@@ -65,12 +68,12 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
   /** One cluster, with checkers of its own. */
   final class Region {
-    final Cluster cluster;
+    final EmulatedCluster cluster;
     final int partitions;
     final List<Machine> machines = new ArrayList<>();
     private final int zone;
-    private final Watch watch;
-    private final Harms harms;
+    private final ProcessObserver processObserver;
+    private final DiskHarms harms;
     String address = "";
 
     Region(int zone, int partitions, BoundService service) {
@@ -80,9 +83,9 @@ final class TwoRegions implements Monitor, AutoCloseable {
           base.with("fleet.partitions", partitions)
               .with("fleet.nodes", 3 + random.nextInt(2))
               .with("settings.store", random.nextBoolean() ? "memory" : "disk");
-      watch = new Watch(world, scenario, service, false, null, null);
-      cluster = new Cluster(world, scenario, watch, "standby-".repeat(zone));
-      harms = new Harms(world, cluster, watch.checkers, scenario.settings());
+      processObserver = new ProcessObserver(world, scenario, service, false, null, null);
+      cluster = new EmulatedCluster(world, scenario, processObserver, "standby-".repeat(zone));
+      harms = new DiskHarms(world, cluster, processObserver.checkers, scenario.settings());
       Stream.concat(cluster.managers.stream(), cluster.nodes.stream())
           .forEach(host -> settle(host.loops.get(0)));
       all.add(this);
@@ -162,7 +165,7 @@ final class TwoRegions implements Monitor, AutoCloseable {
     }
 
     private List<Host> membersOf(int partition) {
-      return Objects.requireNonNull(watch.checkers.configurations().of(partition))
+      return Objects.requireNonNull(processObserver.checkers.configurations().of(partition))
           .members()
           .stream()
           .map(member -> cluster.node(member.node()))
@@ -179,8 +182,8 @@ final class TwoRegions implements Monitor, AutoCloseable {
       for (int partition : emptied) {
         OperatorMessage.Recovery offer =
             ask(new OperatorMessage.Recover(partition, 0), OperatorMessage.Recovery.class);
-        watch.checkers.expectRecoveries();
-        watch.checkers.onLossAccepted(partition, offer.lastIndex());
+        processObserver.checkers.expectRecoveries();
+        processObserver.checkers.onLossAccepted(partition, offer.lastIndex());
         assertTrue(
             ask(
                     new OperatorMessage.Recover(partition, offer.version()),
@@ -194,9 +197,9 @@ final class TwoRegions implements Monitor, AutoCloseable {
       return new Primaries(env, switchboard, Address.parseAll(address), PATIENCE);
     }
 
-    Canvass canvass(Environment env) {
+    StationPoll canvass(Environment env) {
       Operator managers = new Operator(env, cluster.managerAddresses, ClusterAddress.idIn(address));
-      return new Canvass(
+      return new StationPoll(
           env,
           address,
           partitions,
@@ -234,7 +237,7 @@ final class TwoRegions implements Monitor, AutoCloseable {
   }
 
   private void awaitService(Region region) {
-    await("the partitions serve", region.watch.checkers::allHaveStarted);
+    await("the partitions serve", region.processObserver.checkers::allHaveStarted);
     region.address =
         new ClusterAddress(region.status().cluster(), region.cluster.managerAddresses).toString();
   }
@@ -278,7 +281,7 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
   static Command enlist(Region follower, Region followed, boolean acceptsLoss) {
     return (env, done, failed) ->
-        new Enlistment(
+        new StandbySetup(
                 followed.canvass(env),
                 follower.canvass(env),
                 new Transition.Enlist(followed.address, followed.partitions, acceptsLoss),
@@ -326,11 +329,11 @@ final class TwoRegions implements Monitor, AutoCloseable {
     return found;
   }
 
-  Stakes stakes() {
+  PromotionStakes stakes() {
     List<Role> roles = new ArrayList<>();
     start((env, done, failed) -> standby.canvass(env).askRole(roles::add, failed));
     await("the managers tell the role", () -> !roles.isEmpty());
-    return Stakes.of(stations(standby), roles.get(0));
+    return PromotionStakes.of(stations(standby), roles.get(0));
   }
 
   /** Ends the last command, and starts this. The list gets its failure, or an empty string. */
@@ -380,7 +383,7 @@ final class TwoRegions implements Monitor, AutoCloseable {
       return;
     }
     world.after(ofMillis(300 + random.nextInt(3000)), this::drawFault);
-    Cluster cluster = (random.nextBoolean() ? source : standby).cluster;
+    EmulatedCluster cluster = (random.nextBoolean() ? source : standby).cluster;
     List<Host> hosts = random.nextInt(5) == 0 ? cluster.managers : cluster.nodes;
     Host host = hosts.get(random.nextInt(hosts.size()));
     Machine machine = host.loops.get(0);
@@ -431,7 +434,9 @@ final class TwoRegions implements Monitor, AutoCloseable {
   private void assertSound() {
     assertEquals(List.of(), mishaps, "seed " + world.seed());
     all.forEach(
-        each -> assertEquals(List.of(), each.watch.verdicts.violations(), "seed " + world.seed()));
+        each ->
+            assertEquals(
+                List.of(), each.processObserver.verdicts.violations(), "seed " + world.seed()));
   }
 
   long count(String branch) {
@@ -462,7 +467,7 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
   @Override
   public void onCrash(long nanos, Machine machine, Throwable thrown) {
-    mishaps.add(machine + ": " + Mishaps.describe(thrown));
+    mishaps.add(machine + ": " + ProcessEndAudit.describe(thrown));
   }
 
   @Override

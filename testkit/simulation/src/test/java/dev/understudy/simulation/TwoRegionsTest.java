@@ -7,7 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.emulator.Machine;
-import dev.understudy.state.standby.Stakes;
+import dev.understudy.state.standby.PromotionStakes;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -91,7 +91,7 @@ class TwoRegionsTest {
       Runnable heal = regions.cutRegions();
       regions.endFaults();
       regions.run(ofSeconds(2));
-      Stakes stakes = regions.stakes();
+      PromotionStakes stakes = regions.stakes();
       regions.startFaults();
       regions.finishAfterInterruptions(regions.force());
       regions.standby.awaitStatus(
@@ -140,7 +140,7 @@ class TwoRegionsTest {
         regions.run(ofMillis(regions.random.nextInt(2000)));
         regions.cutRegions();
         regions.run(ofSeconds(3));
-        Stakes stakes = regions.stakes();
+        PromotionStakes stakes = regions.stakes();
         assertEquals(List.of(), stakes.unusable(), "seed " + seed);
         regions.finishAfterInterruptions(regions.force());
         regions.world.heal();
@@ -203,7 +203,7 @@ class TwoRegionsTest {
       regions.run(ofSeconds(1));
       regions.cutRegions();
       regions.run(ofSeconds(2));
-      Stakes stakes = regions.stakes();
+      PromotionStakes stakes = regions.stakes();
       assertFalse(stakes.losesMessages());
       regions.finish(regions.force());
       regions.world.heal();

@@ -8,10 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Named.named;
 
 import dev.understudy.api.Cursor;
-import dev.understudy.service.Admissions;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.NamedService;
 import dev.understudy.service.Services;
+import dev.understudy.service.schema.UpgradeRules;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -192,7 +192,7 @@ class UpgradeTableUnderLoadTest {
   @MethodSource("safeChanges")
   void aSafeChangeRollsThrough(List<String> edits) throws Exception {
     begin(edits);
-    assertNull(Admissions.objectionToUpgrade(next.schema(), first.schema()));
+    assertNull(UpgradeRules.objectionToUpgrade(next.schema(), first.schema()));
 
     IntStream.range(0, 3).forEach(node -> rig.restart(node, next));
 
@@ -204,7 +204,7 @@ class UpgradeTableUnderLoadTest {
   @MethodSource("refusedChanges")
   void anyOtherIsRefusedAndChangesNothing(List<String> edits) throws Exception {
     begin(edits);
-    assertNotNull(Admissions.objectionToUpgrade(next.schema(), first.schema()));
+    assertNotNull(UpgradeRules.objectionToUpgrade(next.schema(), first.schema()));
 
     rig.nodes.get(0).kill();
     rig.start(0, next);

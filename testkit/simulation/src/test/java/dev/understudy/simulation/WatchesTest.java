@@ -18,6 +18,7 @@ import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventPage.Verdict;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.events.WatchMessage;
+import dev.understudy.simulation.inboxes.EmittingInbox;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.ArrayList;

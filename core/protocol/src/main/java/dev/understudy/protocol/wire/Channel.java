@@ -122,7 +122,7 @@ public final class Channel<M> {
     codec.encode(message, buffer);
     switchboard.env.did(Work.MESSAGE);
     if (switchboard.env.tracing()) {
-      switchboard.env.trace(partitionOf(message), new Passage.Sent(message));
+      switchboard.env.trace(partitionOf(message), new TracedMessage.Sent(message));
     }
     if (buffer.wholeLength() >= switchboard.fullBytes()) {
       flush();
@@ -285,7 +285,7 @@ public final class Channel<M> {
       for (int i = 0; i < messages.size() && connection != null; i++) {
         M message = messages.get(i);
         if (switchboard.env.tracing()) {
-          switchboard.env.trace(partitionOf(message), new Passage.Received(message));
+          switchboard.env.trace(partitionOf(message), new TracedMessage.Received(message));
         }
         switchboard.env.did(Work.MESSAGE);
         handle(message);

@@ -7,7 +7,7 @@ import dev.understudy.env.Identity;
 import dev.understudy.env.Network;
 import dev.understudy.env.Obituaries;
 import dev.understudy.env.Receiver;
-import dev.understudy.runtime.Severable;
+import dev.understudy.runtime.net.Severable;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.understudy.runtime.faults;
 
 import dev.understudy.env.BlockingReads;
-import dev.understudy.runtime.Storage;
+import dev.understudy.runtime.disk.Storage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package dev.understudy.runtime.faults;
 
-import dev.understudy.runtime.Storage;
+import dev.understudy.runtime.disk.Storage;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
-import dev.understudy.service.SystemRows;
 import dev.understudy.service.events.EventPage.Verdict;
 import dev.understudy.service.events.EventRows.FeedHead;
 import dev.understudy.service.events.EventRows.Linked;
+import dev.understudy.service.rows.SystemRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -46,7 +46,7 @@ public final class EventFinder {
       if (finder.bytes < ENOUGH_BYTES) {
         Cursor after = part.after();
         if (after != null && after.serial() == 0 && after.millis() > 0) {
-          after = Doubt.placeOf(finder.head().doubts(), after);
+          after = SplitClockEvents.placeOf(finder.head().doubts(), after);
         }
         pages.add(
             part.key() == null
@@ -89,8 +89,9 @@ public final class EventFinder {
   private Verdict verdictOn(Cursor after, Cursor previous) {
     if (after.equals(previous) || after.equals(Cursor.OLDEST)) {
       return Verdict.HOLDS;
-    } else if (Outset.isOne(after)) {
-      return previous.equals(EventRows.START) || Outset.cameTooLateFor(after, previous, head())
+    } else if (OldestCursor.isOne(after)) {
+      return previous.equals(EventRows.START)
+              || OldestCursor.cameTooLateFor(after, previous, head())
           ? Verdict.HOLDS
           : Verdict.TOO_OLD;
     } else if (previous.isAfter(after)) {

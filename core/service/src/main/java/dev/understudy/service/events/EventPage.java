@@ -46,6 +46,6 @@ public record EventPage(
     if (!events.isEmpty()) {
       return events.get(events.size() - 1).cursor();
     }
-    return asked.isAfter(latest) && !Outset.isOne(asked) ? asked : latest;
+    return asked.isAfter(latest) && !OldestCursor.isOne(asked) ? asked : latest;
   }
 }

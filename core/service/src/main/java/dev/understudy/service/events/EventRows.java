@@ -3,8 +3,8 @@ package dev.understudy.service.events;
 import dev.understudy.api.Cursor;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
-import dev.understudy.service.DueIndex;
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.rows.DueIndex;
+import dev.understudy.service.rows.SystemGroups;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -47,7 +47,7 @@ public final class EventRows {
       long dueMillis,
       long keepSinceMillis,
       long removedMillis,
-      List<Doubt> doubts) {
+      List<SplitClockEvents> doubts) {
     static final Codec<FeedHead> CODEC = Records.growing(FeedHead.class);
 
     static FeedHead of(byte @Nullable [] row) {

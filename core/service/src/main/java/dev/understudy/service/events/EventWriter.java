@@ -4,10 +4,10 @@ import static dev.understudy.service.events.EventRows.HEAD;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.api.Rows;
-import dev.understudy.service.DueIndex;
-import dev.understudy.service.RowLimits;
-import dev.understudy.service.SystemRows;
 import dev.understudy.service.events.EventRows.FeedHead;
+import dev.understudy.service.rows.DueIndex;
+import dev.understudy.service.rows.RowLimits;
+import dev.understudy.service.rows.SystemRows;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -47,12 +47,14 @@ public final class EventWriter {
     Cursor previous = EventRows.latestIn(own.get(HEAD));
     FeedHead head = FeedHead.of(feed.get(HEAD));
     long lastMillis = head.latest().millis();
-    List<Doubt> doubts = Doubt.asOf(head.doubts(), wallMillis);
+    List<SplitClockEvents> doubts = SplitClockEvents.asOf(head.doubts(), wallMillis);
     boolean isInDoubt = Math.max(dateMillis, lastMillis) < wallMillis;
     // A doubt begins with a date of its own, so that it covers no earlier event.
-    long leastMillis = isInDoubt && !Doubt.isAbout(doubts, lastMillis) ? lastMillis + 1 : 0;
+    long leastMillis =
+        isInDoubt && !SplitClockEvents.isAbout(doubts, lastMillis) ? lastMillis + 1 : 0;
     Cursor cursor = cursorAfter(head.latest(), Math.max(leastMillis, dateMillis), seed);
-    doubts = isInDoubt ? Doubt.with(doubts, lastMillis, cursor.millis(), wallMillis) : doubts;
+    doubts =
+        isInDoubt ? SplitClockEvents.with(doubts, lastMillis, cursor.millis(), wallMillis) : doubts;
     byte[] name = EventRows.nameOf(cursor);
     own.put(name, EventRows.rowOf(previous, value));
     own.put(HEAD, name);
@@ -109,7 +111,7 @@ public final class EventWriter {
    */
   public void expire(long nowMillis, long wallMillis) {
     FeedHead head = FeedHead.of(feed.get(HEAD));
-    List<Doubt> doubts = Doubt.asOf(head.doubts(), wallMillis);
+    List<SplitClockEvents> doubts = SplitClockEvents.asOf(head.doubts(), wallMillis);
     record Old(byte[] name, byte[] key) {}
     List<Old> old = new ArrayList<>();
     long[] dueMillis = {DueIndex.NEVER};
@@ -118,7 +120,7 @@ public final class EventWriter {
         EventRows.nameAfter(head.expired()),
         EventRows.END,
         (name, key) -> {
-          long emittedMillis = Doubt.latestMillis(doubts, EventRows.cursorIn(name));
+          long emittedMillis = SplitClockEvents.latestMillis(doubts, EventRows.cursorIn(name));
           if (old.size() < MOST_EXPIRED
               && keyBytes[0] < ENOUGH_EXPIRED_KEY_BYTES
               && emittedMillis + head.keepMillis() < nowMillis) {
@@ -132,7 +134,7 @@ public final class EventWriter {
     old.forEach(each -> feed.delete(each.name));
     Cursor expired =
         old.isEmpty() ? head.expired() : EventRows.cursorIn(old.get(old.size() - 1).name);
-    if (doubts.stream().anyMatch(doubt -> doubt.untilMillis() > nowMillis)) {
+    if (doubts.stream().anyMatch(splitClockEvents -> splitClockEvents.untilMillis() > nowMillis)) {
       // The sooner a write meets the time that wins, the less late those events go.
       dueMillis[0] = Math.min(dueMillis[0], nowMillis + LONGEST_GRACE_MILLIS);
     }

@@ -1,6 +1,6 @@
 package dev.understudy.gateway.pipeline;
 
-import dev.understudy.service.Signature;
+import dev.understudy.service.schema.Signature;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;

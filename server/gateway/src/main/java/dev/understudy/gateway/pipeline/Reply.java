@@ -1,8 +1,8 @@
 package dev.understudy.gateway.pipeline;
 
 import dev.understudy.service.EventType;
-import dev.understudy.service.Signature;
 import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.schema.Signature;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

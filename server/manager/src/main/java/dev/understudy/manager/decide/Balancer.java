@@ -22,21 +22,21 @@ final class Balancer {
   /** Planning a thousand copies at once takes half the time after which an election starts. */
   private static final int MOST_MOVES = 200;
 
-  private final Facts facts;
+  private final PartitionFacts facts;
   private final Fleet fleet;
   private final Handovers handovers;
   private final Repairs repairs;
   private final Loads loads;
-  private final Relief relief;
+  private final PrimaryOffload primaryOffload;
   private final Growth growth = new Growth();
   private long dueNanos;
 
-  Balancer(Facts facts, Handovers handovers, Repairs repairs) {
+  Balancer(PartitionFacts facts, Handovers handovers, Repairs repairs) {
     this.facts = facts;
     this.fleet = facts.fleet;
     this.handovers = handovers;
     this.repairs = repairs;
-    relief = new Relief(facts, handovers);
+    primaryOffload = new PrimaryOffload(facts, handovers);
     loads = new Loads(facts);
     facts.agenda.every(BUSY_PERIOD_NANOS, facts.agenda::wake);
     if (facts.state.isLaidOut()) {
@@ -52,7 +52,7 @@ final class Balancer {
 
   /** Starts some moves if it is time. Each started draft goes to the callback at once. */
   void act(Round round, Consumer<Draft> started) {
-    relief.act(round, started);
+    primaryOffload.act(round, started);
     long now = facts.agenda.now();
     if (now < dueNanos) {
       return;
@@ -72,7 +72,7 @@ final class Balancer {
     for (Move move : moves) {
       if (isCalm.test(move.to())) {
         Draft draft = round.draft(move.partition());
-        if (facts.cuts.isDoubted(move.to(), draft.members())) {
+        if (facts.cutPairs.isDoubted(move.to(), draft.members())) {
           continue;
         } else if (move.copy()) {
           repairs.tryMove(draft, move.from(), fleet.view(move.to()));

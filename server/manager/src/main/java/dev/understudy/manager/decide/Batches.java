@@ -39,10 +39,10 @@ final class Batches {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Holds holds;
+  private final PartitionHolds holds;
   private final ToLongFunction<byte[]> log;
   private final Source source;
-  private final Tally tally;
+  private final FailoverTally tally;
   private @Nullable Round inFlight;
   private long inFlightIndex;
   private long inFlightSinceNanos;
@@ -68,14 +68,14 @@ final class Batches {
     boolean hasMore();
   }
 
-  Batches(Facts facts, Holds holds, ToLongFunction<byte[]> log, Source source) {
+  Batches(PartitionFacts facts, PartitionHolds holds, ToLongFunction<byte[]> log, Source source) {
     this.holds = holds;
     this.log = log;
     this.source = source;
     state = facts.state;
     agenda = facts.agenda;
     fleet = facts.fleet;
-    tally = new Tally(agenda);
+    tally = new FailoverTally(agenda);
     marksStoredNanos = agenda.now();
     agenda.onWork(this::decide);
     agenda.every(MARKS_PERIOD_NANOS, this::storeMarks);

@@ -19,9 +19,9 @@ final class Dismissals {
   /** With two replicas no third comes, but the primary may be about to leave too. */
   private static final long SIGNAL_SPREAD_NANOS = 1_000_000_000L;
 
-  private final Facts facts;
+  private final PartitionFacts facts;
 
-  Dismissals(Facts facts) {
+  Dismissals(PartitionFacts facts) {
     this.facts = facts;
   }
 
@@ -29,20 +29,22 @@ final class Dismissals {
     if (!facts.isLed(draft)) {
       return;
     }
-    List<Member> failing = Facts.those(draft.members(), each -> isFailing(each, draft));
+    List<Member> failing = PartitionFacts.those(draft.members(), each -> isFailing(each, draft));
     List<Member> unwanted =
-        Facts.those(draft.members(), each -> failing.contains(each) || isExcused(each, draft));
+        PartitionFacts.those(
+            draft.members(), each -> failing.contains(each) || isExcused(each, draft));
     if (unwanted.isEmpty()) {
       draft.dismissed.clear();
       return;
     }
     if (!canDoWithout(unwanted, draft)) {
       unwanted =
-          Facts.those(unwanted, each -> failing.contains(each) || hasWaitedToLeave(each, draft));
+          PartitionFacts.those(
+              unwanted, each -> failing.contains(each) || hasWaitedToLeave(each, draft));
     }
     if (!canDoWithout(unwanted, draft)) {
       // Silence from the primary too says more of the managers' links than of the nodes.
-      if (Facts.any(unwanted, each -> facts.view(each).health() == Health.UNHEARD)
+      if (PartitionFacts.any(unwanted, each -> facts.view(each).health() == Health.UNHEARD)
           && !facts.confirm(draft.primary(), draft)) {
         return;
       }
@@ -69,10 +71,10 @@ final class Dismissals {
                 || (facts.hasJustFailedToFollow(draft, node)
                     && !facts.hasPassed(facts.mayFollowAtNanos(draft, node), draft)));
     return beingReplaced
-        || Siblings.isBesideABetterLoop(node, draft)
-        || facts.silence.isGone(facts.view(member), draft.partition, draft.members())
+        || SiblingLoops.isBesideABetterLoop(node, draft)
+        || facts.silentNodes.isGone(facts.view(member), draft.partition, draft.members())
         || (facts.isCutFromPrimary(draft, node)
-            && !facts.hasPassed(facts.cuts.untilNanos(draft.primary().node(), node), draft));
+            && !facts.hasPassed(facts.cutPairs.untilNanos(draft.primary().node(), node), draft));
   }
 
   /**
@@ -100,17 +102,17 @@ final class Dismissals {
 
   /** Whether the rest could commit, and take over if their primary failed. */
   private boolean canDoWithout(List<Member> unwanted, Draft draft) {
-    List<Member> rest = Facts.those(draft.members(), each -> !unwanted.contains(each));
+    List<Member> rest = PartitionFacts.those(draft.members(), each -> !unwanted.contains(each));
     return (draft.solo == Config.Solo.PLANNED || Member.spanTwoMachines(rest))
         && draft.isMember(draft.primary().node())
-        && Facts.any(rest, facts::isSure);
+        && PartitionFacts.any(rest, facts::isSure);
   }
 
   /** A failure that has taken the rest too must leave every member's answer worth something. */
   private boolean haveOutlived(List<Member> unwanted, Draft draft) {
     boolean oneHas = false;
     boolean pending = false;
-    for (Member member : Facts.those(draft.members(), each -> !unwanted.contains(each))) {
+    for (Member member : PartitionFacts.those(draft.members(), each -> !unwanted.contains(each))) {
       if (facts.confirm(member, draft)) {
         oneHas = true;
       } else {

@@ -1,7 +1,7 @@
 package dev.understudy.manager.decide;
 
-import dev.understudy.manager.state.Notes;
 import dev.understudy.manager.state.Outcomes;
+import dev.understudy.manager.state.PartitionNotes;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Invariant;
@@ -46,7 +46,7 @@ final class Draft {
   /** The nodes among which only the placement has chosen its primary, if it has. */
   int @Nullable [] candidates;
 
-  private final Notes baseNotes;
+  private final PartitionNotes baseNotes;
   private final List<Member> members;
   private final List<Member> formers;
   private final List<Integer> filling;
@@ -62,7 +62,7 @@ final class Draft {
   private boolean newTerm;
   private boolean forced;
 
-  Draft(Config base, Notes notes) {
+  Draft(Config base, PartitionNotes notes) {
     this.base = base;
     this.baseNotes = notes;
     partition = base.partition();
@@ -102,18 +102,20 @@ final class Draft {
 
   /** The members that hold the whole state. */
   List<Member> completeMembers() {
-    return filling.isEmpty() ? members() : Facts.those(members, each -> !isFilling(each.node()));
+    return filling.isEmpty()
+        ? members()
+        : PartitionFacts.those(members, each -> !isFilling(each.node()));
   }
 
   /** The members that the primary is not advised to do without. */
   List<Member> staying() {
     return dismissed.isEmpty()
         ? members()
-        : Facts.those(members, each -> !dismissed.contains(each.node()));
+        : PartitionFacts.those(members, each -> !dismissed.contains(each.node()));
   }
 
   List<Member> vouchers() {
-    return Facts.those(formers, each -> vouchers.contains(each.node()));
+    return PartitionFacts.those(formers, each -> vouchers.contains(each.node()));
   }
 
   boolean isRecovering() {
@@ -173,7 +175,8 @@ final class Draft {
   void admit(List<Member> lives, Proposal.Basis basis) {
     vouchers.clear();
     displaced.clear();
-    Facts.those(members, each -> Member.on(each.node(), lives) == null).forEach(this::drop);
+    PartitionFacts.those(members, each -> Member.on(each.node(), lives) == null)
+        .forEach(this::drop);
     members.clear();
     members.addAll(lives);
     members.sort(Comparator.comparingInt(Member::node));
@@ -293,8 +296,8 @@ final class Draft {
 
   /** Whether a takeover without a sure member needs that disk's answer, and can get it. */
   boolean isWitness(Member life) {
-    return Facts.any(members, life::sameDisk)
-        || Facts.any(vouchers(), each -> each.sameDisk(life) && !each.isLost());
+    return PartitionFacts.any(members, life::sameDisk)
+        || PartitionFacts.any(vouchers(), each -> each.sameDisk(life) && !each.isLost());
   }
 
   /** Lets a voucher that has just lost its copy say where its log ended. */
@@ -372,7 +375,8 @@ final class Draft {
 
   /** Lets all formers but those delete their copies (rule 7). */
   void forgetFormers(List<Member> kept) {
-    Facts.those(formers, each -> !kept.contains(each)).forEach(former -> forget(former.node()));
+    PartitionFacts.those(formers, each -> !kept.contains(each))
+        .forEach(former -> forget(former.node()));
   }
 
   private void retire(Member member) {
@@ -414,9 +418,9 @@ final class Draft {
         || outgoing != baseNotes.outgoing();
   }
 
-  Notes notes() {
+  PartitionNotes notes() {
     boolean outrun = !displaced.isEmpty() && config().allowsCommits();
-    return new Notes(
+    return new PartitionNotes(
         partition,
         outgoing,
         outrun ? displaced.stream().map(Member::asLost).toList() : List.copyOf(displaced));

@@ -18,10 +18,10 @@ final class Handovers {
   private static final long RELEASE_NANOS = 3_000_000_000L;
   private static final long RETRY_NANOS = 500_000_000L;
 
-  private final Facts facts;
+  private final PartitionFacts facts;
   private final Map<Integer, Long> askedNanos = new HashMap<>();
 
-  Handovers(Facts facts) {
+  Handovers(PartitionFacts facts) {
     this.facts = facts;
   }
 
@@ -78,7 +78,7 @@ final class Handovers {
 
   private void offer(Draft draft, NodeView primary) {
     List<Member> able =
-        Facts.those(
+        PartitionFacts.those(
             draft.members(),
             each -> {
               NodeView view = facts.view(each);
@@ -102,22 +102,24 @@ final class Handovers {
   /** The rest must be able to go on without it. */
   private void dropSurplus(Draft draft) {
     Member outgoing = Objects.requireNonNull(Member.on(draft.outgoing, draft.members()));
-    List<Member> rest = Facts.those(draft.members(), each -> !each.equals(outgoing));
-    if (!Facts.any(rest, each -> !facts.isRunning(each) || !facts.isAlive(each))
+    List<Member> rest = PartitionFacts.those(draft.members(), each -> !each.equals(outgoing));
+    if (!PartitionFacts.any(rest, each -> !facts.isRunning(each) || !facts.isAlive(each))
         && (draft.base.alone() || Member.spanTwoMachines(rest))) {
       draft.drop(outgoing);
     }
   }
 
   private Member leastNeeded(Draft draft) {
-    List<Member> backups = Facts.those(draft.members(), each -> !each.equals(draft.primary()));
+    List<Member> backups =
+        PartitionFacts.those(draft.members(), each -> !each.equals(draft.primary()));
     backups =
-        Facts.prefer(
+        PartitionFacts.prefer(
             backups,
             each ->
-                Member.spanTwoMachines(Facts.those(draft.members(), other -> !other.equals(each))));
-    backups = Facts.prefer(backups, each -> draft.isFilling(each.node()));
-    backups = Facts.prefer(backups, each -> !facts.view(each).record().isAccepting());
+                Member.spanTwoMachines(
+                    PartitionFacts.those(draft.members(), other -> !other.equals(each))));
+    backups = PartitionFacts.prefer(backups, each -> draft.isFilling(each.node()));
+    backups = PartitionFacts.prefer(backups, each -> !facts.view(each).record().isAccepting());
 
     return Collections.max(
         backups,

@@ -13,12 +13,12 @@ final class InheritedWaits {
   /** The successor's own wait has long been over by then. */
   private static final long MEMORY_NANOS = 15_000_000_000L;
 
-  private final Facts facts;
+  private final PartitionFacts facts;
   private final Map<Integer, Wait> byPartition = new HashMap<>();
 
   private record Wait(ReportMessage.Waited told, long toldNanos) {}
 
-  InheritedWaits(Facts facts) {
+  InheritedWaits(PartitionFacts facts) {
     this.facts = facts;
     facts.agenda.every(
         MEMORY_NANOS,

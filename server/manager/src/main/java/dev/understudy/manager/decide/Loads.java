@@ -1,7 +1,7 @@
 package dev.understudy.manager.decide;
 
 import dev.understudy.manager.health.NodeView;
-import dev.understudy.manager.health.Strains;
+import dev.understudy.manager.health.OverloadedMachines;
 import dev.understudy.manager.placement.Placement;
 import dev.understudy.protocol.PartitionLoad;
 import dev.understudy.protocol.report.ReportMessage;
@@ -23,7 +23,7 @@ final class Loads {
   /** A lighter partition is never worth moving for its load, so it is not remembered. */
   private static final long LEAST_REQUESTS = 30;
 
-  private final Facts facts;
+  private final PartitionFacts facts;
   private final Map<Integer, Long> hotSinceNanos = new HashMap<>();
   private final Map<Integer, Long> listedNanos = new HashMap<>();
   private final Map<Integer, Weighed> weighed = new HashMap<>();
@@ -32,15 +32,15 @@ final class Loads {
   /** The last report of a node that was counted. */
   private record Weighed(long sequence, long nanos) {}
 
-  Loads(Facts facts) {
+  Loads(PartitionFacts facts) {
     this.facts = facts;
   }
 
   /** Takes the reports that are new. */
   void weigh(long now) {
     Placement placement = facts.state.placement();
-    double fullPercent = facts.fleet.strains().fullPercent();
-    double fleetPercent = facts.fleet.strains().fleetPercent();
+    double fullPercent = facts.fleet.overloadedMachines().fullPercent();
+    double fleetPercent = facts.fleet.overloadedMachines().fleetPercent();
     for (NodeView view : facts.fleet.views()) {
       ReportMessage.Report report = view.report();
       placement.setStrain(
@@ -63,14 +63,14 @@ final class Loads {
 
   /** Gives a node that has been behind a little more for each report that shows room. */
   private void ration(NodeView view, double fleetPercent, long shownNanos) {
-    Strains strains = facts.fleet.strains();
+    OverloadedMachines overloadedMachines = facts.fleet.overloadedMachines();
     Placement placement = facts.state.placement();
-    if (!strains.isDoubted(view)) {
+    if (!overloadedMachines.isDoubted(view)) {
       placement.endRation(view.node());
-    } else if (!strains.showsRoom(view, fleetPercent)) {
+    } else if (!overloadedMachines.showsRoom(view, fleetPercent)) {
       placement.ration(view.node(), 0);
     } else if (placement.leadsItsShare(view.node())) {
-      strains.onProven(view);
+      overloadedMachines.onProven(view);
     } else {
       placement.ration(view.node(), (double) Math.min(shownNanos, SECOND_NANOS) / REGAIN_NANOS);
     }

@@ -4,7 +4,7 @@ import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
-import dev.understudy.manager.state.Notes;
+import dev.understudy.manager.state.PartitionNotes;
 import dev.understudy.manager.work.Agenda;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
@@ -33,12 +33,12 @@ final class Overrides {
         Event.Kind.ALARM,
         NodeIds.NONE,
         "adopted a version of partition " + partition + " that the managers had forgotten");
-    Draft draft = new Draft(held, Notes.none(partition));
+    Draft draft = new Draft(held, PartitionNotes.none(partition));
     draft.touched = true;
     for (int node : held.nodes()) {
       Member life = fleet.view(node).life();
-      if (!Facts.any(held.members(), life::sameDisk)
-          && !Facts.any(held.formers(), life::sameDisk)) {
+      if (!PartitionFacts.any(held.members(), life::sameDisk)
+          && !PartitionFacts.any(held.formers(), life::sameDisk)) {
         draft.lose(node);
       }
     }
@@ -46,7 +46,7 @@ final class Overrides {
     round.raiseVersionFloor(held.version());
   }
 
-  static void force(Draft draft, Orders.Restart restart, Facts facts) {
+  static void force(Draft draft, OperatorOrders.Restart restart, PartitionFacts facts) {
     Fleet fleet = facts.fleet;
     Member source = restart.source();
     EntryId kept = restart.kept();
@@ -76,7 +76,7 @@ final class Overrides {
   }
 
   /** Declares an absent node's disk lost, as if it had been emptied (rule 2). */
-  static void writeOff(NodeView view, Round round, Holds holds, Agenda agenda) {
+  static void writeOff(NodeView view, Round round, PartitionHolds holds, Agenda agenda) {
     for (int partition : view.entry().partitions()) {
       Draft draft = holds.beforeLoss(partition, view.node(), round);
       draft.lose(view.node());
@@ -94,7 +94,7 @@ final class Overrides {
         () -> {
           NodeLink link = fleet.link(view);
           if (link != null) {
-            link.send(new ReportMessage.Rejected(Orders.REMOVED));
+            link.send(new ReportMessage.Rejected(OperatorOrders.REMOVED));
           }
         });
   }

@@ -3,9 +3,9 @@ package dev.understudy.manager.decide;
 import dev.understudy.env.Address;
 import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.ClosedPorts;
-import dev.understudy.manager.health.Cuts;
+import dev.understudy.manager.health.CutPairs;
 import dev.understudy.manager.health.Fleet;
-import dev.understudy.manager.health.Judges;
+import dev.understudy.manager.health.HealthJudges;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
@@ -44,14 +44,14 @@ public final class Planner {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Facts facts;
+  private final PartitionFacts facts;
   private final Registrar registrar;
   private final Proposals proposals;
   private final InheritedWaits waits;
-  private final Latecomers latecomers;
-  private final Holds holds;
-  private final Leftovers leftovers;
-  private final Orders orders;
+  private final StartingMachines startingMachines;
+  private final PartitionHolds holds;
+  private final LeftoverCopies leftoverCopies;
+  private final OperatorOrders orders;
   private final Reviews reviews;
   private final Batches batches;
   private final Map<Integer, Proposal> proposed = new LinkedHashMap<>();
@@ -77,28 +77,30 @@ public final class Planner {
   public Planner(
       ClusterState state,
       Agenda agenda,
-      Judges judges,
+      HealthJudges judges,
       ToLongFunction<byte[]> log,
       Policy policy,
       Replies replies) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = judges.fleet();
-    facts = new Facts(state, agenda, fleet, judges.cuts(), judges.surveys(), judges.silence());
-    Crowd crowd = new Crowd(facts);
-    holds = new Holds(facts, parked -> proposed.putIfAbsent(parked.partition(), parked));
-    registrar = new Registrar(facts, crowd, holds, replies);
-    leftovers = new Leftovers(facts, holds, this::submit);
-    orders = new Orders(facts, holds, registrar, this::submit);
+    facts =
+        new PartitionFacts(state, agenda, fleet, judges.cuts(), judges.surveys(), judges.silence());
+    MassRestart massRestart = new MassRestart(facts);
+    holds = new PartitionHolds(facts, parked -> proposed.putIfAbsent(parked.partition(), parked));
+    registrar = new Registrar(facts, massRestart, holds, replies);
+    leftoverCopies = new LeftoverCopies(facts, holds, this::submit);
+    orders = new OperatorOrders(facts, holds, registrar, this::submit);
     proposals = new Proposals(facts);
     waits = new InheritedWaits(facts);
-    latecomers = new Latecomers(facts);
+    startingMachines = new StartingMachines(facts);
     reviews =
-        new Reviews(facts, crowd, holds, new StandIns(facts, judges.suspicions(), waits), policy);
+        new Reviews(
+            facts, massRestart, holds, new StandIns(facts, judges.suspicions(), waits), policy);
     batches = new Batches(facts, holds, log, new Contents());
   }
 
-  public Orders orders() {
+  public OperatorOrders orders() {
     return orders;
   }
 
@@ -112,12 +114,12 @@ public final class Planner {
 
   /** Whether the nodes that are up have tried to take the partition over, and cannot. */
   public boolean haveAllGivenUp(Config config) {
-    return facts.yields.haveAllGivenUp(config);
+    return facts.failedTakeovers.haveAllGivenUp(config);
   }
 
   /** Whether the partition's takeovers keep failing for a cut between its nodes. */
   public boolean isCutApart(Config config) {
-    return facts.yields.keepMissingLiveNodes(config);
+    return facts.failedTakeovers.keepMissingLiveNodes(config);
   }
 
   /** What the partition's primary has proposed, if the managers' doubts hold up the answer. */
@@ -126,8 +128,8 @@ public final class Planner {
     return parked != null && parked.version() == config.version() ? parked : null;
   }
 
-  public Cuts cuts() {
-    return facts.cuts;
+  public CutPairs cutPairs() {
+    return facts.cutPairs;
   }
 
   /** Says how long a commit is likely to take, until one has shown it. */
@@ -173,7 +175,7 @@ public final class Planner {
   }
 
   public void onLeftovers(NodeView view, NodeLink link, ReportMessage.Leftovers question) {
-    leftovers.onQuestion(view, link, question);
+    leftoverCopies.onQuestion(view, link, question);
   }
 
   /** Takes what a node says of its space, once the partitions are laid out. */
@@ -189,7 +191,7 @@ public final class Planner {
   }
 
   public void onStarting(int node) {
-    latecomers.onStarting(node);
+    startingMachines.onStarting(node);
   }
 
   public void onWaited(ReportMessage.Waited waited) {
@@ -198,7 +200,8 @@ public final class Planner {
 
   public void propose(Member proposer, Proposal proposal) {
     if (proposals.isCurrent(proposer, proposal)
-        && !latecomers.putsOff(proposal, batches.commitNanos, () -> propose(proposer, proposal))) {
+        && !startingMachines.putsOff(
+            proposal, batches.commitNanos, () -> propose(proposer, proposal))) {
       boolean routine = proposal.isRoutineFor(state.config(proposal.partition()));
       (routine ? proposed : admissions).remove(proposal.partition());
       (routine ? admissions : proposed).put(proposal.partition(), proposal);

@@ -9,9 +9,9 @@ import java.util.Objects;
 
 /** Answers primaries' proposals, each at the current version with a new one. */
 final class Proposals {
-  private final Facts facts;
+  private final PartitionFacts facts;
 
-  Proposals(Facts facts) {
+  Proposals(PartitionFacts facts) {
     this.facts = facts;
   }
 
@@ -36,7 +36,7 @@ final class Proposals {
       case RELEASE -> handOver(draft, proposal.subjects());
       case YIELD -> {
         facts.agenda.reached("manager: a primary yields");
-        facts.yields.onYielded(draft, proposal.subjects());
+        facts.failedTakeovers.onYielded(draft, proposal.subjects());
         draft.vacate();
       }
     }
@@ -49,9 +49,9 @@ final class Proposals {
             : Member.spanTwoMachines(lives) || draft.solo != Config.Solo.FORBIDDEN;
     if (enough
         && lives.contains(draft.primary())
-        && !Facts.any(lives, life -> !mayBeNamed(life, draft))) {
+        && !PartitionFacts.any(lives, life -> !mayBeNamed(life, draft))) {
       draft.admit(lives, basis);
-      facts.yields.forget(draft.partition);
+      facts.failedTakeovers.forget(draft.partition);
     } else {
       facts.agenda.reached("manager: proposed members are refused");
     }

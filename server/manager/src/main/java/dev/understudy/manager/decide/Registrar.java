@@ -14,10 +14,10 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Levels;
-import dev.understudy.service.Admissions;
-import dev.understudy.service.Schema;
-import dev.understudy.service.Schemas;
 import dev.understudy.service.Versions;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.Schemas;
+import dev.understudy.service.schema.UpgradeRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -41,20 +41,24 @@ final class Registrar {
   /** An earlier boot is kept only while a configuration names it. */
   private static final int RECENT_BOOTS = 16;
 
-  private final Facts facts;
+  private final PartitionFacts facts;
   private final ClusterState state;
   private final Fleet fleet;
-  private final Crowd crowd;
-  private final Holds holds;
+  private final MassRestart massRestart;
+  private final PartitionHolds holds;
   private final Planner.Replies replies;
   private final Map<Integer, Application> waiting = new LinkedHashMap<>();
   private boolean schemaInDoubt = true;
 
   private record Application(NodeLink link, ReportMessage.Register form, long sinceNanos) {}
 
-  Registrar(Facts facts, Crowd crowd, Holds holds, Planner.Replies replies) {
+  Registrar(
+      PartitionFacts facts,
+      MassRestart massRestart,
+      PartitionHolds holds,
+      Planner.Replies replies) {
     this.holds = holds;
-    this.crowd = crowd;
+    this.massRestart = massRestart;
     this.facts = facts;
     this.state = facts.state;
     this.fleet = facts.fleet;
@@ -103,7 +107,7 @@ final class Registrar {
       return true;
     }
     if (state.bygones().wasRemoved(link.life(), form.again())) {
-      reject(link, Orders.REMOVED, round);
+      reject(link, OperatorOrders.REMOVED, round);
       return true;
     }
     if (form.again() && view != null && !view.life().isLost()) {
@@ -139,7 +143,7 @@ final class Registrar {
   }
 
   @Nullable String objectionTo(byte[] schema, Round round) {
-    return Admissions.objection(schema, withAllAdmitted(round));
+    return UpgradeRules.objection(schema, withAllAdmitted(round));
   }
 
   /** It must come before a batch's registrations, which it may have to refuse. */
@@ -223,7 +227,7 @@ final class Registrar {
       // The reviews that this asks for may wait, and then serve all members that have restarted.
       fleet.update(view, record);
       fleet.witness(mark);
-      crowd.onReturn(view, round);
+      massRestart.onReturn(view, round);
     }
 
     if (enabledSchema(round).length == 0) {
@@ -231,7 +235,7 @@ final class Registrar {
     } else if (!Arrays.equals(enabledSchema(round), form.schema())) {
       round.afterCommit.add(this::reconsiderSchemaSoon);
     }
-    enable(Admissions.notingChange(withAllAdmitted(round), former, form.schema()), round);
+    enable(UpgradeRules.notingChange(withAllAdmitted(round), former, form.schema()), round);
   }
 
   /**
@@ -353,7 +357,7 @@ final class Registrar {
     // A leader of an earlier release has left the lineage unsettled.
     enable(withAllAdmitted(round), round);
     byte[] enabled = enabledSchema(round);
-    if (enable(Admissions.succeeding(Schemas.toEnable(schemas, enabled), enabled), round)) {
+    if (enable(UpgradeRules.succeeding(Schemas.toEnable(schemas, enabled), enabled), round)) {
       facts.agenda.note(
           Event.Kind.SCHEMA_ENABLED,
           NodeIds.NONE,
@@ -379,15 +383,15 @@ final class Registrar {
     if (enabled.length > 0
         && round.batch.enabledSchema.length == 0
         && Schema.decode(arriving).version() != Versions.UNNAMED
-        && !Admissions.isAllEnabled(arriving, enabled)
-        && committedSchemas().stream().allMatch(each -> Admissions.isAllEnabled(each, enabled))) {
-      enable(Admissions.beforeUpgrade(withAllAdmitted(round), state.version()), round);
+        && !UpgradeRules.isAllEnabled(arriving, enabled)
+        && committedSchemas().stream().allMatch(each -> UpgradeRules.isAllEnabled(each, enabled))) {
+      enable(UpgradeRules.beforeUpgrade(withAllAdmitted(round), state.version()), round);
     }
   }
 
   /** Takes over the lineage of a backup whose rows are about to be loaded. */
   void inherit(byte[] savedSchema, Round round) {
-    enable(Admissions.receiving(enabledSchema(round), savedSchema), round);
+    enable(UpgradeRules.receiving(enabledSchema(round), savedSchema), round);
   }
 
   /** Returns whether that is a change. */
@@ -401,7 +405,7 @@ final class Registrar {
 
   /** The enabled schema with its whole lineage, which earlier releases did not keep in it. */
   private byte[] withAllAdmitted(Round round) {
-    return Admissions.noting(enabledSchema(round), knownSchemas(round));
+    return UpgradeRules.noting(enabledSchema(round), knownSchemas(round));
   }
 
   private byte[] enabledSchema(Round round) {

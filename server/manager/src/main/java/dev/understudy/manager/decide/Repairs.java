@@ -28,12 +28,12 @@ final class Repairs {
    */
   private static final long LONGEST_QUEUE_BYTES = 10_000_000_000L;
 
-  private final Facts facts;
+  private final PartitionFacts facts;
   private final Fleet fleet;
   private final CopySlots slots;
   private final Policy policy;
 
-  Repairs(Facts facts, CopySlots slots, Policy policy) {
+  Repairs(PartitionFacts facts, CopySlots slots, Policy policy) {
     this.facts = facts;
     this.fleet = facts.fleet;
     this.slots = slots;
@@ -68,7 +68,7 @@ final class Repairs {
     List<Member> kept = draft.formers().isEmpty() ? List.of() : keepBetterPlacedFormers(draft);
     if (draft.formers().size() > kept.size()
         && draft.vouchers().isEmpty()
-        && !Facts.any(draft.members(), each -> !facts.isSound(draft, each))
+        && !PartitionFacts.any(draft.members(), each -> !facts.isSound(draft, each))
         && mayDropUnknownCopies(draft)) {
       draft.forgetFormers(kept);
     }
@@ -107,7 +107,7 @@ final class Repairs {
     NodeView view = fleet.view(learner.node());
     return view.health() == Health.UP
         && view.life().disk() == learner.disk()
-        && !Siblings.isBesideABetterLoop(learner.node(), draft)
+        && !SiblingLoops.isBesideABetterLoop(learner.node(), draft)
         && (!view.record().draining() || draft.isIntactFormer(learner.node()))
         && !facts.isCutFromPrimary(draft, learner.node())
         && mayLearnForSpace(view, draft);
@@ -154,17 +154,17 @@ final class Repairs {
 
   /** Members that have died together have no peer to report them, and look sound for a while. */
   private boolean mayDropUnknownCopies(Draft draft) {
-    return !Facts.any(draft.formers(), Member::isLost)
-        || !Facts.any(draft.members(), each -> !facts.confirm(each, draft));
+    return !PartitionFacts.any(draft.formers(), Member::isLost)
+        || !PartitionFacts.any(draft.members(), each -> !facts.confirm(each, draft));
   }
 
   private void recallFormers(Draft draft) {
     // A member that is still copying gives way to a former, which needs only the log's tail.
     int room =
         facts.replicas()
-            - Facts.those(draft.staying(), each -> !draft.isFilling(each.node())).size();
+            - PartitionFacts.those(draft.staying(), each -> !draft.isFilling(each.node())).size();
     room -=
-        Facts.those(
+        PartitionFacts.those(
                 draft.formers(), f -> draft.isIntactFormer(f.node()) && draft.isHolder(f.node()))
             .size();
     // The last to be dropped has missed the least.
@@ -175,7 +175,7 @@ final class Repairs {
           && !draft.isHolder(former.node())
           && isReady(view, draft)
           && (StandIns.isNeeded(draft)
-              ? !(fleet.strains().isOnTrial(view) && StandIns.isNamed(draft))
+              ? !(fleet.overloadedMachines().isOnTrial(view) && StandIns.isNamed(draft))
               : facts.hasPassed(facts.returnsAtNanos(draft, view), draft))) {
         draft.learners.add(new Config.Learner(view.node(), former.disk(), sources(draft).get(0)));
         room--;
@@ -185,7 +185,7 @@ final class Repairs {
 
   private boolean isReady(NodeView view, Draft draft) {
     return view.health() == Health.UP
-        && !Siblings.isBesideABetterLoop(view.node(), draft)
+        && !SiblingLoops.isBesideABetterLoop(view.node(), draft)
         && !facts.isOutOfReach(draft, view)
         && mayLearnForSpace(view, draft)
         && facts.hasPassed(facts.mayLearnAtNanos(draft, view), draft)
@@ -214,16 +214,16 @@ final class Repairs {
       if (draft.isHolder(view.node())
           || view.record().draining()
           || (view.health() == Health.SLOW
-              && facts.hasPassed(fleet.strains().replacedAtNanos(view), draft))
+              && facts.hasPassed(fleet.overloadedMachines().replacedAtNanos(view), draft))
           || ((view.health() == Health.UP || fleet.isHeard(view)) && isTight(view, draft))
-          || Siblings.isBesideABetterLoop(view.node(), draft)
+          || SiblingLoops.isBesideABetterLoop(view.node(), draft)
           || missing == 0) {
         continue;
       }
       // Only a whole partition is drained, and a drain cannot wait as long as a zone may take.
       boolean patient =
           isAwaited(view, shortSinceNanos, draft)
-              && !(Facts.any(draft.members(), each -> facts.view(each).record().draining())
+              && !(PartitionFacts.any(draft.members(), each -> facts.view(each).record().draining())
                   && facts.hasPassed(shortSinceNanos + policy.copyDelayNanos(), draft));
       if (draft.isIntactFormer(former.node())) {
         missing -= patient || view.health() == Health.SLOW ? 1 : 0;
@@ -245,7 +245,7 @@ final class Repairs {
   }
 
   private boolean isAwaited(NodeView former, long sinceNanos, Draft draft) {
-    boolean cutOff = facts.cuts.areZonesCut(draft.primary().node(), former.node());
+    boolean cutOff = facts.cutPairs.areZonesCut(draft.primary().node(), former.node());
     return !facts.hasPassed(
         fleet.zoneOutages().copyDueNanos(former, cutOff, sinceNanos, policy.copyDelayNanos()),
         draft);
@@ -258,7 +258,7 @@ final class Repairs {
   private List<Member> keepBetterPlacedFormers(Draft draft) {
     List<Integer> zones = draft.members().stream().map(this::zoneOf).toList();
     List<Member> crowded =
-        Facts.those(
+        PartitionFacts.those(
             draft.members(),
             each ->
                 each.node() != draft.primary().node()
@@ -352,7 +352,7 @@ final class Repairs {
   /** Stand-ins get their slots unasked. Those that have no room for a copy could keep them all. */
   private boolean holdsAnIdleSlot(Draft draft) {
     return draft.learners.isEmpty()
-        && Facts.any(
+        && PartitionFacts.any(
             draft.members(),
             each -> draft.isFilling(each.node()) && isTight(facts.view(each), draft));
   }
@@ -360,7 +360,7 @@ final class Repairs {
   /** The backups where there are any, since the primary has more to do. */
   private List<Integer> sources(Draft draft) {
     List<Member> complete = draft.completeMembers();
-    return Facts.prefer(
+    return PartitionFacts.prefer(
             complete.isEmpty() ? List.of(draft.primary()) : complete,
             each -> each.node() != draft.primary().node() && facts.view(each).health() == Health.UP)
         .stream()

@@ -18,14 +18,14 @@ final class Reviews {
 
   final CopySlots slots;
 
-  private final Facts facts;
+  private final PartitionFacts facts;
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
   private final Policy policy;
-  private final Crowd crowd;
-  private final Holds holds;
-  private final Cohorts cohorts;
+  private final MassRestart massRestart;
+  private final PartitionHolds holds;
+  private final SharedReviews sharedReviews;
   private final Succession succession;
   private final Dismissals dismissals;
   private final Handovers handovers;
@@ -34,16 +34,21 @@ final class Reviews {
   private final Balancer balancer;
   private List<Member> askedAhead = List.of();
 
-  Reviews(Facts facts, Crowd crowd, Holds holds, StandIns standIns, Policy policy) {
+  Reviews(
+      PartitionFacts facts,
+      MassRestart massRestart,
+      PartitionHolds holds,
+      StandIns standIns,
+      Policy policy) {
     this.facts = facts;
-    this.crowd = crowd;
+    this.massRestart = massRestart;
     this.holds = holds;
     this.standIns = standIns;
     this.policy = policy;
     state = facts.state;
     agenda = facts.agenda;
     fleet = facts.fleet;
-    cohorts = new Cohorts(facts, holds, this::review);
+    sharedReviews = new SharedReviews(facts, holds, this::review);
     succession = new Succession(facts);
     dismissals = new Dismissals(facts);
     handovers = new Handovers(facts);
@@ -57,20 +62,20 @@ final class Reviews {
   }
 
   void act(Round round) {
-    cohorts.beginRound();
+    sharedReviews.beginRound();
     long untilNanos = agenda.now() + LONGEST_ROUND_NANOS;
     agenda.takeDue(
         () -> round.hasRoom() && agenda.now() < untilNanos,
         partition -> {
-          if (crowd.isAwaitedBy(partition)) {
+          if (massRestart.isAwaitedBy(partition)) {
             agenda.hold(partition);
           } else {
-            cohorts.take(partition, round);
+            sharedReviews.take(partition, round);
           }
         });
     int room = agenda.isRushed() ? 0 : MAX_FOLLOW_UPS - agenda.urgentWork();
     agenda.takeFollowUps(
-        Math.max(MIN_FOLLOW_UPS, room), partition -> cohorts.take(partition, round));
+        Math.max(MIN_FOLLOW_UPS, room), partition -> sharedReviews.take(partition, round));
     // Otherwise each partition of a backlog is reviewed twice: to ask its members, and to decide.
     askAhead();
     for (Draft draft : round.drafts.values()) {
@@ -106,7 +111,7 @@ final class Reviews {
     List<Member> members = state.config(partition).members();
     boolean news = !members.equals(askedAhead);
     askedAhead = members;
-    if (news && !crowd.isAwaitedBy(partition) && !facts.areAllBack(members)) {
+    if (news && !massRestart.isAwaitedBy(partition) && !facts.areAllBack(members)) {
       members.forEach(member -> fleet.refresh(facts.view(member)));
     }
   }

@@ -53,7 +53,7 @@ final class Round {
     return draft;
   }
 
-  /** Gives a partition without a draft the outcome of one of its {@link Cohorts}. */
+  /** Gives a partition without a draft the outcome of one of its {@link SharedReviews}. */
   void share(Config outcome) {
     sharing.set(outcome.partition(), true);
     shared.add(outcome);

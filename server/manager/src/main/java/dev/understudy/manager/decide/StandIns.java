@@ -30,12 +30,12 @@ final class StandIns {
 
   private static final int ROUNDS_PER_TRY = 5;
 
-  private final Facts facts;
+  private final PartitionFacts facts;
   private final Suspicions suspicions;
   private final InheritedWaits waits;
   private final Fleet fleet;
 
-  StandIns(Facts facts, Suspicions suspicions, InheritedWaits waits) {
+  StandIns(PartitionFacts facts, Suspicions suspicions, InheritedWaits waits) {
     this.facts = facts;
     this.suspicions = suspicions;
     this.waits = waits;
@@ -46,7 +46,7 @@ final class StandIns {
   static boolean isNeeded(Draft draft) {
     int machine = NodeIds.machine(draft.primary().node());
     return draft.solo != Config.Solo.PLANNED
-        && !Facts.any(draft.staying(), each -> NodeIds.machine(each.node()) != machine);
+        && !PartitionFacts.any(draft.staying(), each -> NodeIds.machine(each.node()) != machine);
   }
 
   /** Whether some learner is on another machine than the primary. */
@@ -70,7 +70,7 @@ final class StandIns {
       } else if (areAllNamed(
           draft, view -> hasFailed(view.node(), draft) || facts.isMissed(draft, view))) {
         nameUntried(draft, view -> isPrompt(view, draft) || isLate(view, draft));
-      } else if (areAllNamed(draft, fleet.strains()::isOnTrial)) {
+      } else if (areAllNamed(draft, fleet.overloadedMachines()::isOnTrial)) {
         replaceThoseOnTrial(draft);
       } else if (areAllNamed(draft, view -> isDoubtful(view, draft))) {
         nameUntried(draft, view -> isPrompt(view, draft));
@@ -181,11 +181,11 @@ final class StandIns {
   /** The primary may already have chosen such a learner, and would wait for it. */
   private void replaceThoseOnTrial(Draft draft) {
     nameUntried(draft, view -> !facts.isMissed(draft, view));
-    if (!areAllNamed(draft, fleet.strains()::isOnTrial)) {
+    if (!areAllNamed(draft, fleet.overloadedMachines()::isOnTrial)) {
       draft.learners.removeIf(
           each ->
               isElsewhere(each.node(), draft)
-                  && fleet.strains().isOnTrial(fleet.view(each.node())));
+                  && fleet.overloadedMachines().isOnTrial(fleet.view(each.node())));
     }
   }
 
@@ -296,7 +296,7 @@ final class StandIns {
             possible.and(
                 view ->
                     view.record().isAccepting()
-                        && !fleet.strains().isDoubted(view)
+                        && !fleet.overloadedMachines().isDoubted(view)
                         && facts.agenda.now() >= facts.mayLearnAtNanos(draft, view)
                         && !fleet.isMute(view)
                         && !suspicions.isAccused(view)));

@@ -15,9 +15,9 @@ import java.util.function.Predicate;
  * gathers the evidence itself (rule 4).
  */
 final class Succession {
-  private final Facts facts;
+  private final PartitionFacts facts;
 
-  Succession(Facts facts) {
+  Succession(PartitionFacts facts) {
     this.facts = facts;
   }
 
@@ -35,7 +35,7 @@ final class Succession {
       return;
     } else if (isBlamedForCuts(draft)) {
       replaceForCuts(draft);
-    } else if (facts.silence.hasMissed(facts.view(draft.primary()), draft.base)
+    } else if (facts.silentNodes.hasMissed(facts.view(draft.primary()), draft.base)
         || isUnableToPropose(draft)
         || mayAwaitAnEndedBoot(draft)) {
       replace(draft, each -> true, "manager: a primary that cannot be told is replaced");
@@ -45,7 +45,7 @@ final class Succession {
       int former = draft.primary().node();
       replace(draft, facts::isSure, "manager: a member that is back replaces a former");
       if (draft.hasNewTerm()) {
-        facts.yields.onDisplaced(draft, former);
+        facts.failedTakeovers.onDisplaced(draft, former);
       }
     } else if (!facts.takesConnections(draft.primary())) {
       replace(
@@ -58,10 +58,11 @@ final class Succession {
   /** One that is not sure may be an old image, and must not stand for those that may yet return. */
   private void reinstateReturned(Draft draft) {
     List<Member> displaced = draft.displaced();
-    List<Member> back = Facts.those(displaced, each -> facts.view(each).life().sameDisk(each));
-    List<Member> last = Facts.those(back, each -> !each.isLost());
+    List<Member> back =
+        PartitionFacts.those(displaced, each -> facts.view(each).life().sameDisk(each));
+    List<Member> last = PartitionFacts.those(back, each -> !each.isLost());
     if (!draft.members().isEmpty()
-        || Facts.any(last, facts::isSure)
+        || PartitionFacts.any(last, facts::isSure)
         || (!last.isEmpty() && back.size() == displaced.size())) {
       back.forEach(draft::reinstate);
     }
@@ -70,7 +71,7 @@ final class Succession {
   /** A handover would wait several times in its queues, which takes longer than the grace. */
   private boolean isOverwhelmed(Draft draft) {
     return facts.view(draft.primary()).health() == Health.SLOW
-        && Facts.those(
+        && PartitionFacts.those(
                     draft.completeMembers(),
                     each -> facts.isSound(draft, each) && facts.view(each).health() == Health.UP)
                 .size()
@@ -78,7 +79,7 @@ final class Succession {
   }
 
   private boolean isGone(Member life, Draft draft) {
-    return facts.silence.isGone(facts.view(life), draft.partition, draft.members());
+    return facts.silentNodes.isGone(facts.view(life), draft.partition, draft.members());
   }
 
   private void fillVacancy(Draft draft) {
@@ -86,7 +87,7 @@ final class Succession {
     // A recovery has saved nothing yet, and its learners may hold the history that it gave up.
     if (!draft.learners.isEmpty()
         && !draft.base.isRecovering()
-        && !Awaited.isAnySureAndUp(draft.members(), records)) {
+        && !AwaitedWitnesses.isAnySureAndUp(draft.members(), records)) {
       draft.learners.removeIf(each -> records.apply(each.node()).life().disk() != each.disk());
       draft.summonLearners();
       // A learner may have been appointed with another disk than the one that it was named with.
@@ -94,38 +95,38 @@ final class Succession {
         draft.vacate();
       }
     }
-    if (!Awaited.by(draft.members(), draft.vouchers(), records).isNobody()) {
+    if (!AwaitedWitnesses.by(draft.members(), draft.vouchers(), records).isNobody()) {
       return;
     }
-    List<Member> staying = Facts.those(draft.members(), each -> !isGone(each, draft));
+    List<Member> staying = PartitionFacts.those(draft.members(), each -> !isGone(each, draft));
     // If all have merely restarted, nobody has to show that it outlived another.
     boolean allBack =
         staying.size() == draft.members().size()
             && !draft.primary().equals(Member.NOBODY)
             && facts.areAllBack(staying);
     List<Member> present =
-        allBack ? staying : Facts.those(staying, each -> facts.confirm(each, draft));
+        allBack ? staying : PartitionFacts.those(staying, each -> facts.confirm(each, draft));
     List<Member> able =
-        Facts.those(
+        PartitionFacts.those(
             present, each -> !draft.isFilling(each.node()) && facts.mayLead(draft, each.node()));
-    List<Member> asked = Facts.those(staying, each -> !present.contains(each));
+    List<Member> asked = PartitionFacts.those(staying, each -> !present.contains(each));
     // Without a short wait, the first member to answer would get all of a failed node's roles.
-    if (Facts.any(able, facts::isRunning)
-        ? Facts.any(asked, each -> isAboutToAnswer(each, draft))
-        : Facts.any(asked, each -> mayYetAnswer(each, draft))) {
+    if (PartitionFacts.any(able, facts::isRunning)
+        ? PartitionFacts.any(asked, each -> isAboutToAnswer(each, draft))
+        : PartitionFacts.any(asked, each -> mayYetAnswer(each, draft))) {
       return;
     }
     able = withoutThoseCutFromASureOne(able, draft);
-    able = Facts.those(able, each -> facts.yields.count(draft, each.node()) == 0);
+    able = PartitionFacts.those(able, each -> facts.failedTakeovers.count(draft, each.node()) == 0);
     if (able.isEmpty()) {
       able = otherHolders(draft);
     } else {
       // The other way round is what a running member's back-off leads to.
       boolean restartedFirst = facts.agenda.rarely("manager: a restarted member is preferred");
-      able = Facts.prefer(able, each -> facts.isRunning(each) != restartedFirst);
-      able = Facts.prefer(able, each -> facts.isSure(each) != restartedFirst);
+      able = PartitionFacts.prefer(able, each -> facts.isRunning(each) != restartedFirst);
+      able = PartitionFacts.prefer(able, each -> facts.isSure(each) != restartedFirst);
       // After a restart of everything, this keeps the primaries as evenly spread as they were.
-      able = Facts.prefer(able, each -> each.node() == draft.primary().node());
+      able = PartitionFacts.prefer(able, each -> each.node() == draft.primary().node());
     }
     if (!able.isEmpty()) {
       draft.appoint(facts.choosePrimary(draft, able), false);
@@ -147,7 +148,7 @@ final class Succession {
     List<Member> lives =
         draft.config().nodes().stream().map(node -> facts.fleet.view(node).life()).toList();
     List<Member> able =
-        Facts.those(
+        PartitionFacts.those(
             lives,
             life ->
                 keepsItsDisk(life, draft)
@@ -160,13 +161,14 @@ final class Succession {
       if (draft.isIntactFormer(former.node())
           && facts.isAlive(former)
           && Member.on(former.node(), able) == null
-          && facts.yields.untilNanos(draft, former.node()) == 0
+          && facts.failedTakeovers.untilNanos(draft, former.node()) == 0
           && !facts.confirm(former, draft)
           && mayYetAnswer(former, draft)) {
         return List.of();
       }
     }
-    List<Member> due = facts.yields.leastTried(draft, withoutThoseCutFromASureOne(able, draft));
+    List<Member> due =
+        facts.failedTakeovers.leastTried(draft, withoutThoseCutFromASureOne(able, draft));
     for (int i = draft.formers().size() - 1; i >= 0; i--) {
       Member latest = Member.on(draft.formers().get(i).node(), due);
       if (latest != null && draft.isIntactFormer(latest.node())) {
@@ -174,7 +176,7 @@ final class Succession {
         return List.of(latest);
       }
     }
-    return Facts.prefer(due, each -> draft.base.isComplete(each.node()));
+    return PartitionFacts.prefer(due, each -> draft.base.isComplete(each.node()));
   }
 
   /**
@@ -183,15 +185,16 @@ final class Succession {
    */
   private List<Member> withoutThoseCutFromASureOne(List<Member> able, Draft draft) {
     List<Member> sure =
-        Facts.those(
+        PartitionFacts.those(
             draft.members(), each -> facts.isSure(each) && Member.on(each.node(), able) != null);
-    return Facts.those(
+    return PartitionFacts.those(
         able,
-        each -> Member.on(each.node(), sure) != null || !facts.cuts.isDoubted(each.node(), sure));
+        each ->
+            Member.on(each.node(), sure) != null || !facts.cutPairs.isDoubted(each.node(), sure));
   }
 
   private static boolean keepsItsDisk(Member life, Draft draft) {
-    return draft.isHolder(life.node()) || Facts.any(draft.formers(), life::sameDisk);
+    return draft.isHolder(life.node()) || PartitionFacts.any(draft.formers(), life::sameDisk);
   }
 
   /**
@@ -200,17 +203,17 @@ final class Succession {
    */
   private boolean isBlamedForCuts(Draft draft) {
     int primary = draft.primary().node();
-    if (facts.cuts.count(primary) == 0 || isAsWellOffAsAny(draft)) {
+    if (facts.cutPairs.count(primary) == 0 || isAsWellOffAsAny(draft)) {
       return false;
     }
     List<Member> cutOff =
-        Facts.those(
+        PartitionFacts.those(
             draft.members(),
             each -> !isGone(each, draft) && facts.isCutFromPrimary(draft, each.node()));
     return !cutOff.isEmpty()
         && (cutOff.size() > 1
             || (isWithoutStandIn(draft) && mayDoBetter(facts.view(cutOff.get(0)), draft))
-            || facts.cuts.count(primary) > 2 * facts.cuts.count(cutOff.get(0).node()));
+            || facts.cutPairs.count(primary) > 2 * facts.cutPairs.count(cutOff.get(0).node()));
   }
 
   /**
@@ -220,14 +223,15 @@ final class Succession {
   private boolean isAsWellOffAsAny(Draft draft) {
     List<Member> members = draft.members();
     for (Member one : members) {
-      if (Facts.any(
-          members, each -> !each.equals(one) && !facts.cuts.areZonesCut(one.node(), each.node()))) {
+      if (PartitionFacts.any(
+          members,
+          each -> !each.equals(one) && !facts.cutPairs.areZonesCut(one.node(), each.node()))) {
         return false;
       }
     }
     NodeView primary = facts.view(draft.primary());
     return members.size() > 1
-        && Facts.any(members, each -> each.node() == primary.node() && facts.isSure(each))
+        && PartitionFacts.any(members, each -> each.node() == primary.node() && facts.isSure(each))
         && draft.base.isComplete(primary.node())
         && facts.fleet.views().stream().anyMatch(view -> couldStandInNearby(view, primary, draft));
   }
@@ -264,14 +268,15 @@ final class Succession {
     replace(draft, informed, "manager: a primary that is cut off is replaced");
     if (!draft.hasNewTerm() && StandIns.isNeeded(draft)) {
       List<Member> others =
-          Facts.those(otherHolders(draft), informed.and(each -> mayHaveTheState(each, draft)));
+          PartitionFacts.those(
+              otherHolders(draft), informed.and(each -> mayHaveTheState(each, draft)));
       if (!others.isEmpty()) {
         draft.appoint(facts.choosePrimary(draft, others), false);
       }
     }
     // Whoever follows may be blamed in turn, and the role must not come straight back.
     if (draft.hasNewTerm()) {
-      facts.yields.onBlamed(draft, blamed.node());
+      facts.failedTakeovers.onBlamed(draft, blamed.node());
     }
   }
 
@@ -279,26 +284,27 @@ final class Succession {
   private boolean mayHaveTheState(Member life, Draft draft) {
     return draft.base.isComplete(life.node())
         || ((draft.isMember(life.node()) || draft.isIntactFormer(life.node()))
-            && facts.yields.count(draft, life.node()) == 0);
+            && facts.failedTakeovers.count(draft, life.node()) == 0);
   }
 
   /** Such a node could not take over (rule 4), and would only keep a sure one from the role. */
   private boolean isCutFromEverySureMember(Member life, Draft draft) {
-    List<Member> sure = Facts.those(draft.members(), facts::isSure);
-    return !sure.isEmpty() && !Facts.any(sure, each -> !areApart(each, life));
+    List<Member> sure = PartitionFacts.those(draft.members(), facts::isSure);
+    return !sure.isEmpty() && !PartitionFacts.any(sure, each -> !areApart(each, life));
   }
 
   /** A cut's penalty lapses between tries, while a primary's surveys go on. */
   private boolean areApart(Member sure, Member other) {
     Surveys.Result found = facts.surveys.resultOf(sure.node(), facts.view(other));
-    return facts.cuts.isCut(other.node(), sure.node())
+    return facts.cutPairs.isCut(other.node(), sure.node())
         || found == Surveys.Result.MISSED
         || found == Surveys.Result.OUT_OF_REACH;
   }
 
   /** Whether nothing can commit until the members have changed. */
   private boolean isAtStandstill(Draft draft) {
-    return !draft.base.allowsCommits() || Facts.any(draft.members(), each -> isGone(each, draft));
+    return !draft.base.allowsCommits()
+        || PartitionFacts.any(draft.members(), each -> isGone(each, draft));
   }
 
   /** Whether writes wait for a proposal that the primary cannot make. */
@@ -312,14 +318,14 @@ final class Succession {
    * has ended. The managers cannot see a proposal that does not reach them, only its occasion.
    */
   private boolean mayAwaitAnEndedBoot(Draft draft) {
-    return facts.silence.isLongMute(facts.view(draft.primary()))
+    return facts.silentNodes.isLongMute(facts.view(draft.primary()))
         && (!draft.learners.isEmpty()
-            || Facts.any(draft.members(), each -> !facts.isRunning(each)));
+            || PartitionFacts.any(draft.members(), each -> !facts.isRunning(each)));
   }
 
   private void replace(Draft draft, Predicate<Member> better, String branch) {
     List<Member> able =
-        Facts.those(
+        PartitionFacts.those(
             draft.completeMembers(),
             each ->
                 each.node() != draft.primary().node()
@@ -332,13 +338,13 @@ final class Succession {
       // One that was still copying may lack the state, so it is tried only with nothing to lose.
       boolean anyHolder = isAtStandstill(draft);
       able =
-          Facts.those(
+          PartitionFacts.those(
               otherHolders(draft),
               each -> draft.isIntactFormer(each.node()) || (anyHolder && better.test(each)));
     }
     if (!able.isEmpty()) {
       facts.agenda.reached(branch);
-      draft.appoint(facts.choosePrimary(draft, Facts.prefer(able, facts::isSure)), false);
+      draft.appoint(facts.choosePrimary(draft, PartitionFacts.prefer(able, facts::isSure)), false);
     }
   }
 }

@@ -4,8 +4,8 @@ import dev.understudy.protocol.operations.OperatorMessage.Progress;
 import dev.understudy.protocol.operations.OperatorMessage.Refused;
 import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
+import dev.understudy.raft.ElectionWait;
 import dev.understudy.raft.Raft;
-import dev.understudy.raft.Wait;
 import java.util.Collection;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,7 +24,7 @@ public final class ManagerWriteOffs {
   }
 
   /** It is not done until a leader has answered, unless the group waits for yet another. */
-  public Reply whileWaiting(WriteOff request, Wait wait) {
+  public Reply whileWaiting(WriteOff request, ElectionWait wait) {
     Set<Integer> ids = new TreeSet<>(request.managers());
     if (request.absent()) {
       ids.addAll(wait.awaited());
@@ -33,7 +33,7 @@ public final class ManagerWriteOffs {
     if (!(reply instanceof Progress progress) || !request.confirmed()) {
       return reply;
     }
-    Wait left = raft.waiting();
+    ElectionWait left = raft.waiting();
     return left == null
         ? new Progress(false, 1, progress.text())
         : new Progress(true, 0, progress.text() + ", but " + left.explanation());

@@ -33,7 +33,7 @@ final class NewGroup {
   NewGroup(
       Coordinator self,
       NewSeats newSeats,
-      Census asked,
+      NodeCensus asked,
       long epoch,
       long fencedNanos,
       Set<Long> orders) {

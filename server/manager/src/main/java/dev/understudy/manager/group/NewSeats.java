@@ -10,13 +10,13 @@ import java.util.List;
 /** Which managers a rebuilt group is to have. */
 final class NewSeats {
   private final Coordinator self;
-  private final Muster muster;
+  private final ManagerPoll managerPoll;
   private final boolean asked;
   private List<Address> wanted;
 
-  NewSeats(Coordinator self, Muster muster, List<Address> managers, boolean asked) {
+  NewSeats(Coordinator self, ManagerPoll managerPoll, List<Address> managers, boolean asked) {
     this.self = self;
-    this.muster = muster;
+    this.managerPoll = managerPoll;
     this.asked = asked;
     wanted = managers;
   }
@@ -38,7 +38,7 @@ final class NewSeats {
   /** A listed manager that is down keeps its place, and joins when it is back. */
   List<Seat> learners() {
     List<Seat> seats = new ArrayList<>();
-    muster.answers().forEach(each -> addLearner(seats, each.id(), each.address()));
+    managerPoll.answers().forEach(each -> addLearner(seats, each.id(), each.address()));
     for (Seat old : self.raft().seats()) {
       addLearner(seats, old.id(), old.address());
     }
@@ -55,7 +55,7 @@ final class NewSeats {
 
   /** The operator may know a manager by another name than its own. */
   private boolean hasAnswered(Address address) {
-    return muster.answers().stream().anyMatch(each -> each.address().equals(address));
+    return managerPoll.answers().stream().anyMatch(each -> each.address().equals(address));
   }
 
   List<Address> unseatedBeside(List<Seat> seats) {

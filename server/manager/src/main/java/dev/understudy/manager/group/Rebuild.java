@@ -52,12 +52,12 @@ final class Rebuild {
   private final NewSeats newSeats;
   private final BooleanSupplier groupHasFailed;
   private final Set<Long> released;
-  private final Muster muster;
+  private final ManagerPoll managerPoll;
   private final long oldEpoch;
 
   private Phase phase = Phase.SURVEY;
   private Reply reply = progress("asking the managers");
-  private @Nullable Census census;
+  private @Nullable NodeCensus census;
   private @Nullable NewGroup founded;
   private long roundNanos;
   private long obeyedSinceNanos = Long.MAX_VALUE;
@@ -113,8 +113,8 @@ final class Rebuild {
     this.raft = self.raft();
 
     this.cause = cause;
-    this.muster = new Muster(env, managers);
-    this.newSeats = new NewSeats(self, muster, managers, cause.isAsked());
+    this.managerPoll = new ManagerPoll(env, managers);
+    this.newSeats = new NewSeats(self, managerPoll, managers, cause.isAsked());
     this.oldEpoch = raft.epoch();
     this.roundNanos = env.nanos();
     tick();
@@ -145,7 +145,7 @@ final class Rebuild {
   }
 
   /** The nodes' answers, while they are being gathered. */
-  @Nullable Census census() {
+  @Nullable NodeCensus census() {
     return phase == Phase.SURVEY || phase == Phase.FENCE ? census : null;
   }
 
@@ -158,7 +158,7 @@ final class Rebuild {
     release();
     phase = Phase.ENDED;
     reply = last;
-    muster.close();
+    managerPoll.close();
   }
 
   /** Frees the nodes that were promised to an epoch which will not come. */
@@ -175,19 +175,19 @@ final class Rebuild {
     }
     env.schedule(TICK_NANOS, this::tick);
     boolean ordered = isOrdered() && coordinates;
-    muster.call(new RebuildMessage.Enlist(self.address(), ordered, emptyCluster));
+    managerPoll.call(new RebuildMessage.Enlist(self.address(), ordered, emptyCluster));
     if (raft.epoch() != oldEpoch
         && raft.epoch() != 0
         && (phase != Phase.FOUNDED || raft.epoch() > epoch)) {
       end(new Refused("another manager has rebuilt the group meanwhile"));
     } else if (founded != null) {
-      Reply last = founded.awaitVoters(muster.answers(), groupHasFailed);
+      Reply last = founded.awaitVoters(managerPoll.answers(), groupHasFailed);
       if (last != null) {
         end(last);
       }
     } else if (phase == Phase.FENCE && census != null) {
       fence(census);
-    } else if (muster.isComplete() && areManagersReady(muster.answers())) {
+    } else if (managerPoll.isComplete() && areManagersReady(managerPoll.answers())) {
       survey();
     }
   }
@@ -241,10 +241,10 @@ final class Rebuild {
       end(new Refused("nodes of several clusters call these managers; stop the strangers"));
       return;
     } else if (census == null && clusters.length == 1) {
-      census = new Census(env, clusters[0], emptyCluster, self.state().get(), muster);
+      census = new NodeCensus(env, clusters[0], emptyCluster, self.state().get(), managerPoll);
     }
     if (census != null
-        && !muster.fetchMemory(census.cluster, census.rememberedVersion(), census::remember)) {
+        && !managerPoll.fetchMemory(census.cluster, census.rememberedVersion(), census::remember)) {
       return;
     }
     boolean answered = hasEveryAnswer();
@@ -260,7 +260,7 @@ final class Rebuild {
     } else if (complete && census != null && !census.knowsTheSchema()) {
       end(new Refused(UNLIKE));
     } else if (cause == Cause.DRY_RUN && (complete || isOverdue())) {
-      end(done(RebuildAdvice.dryRun(muster.answers(), census)));
+      end(done(RebuildAdvice.dryRun(managerPoll.answers(), census)));
     } else if (complete && census != null && env.nanos() - roundNanos > longestSurveyNanos) {
       // Nodes that answered long ago may be gone, and the rest would be fenced in vain.
       longestSurveyNanos *= 2;
@@ -273,7 +273,7 @@ final class Rebuild {
   }
 
   /** The leader may be one that only this manager cannot reach. */
-  private void awaitDisobedience(Census asked) {
+  private void awaitDisobedience(NodeCensus asked) {
     obeyedSinceNanos = Math.min(obeyedSinceNanos, env.nanos());
     reply = progress("some nodes still obey a leader");
     if (env.nanos() - obeyedSinceNanos >= OBEYED_NANOS) {
@@ -294,7 +294,7 @@ final class Rebuild {
     return census != null && census.cluster != cluster;
   }
 
-  private void fence(Census asked) {
+  private void fence(NodeCensus asked) {
     if (wasLeaderless && raft.leader() != null) {
       end(new Refused(LED));
     } else if (!cause.isAsked() && isOverdue()) {
@@ -317,14 +317,14 @@ final class Rebuild {
   }
 
   /** The number keeps two coordinators from choosing the same epoch. */
-  private long nextEpoch(Census asked) {
-    long managersTerm = muster.answers().stream().mapToLong(Enlisted::term).max().orElse(0);
+  private long nextEpoch(NodeCensus asked) {
+    long managersTerm = managerPoll.answers().stream().mapToLong(Enlisted::term).max().orElse(0);
     long highest = Math.max(Math.max(raft.term(), managersTerm), asked.highestTerm());
     highest = Math.max(highest, released.stream().max(Long::compare).orElse(0L));
     return (highest / TERM_GAP + 2) * TERM_GAP + self.id() % TERM_GAP;
   }
 
-  private void beginRound(Census asked, long roundEpoch) {
+  private void beginRound(NodeCensus asked, long roundEpoch) {
     epoch = roundEpoch;
     roundNanos = env.nanos();
     asked.beginRound(roundEpoch);

@@ -24,7 +24,7 @@ final class RebuildAdvice {
         .formatted(names, machines.size() > MachineNames.MOST ? "--absent" : names);
   }
 
-  static String dryRun(List<Enlisted> managers, @Nullable Census census) {
+  static String dryRun(List<Enlisted> managers, @Nullable NodeCensus census) {
     String plan =
         "would make a new group of %s. The managers' history is lost, and every partition pauses to change its primary. "
             .formatted(
@@ -40,7 +40,7 @@ final class RebuildAdvice {
             plan, MachineNames.of(census.answeredNodes(), ", "), UNKNOWN_NODES, stakes(census));
   }
 
-  private static String stakes(Census census) {
+  private static String stakes(NodeCensus census) {
     if (!census.isRemembered()) {
       return "No manager remembers the cluster, so every partition would wait for `understudy recover`.";
     }

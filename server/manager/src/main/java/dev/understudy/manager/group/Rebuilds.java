@@ -18,10 +18,10 @@ import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.operations.OperatorMessage.Request;
 import dev.understudy.protocol.operations.OperatorMessage.WriteOff;
 import dev.understudy.protocol.report.RebuildMessage;
+import dev.understudy.raft.ElectionWait;
 import dev.understudy.raft.Raft;
 import dev.understudy.raft.RaftOptions;
 import dev.understudy.raft.Seat;
-import dev.understudy.raft.Wait;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -132,12 +132,14 @@ public final class Rebuilds {
   }
 
   private boolean needsNodesEvidence() {
-    Wait wait = raft.waiting();
-    return wait == null ? raft.isLeader() && isOutdated() : wait.kind() == Wait.Kind.EVIDENCE;
+    ElectionWait wait = raft.waiting();
+    return wait == null
+        ? raft.isLeader() && isOutdated()
+        : wait.kind() == ElectionWait.Kind.EVIDENCE;
   }
 
   public void onMessage(NodeLink link, RebuildMessage message) {
-    Census census = own == null ? null : own.census();
+    NodeCensus census = own == null ? null : own.census();
     if (message instanceof RebuildMessage.Enlist enlist) {
       onEnlist(link, enlist);
     } else if (message instanceof RebuildMessage.Recount recount && !recount.whole()) {
@@ -177,7 +179,7 @@ public final class Rebuilds {
     } else if (!(request instanceof AskStatus || request instanceof WriteOff)) {
       return null;
     }
-    Census census = own == null || !own.isOrdered() ? null : own.census();
+    NodeCensus census = own == null || !own.isOrdered() ? null : own.census();
     if (own == null || census == null) {
       if (!isLed() && isEnlistedWithin(LAPSE_NANOS / 5)) {
         return new NotLeader(coordinator);
@@ -198,7 +200,7 @@ public final class Rebuilds {
 
   /** The coordinator answers for the rebuild that has begun by itself. */
   private Reply whileForgotten(Request request) {
-    Census census = own == null ? null : own.census();
+    NodeCensus census = own == null ? null : own.census();
     if (own == null || census == null || !own.isOverdue()) {
       return new NotLeader(null);
     }
@@ -313,7 +315,7 @@ public final class Rebuilds {
     return own.reply();
   }
 
-  private static Reply writeOff(WriteOff request, Census census) {
+  private static Reply writeOff(WriteOff request, NodeCensus census) {
     List<Integer> awaited = census.awaitedMachines();
     List<Integer> machines = request.absent() ? awaited : request.machines();
     if (!request.managers().isEmpty()

@@ -1,7 +1,7 @@
 package dev.understudy.manager.group;
 
 import dev.understudy.protocol.report.RebuildMessage.Inventory;
-import dev.understudy.service.Schemas;
+import dev.understudy.service.schema.Schemas;
 import java.util.Collection;
 import java.util.List;
 

@@ -56,7 +56,7 @@ public final class Fleet {
   private final Set<NodeView> marked = new LinkedHashSet<>();
   private final Set<Integer> starved = new TreeSet<>();
   private final Backoff probation;
-  private final Strains strains;
+  private final OverloadedMachines overloadedMachines;
   private final ClosedPorts closedPorts;
   private final ZoneOutages zoneOutages = new ZoneOutages(this);
   private long lenientUntilNanos;
@@ -75,7 +75,7 @@ public final class Fleet {
     this.links = links;
     this.raftTerm = raftTerm;
     electedNanos = agenda.now();
-    strains = new Strains(this);
+    overloadedMachines = new OverloadedMachines(this);
     closedPorts = new ClosedPorts(this);
     probation = new Backoff(agenda, SECOND_NANOS * 5 / 4, 60 * SECOND_NANOS);
     state.entries().forEach(entry -> views.add(entry.record().node(), new NodeView(entry)));
@@ -106,8 +106,8 @@ public final class Fleet {
     return zoneOutages;
   }
 
-  public Strains strains() {
-    return strains;
+  public OverloadedMachines overloadedMachines() {
+    return overloadedMachines;
   }
 
   public @Nullable NodeView find(int node) {
@@ -132,7 +132,7 @@ public final class Fleet {
     if (!record.life().equals(view.life())) {
       view.markPosition = 0;
       view.report = null;
-      view.account = new Strains.Account();
+      view.account = new OverloadedMachines.Account();
       view.registeredHere = true;
     }
     boolean takesLeave = record.health() == Health.LEAVING && view.health() == Health.UP;

@@ -61,7 +61,7 @@ public final class NodeView {
   long countedRequests;
   long requestsPerSecond;
 
-  Strains.Account account = new Strains.Account();
+  OverloadedMachines.Account account = new OverloadedMachines.Account();
 
   NodeView(NodeEntry entry) {
     this.entry = entry;

@@ -34,7 +34,7 @@ public final class Surveys {
   private static final int MANY_MACHINES = 1024;
 
   private final Fleet fleet;
-  private final Cuts cuts;
+  private final CutPairs cutPairs;
   private final Agenda agenda;
   private final Map<Integer, Outlook> byPrimary = new HashMap<>();
 
@@ -62,9 +62,9 @@ public final class Surveys {
     boolean reachesNobody;
   }
 
-  Surveys(Fleet fleet, Cuts cuts) {
+  Surveys(Fleet fleet, CutPairs cutPairs) {
     this.fleet = fleet;
-    this.cuts = cuts;
+    this.cutPairs = cutPairs;
     this.agenda = fleet.agenda;
     agenda.every(LAPSE_NANOS, () -> byPrimary.values().removeIf(this::hasLapsed));
   }
@@ -102,8 +102,8 @@ public final class Surveys {
   }
 
   public void onSurveyed(NodeView primary, ReportMessage.Surveyed answer) {
-    cuts.zones.onSurveyed(primary, answer);
-    cuts.mends.onSurveyed(primary, answer);
+    cutPairs.zones.onSurveyed(primary, answer);
+    cutPairs.cutHealing.onSurveyed(primary, answer);
     Outlook outlook = byPrimary.get(primary.node());
     if (outlook == null) {
       return;
@@ -135,7 +135,7 @@ public final class Surveys {
         NodeIds.machine(view.node()),
         new Try(view.life(), agenda.now(), outlook.rounds, first, true));
     if (resultOf(primary.node(), view) == Result.OUT_OF_REACH) {
-      cuts.onSeen(primary, view);
+      cutPairs.onSeen(primary, view);
     }
   }
 

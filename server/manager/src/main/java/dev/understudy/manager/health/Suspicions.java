@@ -36,7 +36,7 @@ public final class Suspicions {
   private static final long RETURN_NANOS = 700_000_000L;
 
   private final Fleet fleet;
-  private final Cuts cuts;
+  private final CutPairs cutPairs;
   private final Agenda agenda;
   private final Map<Integer, Map<Integer, Complaint>> bySuspect = new TreeMap<>();
   private final RackCuts racks = new RackCuts();
@@ -51,9 +51,9 @@ public final class Suspicions {
     }
   }
 
-  public Suspicions(Fleet fleet, Cuts cuts) {
+  public Suspicions(Fleet fleet, CutPairs cutPairs) {
     this.fleet = fleet;
-    this.cuts = cuts;
+    this.cutPairs = cutPairs;
     this.agenda = fleet.agenda;
     losses = new RackLosses(fleet);
   }
@@ -175,8 +175,8 @@ public final class Suspicions {
     List<Complaint> standing = all.stream().filter(each -> !each.isEarly()).toList();
     List<Complaint> open = new ArrayList<>();
     for (Complaint complaint : standing) {
-      if (cuts.isCut(complaint.accuser.node(), suspect.node())) {
-        cuts.onSeen(complaint.accuser, suspect);
+      if (cutPairs.isCut(complaint.accuser.node(), suspect.node())) {
+        cutPairs.onSeen(complaint.accuser, suspect);
       } else {
         open.add(complaint);
       }
@@ -217,7 +217,7 @@ public final class Suspicions {
     if (fleet.isLenient() || now - aired < LONE_NANOS) {
       return false;
     }
-    open.forEach(complaint -> cuts.onSeen(complaint.accuser, suspect));
+    open.forEach(complaint -> cutPairs.onSeen(complaint.accuser, suspect));
     if (!isJustBack(suspect) && outvote(all, suspect)) {
       agenda.reached("manager: a live node is outvoted by its peers");
       fleet.judge(suspect, Health.DOWN, Event.Kind.NODE_STALLED, "is alive but stalled" + count);
@@ -302,7 +302,7 @@ public final class Suspicions {
         closed = false;
       } else {
         agenda.reached("manager: a cut between two live nodes");
-        cuts.record(complaint.accuser, suspect);
+        cutPairs.record(complaint.accuser, suspect);
       }
     }
     return closed;

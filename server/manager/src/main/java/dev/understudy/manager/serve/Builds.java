@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Orders;
+import dev.understudy.manager.decide.OperatorOrders;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
@@ -44,12 +44,12 @@ public final class Builds {
   }
 
   /** Looks again and again, until nothing is left that this leader's build could enable. */
-  public void watch(Agenda agenda, Orders orders) {
+  public void watch(Agenda agenda, OperatorOrders orders) {
     heldBackNanos = agenda.now();
     look(agenda, orders);
   }
 
-  private void look(Agenda agenda, Orders orders) {
+  private void look(Agenda agenda, OperatorOrders orders) {
     if (state.level() < ownLevel) {
       orders.enableLevel(
           () -> levelToEnable(agenda.now()),

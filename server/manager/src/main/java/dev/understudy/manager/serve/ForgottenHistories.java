@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Orders;
+import dev.understudy.manager.decide.OperatorOrders;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.RebuiltState;
@@ -23,11 +23,11 @@ import java.util.stream.Stream;
 final class ForgottenHistories {
   private final ClusterState state;
   private final Fleet fleet;
-  private final Orders orders;
+  private final OperatorOrders orders;
   private final Inspector inspector;
   private final Set<Integer> inspecting = new TreeSet<>();
 
-  ForgottenHistories(ClusterState state, Fleet fleet, Orders orders, Inspector inspector) {
+  ForgottenHistories(ClusterState state, Fleet fleet, OperatorOrders orders, Inspector inspector) {
     this.fleet = fleet;
     this.state = state;
     this.orders = orders;

@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Orders;
+import dev.understudy.manager.decide.OperatorOrders;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.LogSummary;
@@ -18,10 +18,10 @@ import java.util.function.Predicate;
 /** What the live nodes of one partition have said that they hold. */
 final class Inspection {
   /** Of those that keep as much, the one that needs least from others. */
-  private static final Comparator<Continuation> BY_REACH =
-      Comparator.comparing(Continuation::kept, Continuation.BY_END)
+  private static final Comparator<RecoverableReach> BY_REACH =
+      Comparator.comparing(RecoverableReach::kept, RecoverableReach.BY_END)
           .thenComparing(each -> !each.cutsTail())
-          .thenComparing(Continuation::ownEnd, Continuation.BY_END);
+          .thenComparing(RecoverableReach::ownEnd, RecoverableReach.BY_END);
 
   final Config config;
 
@@ -66,7 +66,8 @@ final class Inspection {
   /** Its copy is of a history that the managers have missed. */
   boolean isForgotten(Member life) {
     Holding held = answers.get(life);
-    return held != null && config.hasForgotten(life.node(), Continuation.endOf(held), held::stored);
+    return held != null
+        && config.hasForgotten(life.node(), RecoverableReach.endOf(held), held::stored);
   }
 
   /** The life from whose copy most can be kept. Of equal ones, a member's says most. */
@@ -77,10 +78,10 @@ final class Inspection {
   Optional<Member> latest(Predicate<Member> among) {
     return holdings.keySet().stream()
         .filter(among)
-        .map(life -> Continuation.from(life, holdings))
+        .map(life -> RecoverableReach.from(life, holdings))
         .filter(each -> each.kept().index() > 0)
         .max(BY_REACH.thenComparing(each -> config.isComplete(each.host().node())))
-        .map(Continuation::host);
+        .map(RecoverableReach::host);
   }
 
   Holding of(Member life) {
@@ -95,9 +96,9 @@ final class Inspection {
   }
 
   /** Going on from that life's copy. */
-  Orders.Restart restartFrom(Member host, long version, String by) {
-    Continuation way = Continuation.from(host, holdings);
-    return new Orders.Restart(
+  OperatorOrders.Restart restartFrom(Member host, long version, String by) {
+    RecoverableReach way = RecoverableReach.from(host, holdings);
+    return new OperatorOrders.Restart(
         config.partition(),
         version,
         host,
@@ -110,7 +111,7 @@ final class Inspection {
 
   /** The last entry that a recovery would keep. */
   EntryId kept() {
-    return source().map(host -> Continuation.from(host, holdings).kept()).orElse(EntryId.START);
+    return source().map(host -> RecoverableReach.from(host, holdings).kept()).orElse(EntryId.START);
   }
 
   List<Integer> absent() {

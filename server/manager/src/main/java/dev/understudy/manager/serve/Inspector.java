@@ -32,7 +32,7 @@ final class Inspector {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Pusher pusher;
+  private final ConfigPusher pusher;
   private final long ledSinceNanos;
 
   /** For each inspection that is under way, by node. */
@@ -41,7 +41,7 @@ final class Inspector {
   /** By node, the partitions that it is asked about even if it holds nothing of them. */
   private final Map<Integer, Set<Integer>> witnessed = new TreeMap<>();
 
-  Inspector(ClusterState state, Agenda agenda, Fleet fleet, Pusher pusher) {
+  Inspector(ClusterState state, Agenda agenda, Fleet fleet, ConfigPusher pusher) {
     this.pusher = pusher;
     this.state = state;
     this.agenda = agenda;

@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Orders;
+import dev.understudy.manager.decide.OperatorOrders;
 import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
@@ -18,7 +18,7 @@ import dev.understudy.protocol.operations.OperatorMessage.Reply;
 import dev.understudy.protocol.report.ReportMessage;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.raft.Raft;
-import dev.understudy.service.Admissions;
+import dev.understudy.service.schema.UpgradeRules;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -32,7 +32,7 @@ public final class OperatorDesk {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Orders orders;
+  private final OperatorOrders orders;
   private final Raft raft;
   private final StatusView view;
   private final Recoveries recoveries;
@@ -46,7 +46,7 @@ public final class OperatorDesk {
       Agenda agenda,
       Fleet fleet,
       Planner planner,
-      Pusher pusher,
+      ConfigPusher pusher,
       Raft raft,
       Builds builds) {
     this.state = state;
@@ -151,7 +151,7 @@ public final class OperatorDesk {
   }
 
   private void inherit(byte[] savedSchema, Consumer<Reply> reply) {
-    String objection = Admissions.objectionToRestore(state.enabledSchema(), savedSchema);
+    String objection = UpgradeRules.objectionToRestore(state.enabledSchema(), savedSchema);
     if (objection != null) {
       reply.accept(new Refused(objection));
     } else {
@@ -173,8 +173,8 @@ public final class OperatorDesk {
     return node.entry().primaries()
             < node.entry().partitionCount() / state.plan().replicas() * 3 / 4
         && agenda.now() - node.changedNanos() < RestartTurns.LONGEST_UNEVEN_NANOS
-        && !fleet.strains().isDoubted(node)
-        && node.usualPercent() <= fleet.strains().fullPercent();
+        && !fleet.overloadedMachines().isDoubted(node)
+        && node.usualPercent() <= fleet.overloadedMachines().fullPercent();
   }
 
   private boolean isWhole() {

@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Orders;
+import dev.understudy.manager.decide.OperatorOrders;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
@@ -46,9 +46,9 @@ final class Recoveries {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Orders orders;
+  private final OperatorOrders orders;
   private final StatusView view;
-  private final Offers offers = new Offers();
+  private final RecoveryDryRuns recoveryDryRuns = new RecoveryDryRuns();
   private final Inspector inspector;
   private final Slices slices;
 
@@ -56,7 +56,7 @@ final class Recoveries {
       ClusterState state,
       Agenda agenda,
       Fleet fleet,
-      Orders orders,
+      OperatorOrders orders,
       StatusView view,
       Inspector inspector) {
     this.inspector = inspector;
@@ -115,7 +115,7 @@ final class Recoveries {
           configs -> go.accept(configs.stream().map(Config::partition).toList()));
       return;
     }
-    List<Integer> offered = offers.partitionsAt(accepted);
+    List<Integer> offered = recoveryDryRuns.partitionsAt(accepted);
     if (offered.isEmpty()) {
       reply.accept(outcomeUnderAnEarlierLeader(accepted));
     } else {
@@ -152,16 +152,16 @@ final class Recoveries {
 
   /** Members that run out of the managers' sight may be saving writes. */
   private boolean isOnlyCutOff(Config config) {
-    return view.waitOf(config).cause() == Wait.Cause.MEMBERS_CUT_OFF;
+    return view.waitOf(config).cause() == PartitionWait.Cause.MEMBERS_CUT_OFF;
   }
 
   /** What a partition saves from now on, no dry run so far has offered to give up. */
   void onReport(NodeView node) {
-    if (!offers.haveAllLapsed()) {
+    if (!recoveryDryRuns.haveAllLapsed()) {
       for (int partition : node.entry().partitions()) {
         Config config = state.config(partition);
         if (config.primary().node() == node.node() && view.isServing(config)) {
-          offers.lapse(partition);
+          recoveryDryRuns.lapse(partition);
         }
       }
     }
@@ -203,7 +203,7 @@ final class Recoveries {
 
     private void add(Inspection found) {
       int partition = found.config.partition();
-      missingDisks.addAll(Stakes.missingDisks(found, state));
+      missingDisks.addAll(RecoveryStakes.missingDisks(found, state));
       if (!isAccepted || isRecovered(found, version)) {
         taken.add(partition);
       }
@@ -232,7 +232,7 @@ final class Recoveries {
                       isAccepted ? 0 : Math.max(0, unavailable.size() - taken.size()),
                       MachineNames.of(silent, ", "),
                       sample,
-                      Stakes.toErase(missingDisks, needed))));
+                      RecoveryStakes.toErase(missingDisks, needed))));
     }
   }
 
@@ -252,8 +252,8 @@ final class Recoveries {
         isRecovered(found, version),
         found.source().map(Member::node).orElse(NodeIds.NONE),
         found.kept().index(),
-        Stakes.loss(found, state),
-        Stakes.toErase(Stakes.missingDisks(found, state), needed));
+        RecoveryStakes.loss(found, state),
+        RecoveryStakes.toErase(RecoveryStakes.missingDisks(found, state), needed));
   }
 
   private boolean isRecovered(Inspection found, long version) {
@@ -339,7 +339,7 @@ final class Recoveries {
     long version = state.version();
     slices.forEach(
         found,
-        each -> offers.add(version, each, silentMembers(each), agenda.now()),
+        each -> recoveryDryRuns.add(version, each, silentMembers(each), agenda.now()),
         () -> then.accept(found, version));
   }
 
@@ -387,7 +387,7 @@ final class Recoveries {
 
   private boolean mayForce(Inspection found, long accepted) {
     Config config = state.config(found.config.partition());
-    Offers.Offer offer = offers.find(accepted, config.partition());
+    RecoveryDryRuns.Offer offer = recoveryDryRuns.find(accepted, config.partition());
     return offer != null
         && found.overdue.isEmpty()
         && offer.standsFor(config, fleet)

@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Awaited;
+import dev.understudy.manager.decide.AwaitedWitnesses;
 import dev.understudy.manager.decide.CopySlots;
 import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
@@ -82,7 +82,7 @@ public final class StatusView {
     List<NodeStatus> nodes = state.entries().stream().map(this::node).toList();
     List<Config> unsettled = unsettled();
     List<Config> unavailable = unavailable();
-    List<Wait> waits = unavailable.stream().map(this::waitOf).toList();
+    List<PartitionWait> waits = unavailable.stream().map(this::waitOf).toList();
     Set<Integer> inDoubt = new TreeSet<>();
     unavailable.forEach(config -> inDoubt.add(config.primary().node()));
     List<Config> lackingMachine = unsettled.stream().filter(this::lacksSecondMachine).toList();
@@ -189,7 +189,8 @@ public final class StatusView {
   boolean isUnavailable(Config config) {
     return !isLed(config)
         || isStalledByDoubt(config)
-        || (!isServing(config) && (!Awaited.by(config, state).isNobody() || isCutApart(config)));
+        || (!isServing(config)
+            && (!AwaitedWitnesses.by(config, state).isNobody() || isCutApart(config)));
   }
 
   /**
@@ -220,19 +221,21 @@ public final class StatusView {
     return planner != null && planner.isCutApart(config);
   }
 
-  Wait waitOf(Config config) {
+  PartitionWait waitOf(Config config) {
     List<Integer> cutOff =
         config.members().stream().map(Member::node).filter(this::isUpButUnheard).toList();
     if (!cutOff.isEmpty()) {
-      return new Wait(Wait.Cause.MEMBERS_CUT_OFF, cutOff);
+      return new PartitionWait(PartitionWait.Cause.MEMBERS_CUT_OFF, cutOff);
     }
-    Wait recorded = Wait.of(config, state);
-    if (recorded.cause() != Wait.Cause.NO_PRIMARY) {
+    PartitionWait recorded = PartitionWait.of(config, state);
+    if (recorded.cause() != PartitionWait.Cause.NO_PRIMARY) {
       return recorded;
     } else if (planner != null && planner.haveAllGivenUp(config)) {
-      return new Wait(Wait.Cause.ALL_GAVE_UP, List.of());
+      return new PartitionWait(PartitionWait.Cause.ALL_GAVE_UP, List.of());
     }
-    return isCutApart(config) ? new Wait(Wait.Cause.CUT_APART, List.of()) : recorded;
+    return isCutApart(config)
+        ? new PartitionWait(PartitionWait.Cause.CUT_APART, List.of())
+        : recorded;
   }
 
   private boolean isUpButUnheard(int node) {
@@ -240,7 +243,7 @@ public final class StatusView {
     return fleet != null && view != null && view.health().isAlive() && fleet.isMute(view);
   }
 
-  private static Stream<Integer> machinesOf(Stream<Wait> waits) {
+  private static Stream<Integer> machinesOf(Stream<PartitionWait> waits) {
     return MachineNames.machines(waits.flatMap(wait -> wait.absent().stream()).toList());
   }
 
@@ -467,7 +470,7 @@ public final class StatusView {
     return hottest.stream().sorted(byLoad.reversed()).toList();
   }
 
-  private List<String> warnings(List<Wait> waits, int lackingMachine, int alone) {
+  private List<String> warnings(List<PartitionWait> waits, int lackingMachine, int alone) {
     List<String> warnings = new ArrayList<>();
     if (!state.hasPlan()) {
       warnings.add("no manager has been told to create the cluster");
@@ -485,10 +488,12 @@ public final class StatusView {
     if (raft.isUnableToCommit()) {
       warnings.add(MANAGERS_STAND_STILL);
     }
-    for (Wait.Cause cause : Wait.Cause.values()) {
-      List<Wait> alike = waits.stream().filter(wait -> wait.cause() == cause).toList();
+    for (PartitionWait.Cause cause : PartitionWait.Cause.values()) {
+      List<PartitionWait> alike = waits.stream().filter(wait -> wait.cause() == cause).toList();
       if (!alike.isEmpty()) {
-        Wait all = new Wait(cause, alike.stream().flatMap(wait -> wait.absent().stream()).toList());
+        PartitionWait all =
+            new PartitionWait(
+                cause, alike.stream().flatMap(wait -> wait.absent().stream()).toList());
         warnings.add(alike.size() + " partitions are unavailable: " + all.describe());
       }
     }
@@ -541,7 +546,7 @@ public final class StatusView {
       warnings.add(alone + " partitions save writes on ONE disk");
     }
     if (planner != null) {
-      planner.cuts().warnings().limit(SAMPLE / 5).forEach(warnings::add);
+      planner.cutPairs().warnings().limit(SAMPLE / 5).forEach(warnings::add);
       planner.closedPorts().warnings().limit(SAMPLE / 5).forEach(warnings::add);
     }
     for (NodeEntry entry : state.entries()) {

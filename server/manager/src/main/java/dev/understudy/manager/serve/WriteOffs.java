@@ -1,6 +1,6 @@
 package dev.understudy.manager.serve;
 
-import dev.understudy.manager.decide.Orders;
+import dev.understudy.manager.decide.OperatorOrders;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.state.ClusterState;
@@ -27,7 +27,7 @@ final class WriteOffs {
   private final ClusterState state;
   private final Agenda agenda;
   private final Fleet fleet;
-  private final Orders orders;
+  private final OperatorOrders orders;
   private final StatusView view;
   private final long sinceNanos;
 
@@ -45,7 +45,8 @@ final class WriteOffs {
     }
   }
 
-  WriteOffs(ClusterState state, Agenda agenda, Fleet fleet, Orders orders, StatusView view) {
+  WriteOffs(
+      ClusterState state, Agenda agenda, Fleet fleet, OperatorOrders orders, StatusView view) {
     this.state = state;
     this.agenda = agenda;
     this.fleet = fleet;
@@ -56,7 +57,8 @@ final class WriteOffs {
 
   void answer(OperatorMessage.WriteOff request, Consumer<Reply> reply) {
     Set<Integer> machines = new TreeSet<>(request.machines());
-    List<Wait> waits = view.unavailable().stream().map(config -> Wait.of(config, state)).toList();
+    List<PartitionWait> waits =
+        view.unavailable().stream().map(config -> PartitionWait.of(config, state)).toList();
     if (request.absent()) {
       waits.forEach(wait -> MachineNames.machines(wait.absent()).forEach(machines::add));
     }
@@ -78,7 +80,7 @@ final class WriteOffs {
   }
 
   private void writeOff(
-      List<NodeView> gone, List<Wait> waits, boolean confirmed, Consumer<Reply> reply) {
+      List<NodeView> gone, List<PartitionWait> waits, boolean confirmed, Consumer<Reply> reply) {
     Set<Integer> nodes = new TreeSet<>(gone.stream().map(NodeView::node).toList());
     String names = MachineNames.of(nodes, ", ");
     long waiting =

@@ -33,12 +33,12 @@ public final class ClusterState {
   static final int INDEX_BITS = 40;
 
   private final Shortfalls shortfalls;
-  private final Bygones bygones = new Bygones();
+  private final RemovedNodes bygones = new RemovedNodes();
   private final Listener listener;
   final List<byte[]> schemas = new ArrayList<>();
   final TreeMap<Integer, NodeEntry> nodesInOrder = new TreeMap<>();
   private final NodeMap<NodeEntry> nodes = new NodeMap<>();
-  final Map<Integer, Notes> notes = new TreeMap<>();
+  final Map<Integer, PartitionNotes> notes = new TreeMap<>();
 
   private final List<Address> unseatedManagers = new ArrayList<>();
   private final List<Long> rebuildOrders = new ArrayList<>();
@@ -196,7 +196,7 @@ public final class ClusterState {
     return List.copyOf(rebuildOrders);
   }
 
-  public Bygones bygones() {
+  public RemovedNodes bygones() {
     return bygones;
   }
 
@@ -351,7 +351,7 @@ public final class ClusterState {
   }
 
   /** Tells the placement of a configuration, which on the leader may not be committed yet. */
-  public void place(Config config, Notes note) {
+  public void place(Config config, PartitionNotes note) {
     int[] holders = config.holderIds();
     if (contains(holders, note.outgoing())) {
       holders = Arrays.stream(holders).filter(node -> node != note.outgoing()).toArray();
@@ -410,9 +410,9 @@ public final class ClusterState {
     return !notes.isEmpty() && notes.containsKey(partition);
   }
 
-  public Notes notes(int partition) {
-    Notes note = notes.isEmpty() ? null : notes.get(partition);
-    return note == null ? Notes.none(partition) : note;
+  public PartitionNotes notes(int partition) {
+    PartitionNotes note = notes.isEmpty() ? null : notes.get(partition);
+    return note == null ? PartitionNotes.none(partition) : note;
   }
 
   public @Nullable NodeEntry find(int node) {

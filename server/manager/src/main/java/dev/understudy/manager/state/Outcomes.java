@@ -44,7 +44,7 @@ public final class Outcomes {
   public final List<Config> configs = new ArrayList<>();
 
   /** A configuration that comes without notes has none. */
-  public final List<Notes> notes = new ArrayList<>();
+  public final List<PartitionNotes> notes = new ArrayList<>();
 
   public final List<Event> events = new ArrayList<>();
 
@@ -99,7 +99,7 @@ public final class Outcomes {
 
   /** What follows the configurations from format 3. */
   private record Rest(
-      List<Notes> notes,
+      List<PartitionNotes> notes,
       Doubts.@Nullable Raised doubt,
       List<Integer> heard,
       List<Member> endedUnheard,
@@ -125,7 +125,7 @@ public final class Outcomes {
 
   /** The earlier of the two released layouts of format 3. */
   private record UnsizedRest(
-      List<Notes> notes,
+      List<PartitionNotes> notes,
       Doubts.@Nullable Raised doubt,
       List<Integer> heard,
       List<Member> endedUnheard,
@@ -272,7 +272,8 @@ public final class Outcomes {
     batch.removedNodes.addAll(body.removedNodes());
     batch.marks.addAll(body.marks());
     batch.layout = body.layout();
-    body.notes().forEach(note -> batch.notes.add(new Notes(note.partition(), note.node())));
+    body.notes()
+        .forEach(note -> batch.notes.add(new PartitionNotes(note.partition(), note.node())));
     batch.events.addAll(body.events());
     batch.versionFloor = body.versionFloor();
     batch.totals = body.totals();

@@ -68,7 +68,8 @@ public final class RebuiltState {
    * only all of them together can deny it. A recovery needs none of them, so only all nodes
    * together can deny that.
    *
-   * @param displaced see {@link Notes}. One whose disk is still away is heard when it returns.
+   * @param displaced see {@link PartitionNotes}. One whose disk is still away is heard when it
+   *     returns.
    */
   public boolean isLatest(Config last, List<Member> displaced) {
     Member primary = last.primary();
@@ -113,7 +114,7 @@ public final class RebuiltState {
               .filter(each -> !isBackHarmed(last, each))
               .map(each -> each.isLost() ? each : each.asDoubted())
               .toList();
-      batch.notes.add(new Notes(last.partition(), NodeIds.NONE, doubted));
+      batch.notes.add(new PartitionNotes(last.partition(), NodeIds.NONE, doubted));
     }
   }
 

@@ -51,7 +51,7 @@ public final class Snapshot implements Iterator<byte[]> {
     }
   }
 
-  private void addConfigs(List<Config> configs, TreeMap<Integer, Notes> notes) {
+  private void addConfigs(List<Config> configs, TreeMap<Integer, PartitionNotes> notes) {
     for (int start = 0; start < configs.size(); start += CONFIGS_PER_CHUNK) {
       int from = start;
       int to = Math.min(configs.size(), from + CONFIGS_PER_CHUNK);

@@ -9,7 +9,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
 import dev.understudy.manager.health.Fleet;
-import dev.understudy.manager.health.Judges;
+import dev.understudy.manager.health.HealthJudges;
 import dev.understudy.manager.health.NodeView;
 import dev.understudy.manager.link.NodeLink;
 import dev.understudy.manager.state.ClusterState;
@@ -91,7 +91,7 @@ class DecisionsTest {
           .planner
           .orders()
           .force(
-              new Orders.Restart(
+              new OperatorOrders.Restart(
                   0, version, source, false, source, FLOOR, List.of(source), "a test"));
       assertEquals(before, table.decide());
     }
@@ -246,7 +246,7 @@ class DecisionsTest {
     final Environment env = world.add("manager").start();
     final ClusterState state = new ClusterState(env::nanos, this);
     final Fleet fleet;
-    final Judges judges;
+    final HealthJudges judges;
     final Planner planner;
     private long index;
 
@@ -278,7 +278,7 @@ class DecisionsTest {
       state.apply(1, ++index, failure);
       Agenda agenda = new Agenda(env);
       fleet = new Fleet(state, agenda, life -> null, 1);
-      judges = Judges.of(fleet);
+      judges = HealthJudges.of(fleet);
       planner = new Planner(state, agenda, judges, this::commit, Policy.DEFAULTS, this);
       for (int node = 0; node < nodes.size(); node++) {
         if (nodes.get(node) != Node.QUIET && nodes.get(node) != Node.DOWN) {
@@ -339,7 +339,7 @@ class DecisionsTest {
           + part("vouchers", config.evidence().vouchers())
           + part("dismissed", config.dismissed())
           + part("learners", config.learners().stream().map(Config.Learner::node).toList())
-          + part("awaits", Awaited.by(config, state).absent())
+          + part("awaits", AwaitedWitnesses.by(config, state).absent())
           + (config.solo() == Config.Solo.FORBIDDEN ? "" : ", " + config.solo())
           + (config.evidence().floor().equals(FLOOR) ? ", floor " + FLOOR.index() : "");
     }

@@ -2,7 +2,7 @@ package dev.understudy.manager.decide;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.understudy.manager.state.Notes;
+import dev.understudy.manager.state.PartitionNotes;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
@@ -18,7 +18,7 @@ class DraftTest {
     Draft draft =
         new Draft(
             Config.settled(0, 1, primary, List.of(primary), Config.Solo.FORBIDDEN),
-            new Notes(0, NodeIds.NONE, List.of(backup, outrun)));
+            new PartitionNotes(0, NodeIds.NONE, List.of(backup, outrun)));
 
     draft.doubtBackups();
 

@@ -88,7 +88,7 @@ class ClusterStateTest {
             NodeIds.NONE,
             Config.Solo.OFFERED,
             0));
-    batch.notes.add(new Notes(PARTITIONS - 1, 0));
+    batch.notes.add(new PartitionNotes(PARTITIONS - 1, 0));
     batch.events.add(new Event(0, 1, Event.Kind.RECONFIGURED, -1, -1, "why"));
     return Outcomes.decode(batch.encode());
   }

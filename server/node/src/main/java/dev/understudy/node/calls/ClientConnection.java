@@ -9,7 +9,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.ConnectionClock;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
-import dev.understudy.service.Glance;
+import dev.understudy.service.call.CallPeek;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -188,7 +188,7 @@ final class ClientConnection implements Channel.Handler<CallMessage> {
     Attempt(Request request) {
       deadlineNanos = clock.nanosAt(request.deadline());
       partition = request.partition();
-      method = Glance.methodOf(Calls.commandOf(request));
+      method = CallPeek.methodOf(Calls.commandOf(request));
       reads = request instanceof CallMessage.ReadRequest;
       calls.shares.onOpened(++openCalls);
     }

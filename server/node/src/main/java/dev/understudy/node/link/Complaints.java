@@ -46,7 +46,7 @@ final class Complaints {
         long earlyAt = link.watch.earlyComplaintDueAt(awake);
         if (earlyAt > awake) {
           nextAt = Math.min(nextAt, earlyAt);
-        } else if (!links.patience.doubtsItself()) {
+        } else if (!links.silenceTimeout.doubtsItself()) {
           reason = Suspicion.Reason.UNREACHABLE;
         }
       }

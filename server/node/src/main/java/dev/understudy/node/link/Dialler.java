@@ -76,7 +76,7 @@ final class Dialler {
   /** Returns whether it has dialled. */
   boolean onTick(long awake) {
     long setbackNanos = links.timing.setbackNanos();
-    if (awake - overdueAt > Patience.NOISE_SETBACKS * setbackNanos) {
+    if (awake - overdueAt > SilenceTimeout.NOISE_SETBACKS * setbackNanos) {
       dropOverdue();
     }
     // TCP backs off on a silent connection, so a fresh one finds a healed network sooner.

@@ -16,7 +16,7 @@ import java.util.List;
  */
 public final class Link implements Channel.Handler<PeerMessage> {
   final GoBetween.Peer asPeer = new GoBetween.Peer();
-  final Deaths.Peer fate = new Deaths.Peer();
+  final EndedPeers.Peer fate = new EndedPeers.Peer();
   final PeerNews news = new PeerNews();
   final PeerWatch watch;
   final Dialler dialler;
@@ -234,7 +234,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
     up = true;
     news.onOpen();
     heartbeats.onUp();
-    links.deaths.onUp(this);
+    links.endedPeers.onUp(this);
     links.goBetween.onUp(this);
     links.listener.onUp(this);
   }

@@ -33,8 +33,8 @@ public final class Links {
   final Listener listener;
   final DiskWatch disk;
   final GoBetween goBetween;
-  final Deaths deaths;
-  final Patience patience;
+  final EndedPeers endedPeers;
+  final SilenceTimeout silenceTimeout;
   final ClockWatch clocks = new ClockWatch(this);
   PeerMessage.Health health = PeerMessage.Health.WELL;
 
@@ -80,8 +80,8 @@ public final class Links {
     this.goBetween = new GoBetween(env, managers);
     this.observer = parts.observer();
     this.listener = listener;
-    this.deaths = new Deaths(this);
-    this.patience = new Patience(this);
+    this.endedPeers = new EndedPeers(this);
+    this.silenceTimeout = new SilenceTimeout(this);
     this.complaints = new Complaints(this);
     switchboard.accept(Hello.Purpose.REPLICATION, PeerMessage.CODEC, Accepted::new);
   }
@@ -117,7 +117,7 @@ public final class Links {
    * own disk is slow, doing without a peer would gain nothing.
    */
   public long patienceNanos() {
-    return Math.max(Math.max(patience.nanos(), timing.setbackNanos()), disk.recentLagNanos());
+    return Math.max(Math.max(silenceTimeout.nanos(), timing.setbackNanos()), disk.recentLagNanos());
   }
 
   /** Whether this node's disk has stopped, to judge by its peers' disks. */
@@ -164,7 +164,7 @@ public final class Links {
 
   /** This node is about to stop as planned. */
   public void onLeft() {
-    deaths.onLeft();
+    endedPeers.onLeft();
   }
 
   @Nullable Link existing(int peer) {
@@ -191,14 +191,14 @@ public final class Links {
         byPeer.remove(link.peer());
       }
     }
-    patience.onTick(awake);
+    silenceTimeout.onTick(awake);
     clocks.onTick();
     if (areMostCongested()) {
       mostCongestedAt = awake;
     }
     complaints.review(awake);
     goBetween.onTick(byPeer.values());
-    deaths.onTick();
+    endedPeers.onTick();
     if (gauge.onTick(health == PeerMessage.Health.SATURATED, byPeer.values())) {
       managers.reportSoon();
     }
@@ -249,7 +249,7 @@ public final class Links {
       }
       greeting = hello;
       env.schedule(
-          Patience.NOISE_SETBACKS * timing.setbackNanos(),
+          SilenceTimeout.NOISE_SETBACKS * timing.setbackNanos(),
           () -> {
             if (link == null) {
               channel.close();

@@ -107,10 +107,10 @@ final class PeerWatch {
     boolean noise =
         isSettled()
             && nanos > 2 * links.timing.hiccupNanos()
-            && nanos <= Patience.NOISE_SETBACKS * setbackNanos;
+            && nanos <= SilenceTimeout.NOISE_SETBACKS * setbackNanos;
     if (noise && nanos >= recentGapNanos()) {
       gapNanos = nanos;
-      gapForgottenAt = awake + Patience.MEMORY_SETBACKS * setbackNanos;
+      gapForgottenAt = awake + SilenceTimeout.MEMORY_SETBACKS * setbackNanos;
     }
   }
 
@@ -136,8 +136,9 @@ final class PeerWatch {
 
   private long patienceNanos() {
     // Peers that start together are all busy loading code and opening their partitions.
-    boolean starting = !isSettled() && links.patience.isStarting();
-    int setbacks = starting ? Patience.NOISE_SETBACKS : links.patience.doubtsItself() ? 1 : 0;
+    boolean starting = !isSettled() && links.silenceTimeout.isStarting();
+    int setbacks =
+        starting ? SilenceTimeout.NOISE_SETBACKS : links.silenceTimeout.doubtsItself() ? 1 : 0;
     setbacks = Math.max(setbacks, heartbeats == 0 ? OPENING_SETBACKS : 0);
     setbacks = Math.max(setbacks, link.isCongested() ? Congestion.PATIENCE_SETBACKS : 0);
     return Math.max(silenceNanos(), setbacks * links.timing.setbackNanos());
@@ -153,8 +154,8 @@ final class PeerWatch {
         link.isUp()
             && recentGapNanos() == 0
             && links.clock.awakeNanos() - steadyAt >= PUNCTUAL_SETBACKS * timing.setbackNanos()
-            && links.patience.silenceNanos() == timing.suspicionNanos();
-    return punctual ? timing.surpriseNanos() : links.patience.silenceNanos();
+            && links.silenceTimeout.silenceNanos() == timing.suspicionNanos();
+    return punctual ? timing.surpriseNanos() : links.silenceTimeout.silenceNanos();
   }
 
   /** What is wrong with the peer at that time on the awake clock, if anything. */
@@ -175,7 +176,7 @@ final class PeerWatch {
 
   /** Whether the peer speaks, but does not hear this node. */
   private boolean isUnheard(long awake) {
-    return (link.news.health() == Health.DEAF && !links.patience.doubtsItself())
+    return (link.news.health() == Health.DEAF && !links.silenceTimeout.doubtsItself())
         || awake - answeredAt
             >= ECHO_PATIENCES * Math.max(patienceNanos(), links.timing.setbackNanos());
   }
@@ -183,7 +184,9 @@ final class PeerWatch {
   /** What the next heartbeat says of this node. */
   Health ownHealth() {
     boolean silent = spokeNanos == 0 && links.clock.awakeNanos() - heardAt >= silenceNanos();
-    return silent && isSettled() && links.patience.doubtsItself() ? Health.DEAF : links.health;
+    return silent && isSettled() && links.silenceTimeout.doubtsItself()
+        ? Health.DEAF
+        : links.health;
   }
 
   /** Whether the peer has been silent for longer than a hiccup explains. */

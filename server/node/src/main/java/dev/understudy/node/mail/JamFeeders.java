@@ -3,7 +3,7 @@ package dev.understudy.node.mail;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.mail.Backlog;
-import dev.understudy.state.mail.Jams;
+import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
 import java.util.ArrayList;
@@ -15,8 +15,9 @@ import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the keys of a partition whose messages add to one of the {@link Jams}, here or further on,
- * and keeps telling their senders. Refusing those messages would hold up all that are behind them.
+ * Finds the keys of a partition whose messages add to one of the {@link BlockedKeys}, here or
+ * further on, and keeps telling their senders. Refusing those messages would hold up all that are
+ * behind them.
  */
 final class JamFeeders implements OutboxTable.Watcher {
   private static final long PERIOD_NANOS = 500_000_000;
@@ -33,12 +34,12 @@ final class JamFeeders implements OutboxTable.Watcher {
   private final Set<Integer> jammedTargets = new TreeSet<>();
   private final Map<Integer, Set<Integer>> fedKeysByTarget = new TreeMap<>();
   private final Map<Integer, Set<Integer>> keysBySource = new TreeMap<>();
-  private final Map<Integer, Roads.Way> waysBySource = new TreeMap<>();
+  private final Map<Integer, MessageRouter.Way> waysBySource = new TreeMap<>();
   private long entryMillis;
   private boolean hasFed;
   private boolean isTelling;
 
-  private record Delivery(int source, int keyHash, Roads.Way back) {}
+  private record Delivery(int source, int keyHash, MessageRouter.Way back) {}
 
   JamFeeders(PostOffice office, int partition) {
     this.office = office;
@@ -46,10 +47,10 @@ final class JamFeeders implements OutboxTable.Watcher {
   }
 
   /** Comes before {@link #onRan} for the entry that has its changes. */
-  void onDelivered(int source, byte[] key, Roads.Way back) {
-    if ((office.jams.mayFormHere() || office.jams.holdsAny())
+  void onDelivered(int source, byte[] key, MessageRouter.Way back) {
+    if ((office.blockedKeys.mayFormHere() || office.blockedKeys.holdsAny())
         && office.switchboard.level() >= Levels.SECOND) {
-      justRun.add(new Delivery(source, Jams.hashOf(key), back));
+      justRun.add(new Delivery(source, BlockedKeys.hashOf(key), back));
     }
   }
 
@@ -67,10 +68,10 @@ final class JamFeeders implements OutboxTable.Watcher {
 
   @Override
   public void onAdded(int target, Parcel parcel) {
-    if (!justRun.isEmpty() && office.jams.holdsAny()) {
+    if (!justRun.isEmpty() && office.blockedKeys.holdsAny()) {
       for (Parcel.Message message : parcel.messages()) {
-        int keyHash = Jams.hashOf(message.to());
-        if (office.jams.heldUntilNanos(target, keyHash) != 0) {
+        int keyHash = BlockedKeys.hashOf(message.to());
+        if (office.blockedKeys.heldUntilNanos(target, keyHash) != 0) {
           add(fedKeysByTarget, target, keyHash);
           hasFed = true;
         }
@@ -80,7 +81,7 @@ final class JamFeeders implements OutboxTable.Watcher {
 
   @Override
   public void onBacklog(int target, @Nullable Backlog backlog) {
-    if (backlog == null || !office.jams.isJam(backlog, entryMillis)) {
+    if (backlog == null || !office.blockedKeys.isJam(backlog, entryMillis)) {
       jammedTargets.remove(target);
     } else if (!justRun.isEmpty()) {
       jammedTargets.add(target);
@@ -120,13 +121,13 @@ final class JamFeeders implements OutboxTable.Watcher {
   }
 
   private long leftNanos() {
-    if (!jammedTargets.isEmpty() && office.jams.mayFormHere()) {
+    if (!jammedTargets.isEmpty() && office.blockedKeys.mayFormHere()) {
       return HOLD_NANOS;
     }
     long untilNanos = 0;
     for (Map.Entry<Integer, Set<Integer>> fed : fedKeysByTarget.entrySet()) {
       for (int keyHash : fed.getValue()) {
-        untilNanos = Math.max(untilNanos, office.jams.heldUntilNanos(fed.getKey(), keyHash));
+        untilNanos = Math.max(untilNanos, office.blockedKeys.heldUntilNanos(fed.getKey(), keyHash));
       }
     }
     return untilNanos - office.env.nanos();

@@ -50,13 +50,13 @@ public sealed interface MailMessage {
   /**
    * Asks who leads a partition.
    *
-   * @param detour comes back in the answer: see {@link Roads#to}
+   * @param detour comes back in the answer: see {@link MessageRouter#to}
    */
   record Probe(int partition, int detour) implements MailMessage {}
 
   /**
    * Asks that no caller or timer send to these keys of the target for so long. It is sent from the
-   * second feature level. See {@link dev.understudy.state.mail.Jams}.
+   * second feature level. See {@link dev.understudy.state.mail.BlockedKeys}.
    */
   record Hold(int target, List<Integer> keyHashes, long nanos) implements MailMessage {}
 

@@ -1,7 +1,7 @@
 package dev.understudy.node.mail;
 
 import dev.understudy.env.Timer;
-import dev.understudy.node.replica.Lead;
+import dev.understudy.node.replica.due.PrimaryTerm;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
@@ -39,7 +39,7 @@ final class MailSender implements OutboxTable.Watcher {
   private static final long PAUSE_NANOS = 100_000_000;
 
   final PostOffice office;
-  final Lead lead;
+  final PrimaryTerm primaryTerm;
 
   private final Map<Integer, OutStream> streams = new LinkedHashMap<>(0);
   private final ArrayDeque<Awaited> uncommitted = new ArrayDeque<>(0);
@@ -56,9 +56,9 @@ final class MailSender implements OutboxTable.Watcher {
 
   private record Taken(int target, Stamp parcel, long targetIndex, int bytes) {}
 
-  MailSender(PostOffice office, Lead lead) {
+  MailSender(PostOffice office, PrimaryTerm primaryTerm) {
     this.office = office;
-    this.lead = lead;
+    this.primaryTerm = primaryTerm;
   }
 
   void onRan(Entry entry) {
@@ -114,7 +114,7 @@ final class MailSender implements OutboxTable.Watcher {
   }
 
   void onApplied(long index) {
-    if (survey != null && lead.isServing()) {
+    if (survey != null && primaryTerm.isServing()) {
       survey.start();
     }
     while (!uncommitted.isEmpty() && uncommitted.element().index <= index) {
@@ -142,12 +142,12 @@ final class MailSender implements OutboxTable.Watcher {
 
   private void settleInTurn() {
     if (!hasEnded) {
-      lead.inTurn(this::settle);
+      primaryTerm.inTurn(this::settle);
     }
   }
 
   private void settle() {
-    while (!unsettled.isEmpty() && lead.canRun()) {
+    while (!unsettled.isEmpty() && primaryTerm.canRun()) {
       Map<Integer, List<Taken>> byTarget = new TreeMap<>();
       for (int count = 0, bytes = 0;
           count < MOST_SETTLED && bytes < ENOUGH_SETTLED_BYTES && !unsettled.isEmpty();
@@ -157,7 +157,8 @@ final class MailSender implements OutboxTable.Watcher {
         byTarget.computeIfAbsent(next.target, unused -> new ArrayList<>()).add(next);
       }
       office.env.reached("messages are settled");
-      lead.log(new Settle(byTarget.values().stream().map(MailSender::merge).toList()).encode());
+      primaryTerm.log(
+          new Settle(byTarget.values().stream().map(MailSender::merge).toList()).encode());
     }
     settling = unsettled.isEmpty() ? null : office.env.schedule(PAUSE_NANOS, this::settleInTurn);
   }
@@ -202,8 +203,8 @@ final class MailSender implements OutboxTable.Watcher {
     }
 
     private void ask() {
-      if (isWanted() && lead.canRun()) {
-        lead.read(new ListBacklogs(nextTarget), this::onListed);
+      if (isWanted() && primaryTerm.canRun()) {
+        primaryTerm.read(new ListBacklogs(nextTarget), this::onListed);
       } else if (isWanted()) {
         office.env.schedule(PAUSE_NANOS, this::ask);
       }

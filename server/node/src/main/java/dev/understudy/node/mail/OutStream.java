@@ -121,7 +121,7 @@ final class OutStream {
     }
     List<Parcel> parcels = new ArrayList<>();
     int bytes = 0;
-    long committed = sender.lead.commitIndex();
+    long committed = sender.primaryTerm.commitIndex();
     for (Held each : held) {
       if (each.index > committed || bytes >= (refusedNanos == 0 ? BATCH_BYTES : 1)) {
         break;
@@ -133,18 +133,18 @@ final class OutStream {
       boolean isOverdue = refusedNanos != 0 && office.env.nanos() - refusedNanos > OVERDUE_NANOS;
       send(
           new MailMessage.Batch(
-              sender.lead.partition(),
+              sender.primaryTerm.partition(),
               target,
               committed,
               parcels,
               backlogBytes,
-              sender.lead.machines(),
+              sender.primaryTerm.machines(),
               isOverdue));
     }
   }
 
   private void send(MailMessage.Batch batch) {
-    Roads.Way way = office.searches.wayTo(target);
+    MessageRouter.Way way = office.searches.wayTo(target);
     if (way == null) {
       search();
     } else {
@@ -157,13 +157,13 @@ final class OutStream {
   private void load() {
     if (isLoading) {
       return;
-    } else if (!sender.lead.canRun() || !office.hasRoom()) {
+    } else if (!sender.primaryTerm.canRun() || !office.hasRoom()) {
       await(State.PAUSED);
       return;
     }
     isLoading = true;
     office.countHeld(BATCH_BYTES);
-    sender.lead.read(new ListParcels(target, taken, BATCH_BYTES), this::onLoaded);
+    sender.primaryTerm.read(new ListParcels(target, taken, BATCH_BYTES), this::onLoaded);
   }
 
   private void onLoaded(Status status, byte[] result) {

@@ -4,12 +4,12 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
-import dev.understudy.node.replica.Lead;
 import dev.understudy.node.replica.Replicas;
-import dev.understudy.node.replica.SystemWork;
+import dev.understudy.node.replica.due.PrimaryTerm;
+import dev.understudy.node.replica.due.SystemWork;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.state.mail.Jams;
+import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;
 import java.util.HashMap;
@@ -31,7 +31,7 @@ public final class PostOffice {
 
   final Environment env;
   final Searches searches;
-  final Jams jams;
+  final BlockedKeys blockedKeys;
   final Switchboard switchboard;
 
   /** Counts repeats too. */
@@ -40,8 +40,8 @@ public final class PostOffice {
   private final NodeClock clock;
   private final Replicas replicas;
   private final int self;
-  private final Atlas atlas;
-  private final Roads roads;
+  private final PartitionLocations partitionLocations;
+  private final MessageRouter messageRouter;
   private final Map<Integer, Desk> desks = new HashMap<>();
 
   // Each is in the order in which its streams began to wait.
@@ -59,18 +59,18 @@ public final class PostOffice {
     this.replicas = replicas;
     env = parts.env();
     clock = parts.clock();
-    jams = parts.state().jams();
+    blockedKeys = parts.state().jams();
     switchboard = parts.switchboard();
     self = parts.log().self().node();
-    atlas = new Atlas(parts, own, partitions, this::onNewRoute);
-    roads = new Roads(parts, atlas, this::onMessage);
-    searches = new Searches(env, atlas, roads);
+    partitionLocations = new PartitionLocations(parts, own, partitions, this::onNewRoute);
+    messageRouter = new MessageRouter(parts, partitionLocations, this::onMessage);
+    searches = new Searches(env, partitionLocations, messageRouter);
     replicas.addWork(Desk::new);
   }
 
   /** This node has been given another route for a partition. */
   public void onRouteChanged(int partition) {
-    atlas.learn(replicas.located(partition));
+    partitionLocations.learn(replicas.located(partition));
   }
 
   private void onNewRoute(int partition) {
@@ -90,7 +90,7 @@ public final class PostOffice {
   }
 
   int primaryOf(int partition) {
-    return atlas.primaryOf(partition);
+    return partitionLocations.primaryOf(partition);
   }
 
   void onHeard(int node) {
@@ -102,8 +102,8 @@ public final class PostOffice {
   }
 
   public void onTick() {
-    roads.onTick();
-    jams.expire(clock.turnNanos());
+    messageRouter.onTick();
+    blockedKeys.expire(clock.turnNanos());
     expire(waitingLong, PATIENCE_NANOS);
     expire(waitingBriefly, BRIEF_NANOS);
   }
@@ -124,10 +124,10 @@ public final class PostOffice {
   }
 
   public int connections() {
-    return roads.connections();
+    return messageRouter.connections();
   }
 
-  private void onMessage(MailMessage message, Roads.Way back) {
+  private void onMessage(MailMessage message, MessageRouter.Way back) {
     if (message instanceof MailMessage.Batch batch) {
       Desk desk = desks.get(batch.target());
       if (desk != null) {
@@ -143,7 +143,7 @@ public final class PostOffice {
         desk.sender.onReceipt(receipt);
       }
     } else if (message instanceof MailMessage.Hold hold) {
-      jams.hold(hold.target(), hold.keyHashes(), clock.turnNanos() + hold.nanos());
+      blockedKeys.hold(hold.target(), hold.keyHashes(), clock.turnNanos() + hold.nanos());
     } else if (message instanceof MailMessage.Probe probe) {
       int partition = probe.partition();
       back.send(
@@ -190,11 +190,11 @@ public final class PostOffice {
     private final JamFeeders feeders;
     private final int partition;
 
-    Desk(Lead lead) {
-      partition = lead.partition();
-      sender = new MailSender(PostOffice.this, lead);
+    Desk(PrimaryTerm primaryTerm) {
+      partition = primaryTerm.partition();
+      sender = new MailSender(PostOffice.this, primaryTerm);
       feeders = new JamFeeders(PostOffice.this, partition);
-      recipient = new Recipient(PostOffice.this, lead, feeders);
+      recipient = new Recipient(PostOffice.this, primaryTerm, feeders);
       desks.put(partition, this);
     }
 

@@ -1,6 +1,6 @@
 package dev.understudy.node.mail;
 
-import dev.understudy.node.replica.Lead;
+import dev.understudy.node.replica.due.PrimaryTerm;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Levels;
@@ -22,7 +22,7 @@ final class Recipient {
   private static final int MOST_UNDER_WAY = 512;
 
   private final PostOffice office;
-  private final Lead lead;
+  private final PrimaryTerm primaryTerm;
   private final JamFeeders feeders;
   private final Map<Integer, Arrival> bySource = new LinkedHashMap<>(0);
   private final ArrayDeque<Arrival> unlogged = new ArrayDeque<>(0);
@@ -48,20 +48,20 @@ final class Recipient {
     }
   }
 
-  Recipient(PostOffice office, Lead lead, JamFeeders feeders) {
+  Recipient(PostOffice office, PrimaryTerm primaryTerm, JamFeeders feeders) {
     this.feeders = feeders;
     this.office = office;
-    this.lead = lead;
+    this.primaryTerm = primaryTerm;
   }
 
   /** While a source's batch is under way, another is only that one again, or can wait. */
-  void onBatch(MailMessage.Batch batch, Roads.Way back) {
-    lead.onMessageOffered();
+  void onBatch(MailMessage.Batch batch, MessageRouter.Way back) {
+    primaryTerm.onMessageOffered();
     Arrival earlier = bySource.get(batch.source());
     Arrival arrival = new Arrival(batch, back);
     if (earlier != null) {
       earlier.back = back;
-    } else if (lead.tryHold(arrival.weight)) {
+    } else if (primaryTerm.tryHold(arrival.weight)) {
       bySource.put(batch.source(), arrival);
       unlogged.add(arrival);
     } else {
@@ -73,20 +73,20 @@ final class Recipient {
   private void logMore() {
     if (!awaitsTurn && canLog()) {
       awaitsTurn = true;
-      lead.inTurn(this::onTurn);
+      primaryTerm.inTurn(this::onTurn);
     }
   }
 
   private boolean canLog() {
     return !unlogged.isEmpty()
-        && lead.canRun()
+        && primaryTerm.canRun()
         && running.size() + uncommitted.size() < MOST_UNDER_WAY
-        && (running.isEmpty() || !lead.hasOwnQueue());
+        && (running.isEmpty() || !primaryTerm.hasOwnQueue());
   }
 
   private void onTurn() {
     awaitsTurn = false;
-    for (int logged = 0; canLog() && lead.mayLogAfter(logged); logged++) {
+    for (int logged = 0; canLog() && primaryTerm.mayLogAfter(logged); logged++) {
       Arrival next = unlogged.element();
       next.logNext();
       if (next.isLogged()) {
@@ -121,7 +121,7 @@ final class Recipient {
       office.delivered++;
       if (--arrival.underWay == 0 && (arrival.wasRefused || arrival.isLogged())) {
         bySource.remove(arrival.batch.source());
-        lead.release(arrival.weight);
+        primaryTerm.release(arrival.weight);
         arrival.answer(
             arrival.wasRefused ? MailMessage.Outcome.REFUSED : MailMessage.Outcome.TAKEN);
       }
@@ -131,7 +131,7 @@ final class Recipient {
 
   void abandon() {
     for (Arrival each : bySource.values()) {
-      lead.release(each.weight);
+      primaryTerm.release(each.weight);
       each.through = Stamp.NONE;
       each.answer(MailMessage.Outcome.ELSEWHERE);
     }
@@ -145,7 +145,7 @@ final class Recipient {
     final MailMessage.Batch batch;
     final int weight;
     final boolean freesRoom;
-    Roads.Way back;
+    MessageRouter.Way back;
     int underWay;
     int messagesRun;
     boolean wasRefused;
@@ -158,7 +158,7 @@ final class Recipient {
     private List<Parcel.Message> messages = List.of();
     private Stamp previous = Stamp.NONE;
 
-    Arrival(MailMessage.Batch batch, Roads.Way back) {
+    Arrival(MailMessage.Batch batch, MessageRouter.Way back) {
       this.batch = batch;
       this.back = back;
       int bytes = 0;
@@ -166,7 +166,7 @@ final class Recipient {
         bytes += PostOffice.weightOf(each);
       }
       weight = bytes;
-      freesRoom = batch.machines().containsAll(lead.machines());
+      freesRoom = batch.machines().containsAll(primaryTerm.machines());
     }
 
     boolean isLogged() {
@@ -200,13 +200,18 @@ final class Recipient {
               this,
               deliver.message().to(),
               isLast ? parcel.stamp() : null,
-              lead.log(deliver.encode())));
+              primaryTerm.log(deliver.encode())));
     }
 
     void answer(MailMessage.Outcome outcome) {
       back.send(
           new MailMessage.Receipt(
-              batch.source(), batch.target(), outcome, through, lead.commitIndex(), messagesRun));
+              batch.source(),
+              batch.target(),
+              outcome,
+              through,
+              primaryTerm.commitIndex(),
+              messagesRun));
     }
   }
 }

@@ -24,8 +24,8 @@ final class Searches {
   private static final int MANAGERS_ROUNDS = 16;
 
   private final Environment env;
-  private final Atlas atlas;
-  private final Roads roads;
+  private final PartitionLocations partitionLocations;
+  private final MessageRouter messageRouter;
   private final Map<Integer, Search> byPartition = new HashMap<>();
 
   /** For the nodes that were last found by one. */
@@ -36,21 +36,22 @@ final class Searches {
     static final long LIFE_NANOS = 10_000_000_000L;
   }
 
-  Searches(Environment env, Atlas atlas, Roads roads) {
+  Searches(Environment env, PartitionLocations partitionLocations, MessageRouter messageRouter) {
     this.env = env;
-    this.atlas = atlas;
-    this.roads = roads;
+    this.partitionLocations = partitionLocations;
+    this.messageRouter = messageRouter;
   }
 
   /** Null while the partition's primary is in doubt. */
-  Roads.@Nullable Way wayTo(int partition) {
-    int node = atlas.primaryOf(partition);
+  MessageRouter.@Nullable Way wayTo(int partition) {
+    int node = partitionLocations.primaryOf(partition);
     if (node == NodeIds.NONE || byPartition.containsKey(partition)) {
       return null;
     }
     Detour detour = detours.get(node);
     boolean isFresh = detour != null && env.nanos() - detour.foundNanos < Detour.LIFE_NANOS;
-    return roads.to(node, detour != null && isFresh ? detour.choice : Roads.SHORTEST);
+    return messageRouter.to(
+        node, detour != null && isFresh ? detour.choice : MessageRouter.SHORTEST);
   }
 
   /** Tells the stream once its target has a primary that answers. */
@@ -72,28 +73,30 @@ final class Searches {
   }
 
   void askManagers(int partition) {
-    atlas.askManagers(partition);
+    partitionLocations.askManagers(partition);
   }
 
   void onNewRoute(int partition) {
     if (byPartition.containsKey(partition)) {
-      probe(atlas.primaryOf(partition), partition, Roads.SHORTEST);
+      probe(partitionLocations.primaryOf(partition), partition, MessageRouter.SHORTEST);
     }
   }
 
   void onAnswer(MailMessage.Whereabouts answer) {
     int partition = answer.located().partition();
-    atlas.learn(answer.located());
-    roads.onAnswer(answer.node(), answer.detour());
+    partitionLocations.learn(answer.located());
+    messageRouter.onAnswer(answer.node(), answer.detour());
     Search search = byPartition.get(partition);
-    if (search == null || !answer.leads() || answer.node() != atlas.primaryOf(partition)) {
+    if (search == null
+        || !answer.leads()
+        || answer.node() != partitionLocations.primaryOf(partition)) {
       return;
-    } else if (answer.detour() == Roads.SHORTEST) {
+    } else if (answer.detour() == MessageRouter.SHORTEST) {
       detours.remove(answer.node());
     } else {
       env.reached("mail takes a detour");
       detours.put(answer.node(), new Detour(answer.detour(), env.nanos()));
-      atlas.doubtRing();
+      partitionLocations.doubtRing();
     }
     search.end();
     boolean wasLost = search.rounds > 1 || answer.node() != search.firstAsked;
@@ -102,7 +105,7 @@ final class Searches {
 
   private void probe(int node, int partition, int detour) {
     if (node != NodeIds.NONE) {
-      roads.to(node, detour).send(new MailMessage.Probe(partition, detour));
+      messageRouter.to(node, detour).send(new MailMessage.Probe(partition, detour));
     }
   }
 
@@ -116,38 +119,39 @@ final class Searches {
 
     Search(int partition) {
       this.partition = partition;
-      firstAsked = atlas.primaryOf(partition);
+      firstAsked = partitionLocations.primaryOf(partition);
     }
 
     void askAround() {
-      Route route = atlas.routeOf(partition);
+      Route route = partitionLocations.routeOf(partition);
       if (++rounds % MANAGERS_ROUNDS == 0 || route == null) {
-        atlas.askManagers(partition);
+        partitionLocations.askManagers(partition);
       }
       if (route != null) {
-        probe(route.primary(), partition, Roads.SHORTEST);
-        route.backups().forEach(node -> probe(node, partition, Roads.SHORTEST));
+        probe(route.primary(), partition, MessageRouter.SHORTEST);
+        route.backups().forEach(node -> probe(node, partition, MessageRouter.SHORTEST));
         if (rounds > 1) {
           boolean isLastResort = rounds % MANAGERS_ROUNDS == MANAGERS_ROUNDS - 1;
-          int detour = isLastResort ? Roads.STRAIGHT : env.random().nextInt(Integer.MAX_VALUE);
+          int detour =
+              isLastResort ? MessageRouter.STRAIGHT : env.random().nextInt(Integer.MAX_VALUE);
           probe(route.primary(), partition, detour);
-          roads.scout.askAgain(route.primary(), this::probeThrough);
+          messageRouter.detourSearch.askAgain(route.primary(), this::probeThrough);
         }
       }
       if (rounds > MANAGERS_ROUNDS) {
         // All the members that it knows may have left, and the managers may be out of reach.
-        bystander = atlas.nodeAfter(bystander);
-        probe(bystander, partition, Roads.SHORTEST);
+        bystander = partitionLocations.nodeAfter(bystander);
+        probe(bystander, partition, MessageRouter.SHORTEST);
       }
       if (rounds >= QUICK_ROUNDS) {
-        roads.scout.step(env.nanos(), this::probeThrough);
+        messageRouter.detourSearch.step(env.nanos(), this::probeThrough);
       }
       timer =
           env.schedule(rounds < QUICK_ROUNDS ? QUICK_GAP_NANOS : SLOW_GAP_NANOS, this::askAround);
     }
 
     private void probeThrough(int node, int through) {
-      probe(node, partition, Roads.through(through));
+      probe(node, partition, MessageRouter.through(through));
     }
 
     void end() {

@@ -10,8 +10,8 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.MalformedException;
-import dev.understudy.service.Admissions;
 import dev.understudy.service.Service;
+import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.AskStation;
@@ -197,8 +197,8 @@ public final class LogCalls {
     byte[] enabled = enabledSchema.get();
     if (!Arrays.equals(enabled, comparedSchema)) {
       comparedSchema = enabled;
-      writtenSchema = Admissions.noting(enabled, List.of(ownSchema));
-      isAllEnabled = Admissions.isAllEnabled(ownSchema, enabled);
+      writtenSchema = UpgradeRules.noting(enabled, List.of(ownSchema));
+      isAllEnabled = UpgradeRules.isAllEnabled(ownSchema, enabled);
     }
     return writtenSchema;
   }

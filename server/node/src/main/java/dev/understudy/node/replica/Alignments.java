@@ -7,7 +7,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Room;
 
-/** The rules for where a follower's log goes on from. Its {@link Aligner} carries them out. */
+/** The rules for where a follower's log goes on from. Its {@link LogAligner} carries them out. */
 final class Alignments {
   /** What to do with a replica that has answered the fence. */
   sealed interface Choice {

@@ -1,7 +1,8 @@
 package dev.understudy.node.replica;
 
 import dev.understudy.log.PartitionLog;
-import dev.understudy.log.Stretch;
+import dev.understudy.log.SharedLogRange;
+import dev.understudy.node.replica.catchup.ReadTurns;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Decoder;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Feeds one partition's committed entries to its state, from memory or back from the disk. Runs
  * pass through as they are, so the loop's work does not grow with their length.
  */
-final class Applier implements ReadTurns.Reader {
+public final class Applier implements ReadTurns.Reader {
   private final Replica replica;
   private final PartitionLog log;
   private final PartitionState state;
@@ -47,7 +48,7 @@ final class Applier implements ReadTurns.Reader {
   }
 
   /** What is still needed of it will be read again. */
-  void dropReadBack() {
+  public void dropReadBack() {
     readBack = List.of();
     replica.node.readBacks.remove(this);
   }
@@ -125,7 +126,7 @@ final class Applier implements ReadTurns.Reader {
   }
 
   @Override
-  public void readBatch(int maxBytes, @Nullable Stretch stretch) {
+  public void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange) {
     if ((replica.node.readBacks.isFull() && state.isBusy())
         || (replica.node.replays.hasLongBatches() && (state.isBusy() || state.isBehind()))) {
       // It asks again when the state is ready.
@@ -133,9 +134,12 @@ final class Applier implements ReadTurns.Reader {
       replica.node.replays.leave(this);
       return;
     }
-    isFarBehind = stretch != null && stretch.endPlace() < log.endPlace();
+    isFarBehind = sharedLogRange != null && sharedLogRange.endPlace() < log.endPlace();
     log.readRuns(
-        state.appliedIndex() + 1, maxBytes, stretch, runs -> onRead(runs, stretch != null));
+        state.appliedIndex() + 1,
+        maxBytes,
+        sharedLogRange,
+        runs -> onRead(runs, sharedLogRange != null));
   }
 
   private void onRead(List<Entries> runs, boolean inStretch) {

@@ -7,6 +7,9 @@ import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Align;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Prepare;
+import dev.understudy.node.replica.catchup.Backfill;
+import dev.understudy.node.replica.divergence.GivenUpGate;
+import dev.understudy.node.replica.health.StoppedReplicas;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Levels;
@@ -14,14 +17,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A replica's side of one attachment to a primary, in whatever role it is named. */
-final class Backup implements Role {
+public final class Backup implements ReplicaRole {
   private static final int FETCH_BYTES = 512 << 10;
   private static final long SLOW_FETCH_NANOS = 250_000_000L;
 
   /** A replica further behind with applying would be slow to take over. */
   private static final long FIT_LAG_ENTRIES = 2_000;
 
-  final Link link;
+  public final Link link;
   private final Replica replica;
   private final PartitionLog log;
   private final long ticket;
@@ -124,7 +127,7 @@ final class Backup implements Role {
     replica.node.divergences.onDiverged(replica.partition, false);
     boolean needsCopy = align.how() == PeerMessage.Alignment.RESET;
     if (needsCopy || align.how() == PeerMessage.Alignment.SKIP) {
-      if (!mayDestroyAfter(GivenUp.UNKNOWN)
+      if (!mayDestroyAfter(GivenUpGate.UNKNOWN)
           || !replica.aligner.resetTo(align.index(), align.term())) {
         replica.stopFollowing();
         return;
@@ -250,7 +253,7 @@ final class Backup implements Role {
       return Fitness.LOG_FULL;
     }
     boolean whole = replica.hasState() && (replica.isComplete() || hasCaughtUp());
-    return whole && Stops.of(replica) == null ? Fitness.WHOLE : Fitness.LOG_ONLY;
+    return whole && StoppedReplicas.of(replica) == null ? Fitness.WHOLE : Fitness.LOG_ONLY;
   }
 
   private boolean hasCaughtUp() {

@@ -7,6 +7,10 @@ import dev.understudy.node.link.PeerMessage.Alignment;
 import dev.understudy.node.link.PeerMessage.Fitness;
 import dev.understudy.node.link.PeerMessage.Opened;
 import dev.understudy.node.replica.Alignments.Choice;
+import dev.understudy.node.replica.catchup.BackfillSource;
+import dev.understudy.node.replica.catchup.CatchUp;
+import dev.understudy.node.replica.catchup.CatchUpPacer;
+import dev.understudy.node.replica.health.CongestionLimit;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.EntryId;
@@ -18,7 +22,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A primary's side of its attachment to one other replica: how far it is, and what to send it. */
-final class Follower {
+public final class Follower {
   /** A learner that falls this far behind is fed in batches, so that it holds up nobody. */
   private static final long MAX_UNACKED_ENTRIES = 16_384;
 
@@ -31,7 +35,7 @@ final class Follower {
   private static final long CROWDED_NANOS = 15_000_000_000L;
 
   /** What the configuration makes of the replica. */
-  enum Role {
+  public enum Role {
     MEMBER,
     LEARNER,
     /** It is fenced for a takeover, and gets no entries. */
@@ -49,14 +53,14 @@ final class Follower {
     LIVE
   }
 
-  final Link link;
-  Member member;
-  Role role;
+  public final Link link;
+  public Member member;
+  public Role role;
 
   /** Whether a learner is being proposed, so that its acks and lease are needed (rule 6). */
-  boolean candidate;
+  public boolean candidate;
 
-  final Primary primary;
+  public final Primary primary;
   private final Replica replica;
   private final PartitionLog log;
   private final CongestionLimit congestion = new CongestionLimit();
@@ -108,7 +112,7 @@ final class Follower {
     }
   }
 
-  boolean isOnAnotherMachine() {
+  public boolean isOnAnotherMachine() {
     return NodeIds.machine(member.node()) != NodeIds.machine(replica.node.self.node());
   }
 
@@ -118,11 +122,11 @@ final class Follower {
   }
 
   /** Whether commits wait for it, or for some learner to stand in. */
-  boolean isAwaited() {
+  public boolean isAwaited() {
     return isRequired() || primary.followers.isShortOfAMachine();
   }
 
-  boolean holdsCallsUp() {
+  public boolean holdsCallsUp() {
     return isAwaited() && primary.isAwaited();
   }
 
@@ -131,12 +135,12 @@ final class Follower {
     return stage != Stage.DETACHED && stage != Stage.OPENING;
   }
 
-  boolean isUnusable() {
+  public boolean isUnusable() {
     return stage == Stage.UNUSABLE;
   }
 
   /** Whether its log was last seen to lack committed entries. */
-  boolean lacksCommits() {
+  public boolean lacksCommits() {
     return isUnusable() || behindCommits;
   }
 
@@ -145,15 +149,15 @@ final class Follower {
   }
 
   /** Whether it has caught up, and gets each new entry as it comes. */
-  boolean keepsUp() {
+  public boolean keepsUp() {
     return stage == Stage.LIVE && ackedIndex >= liveAtIndex;
   }
 
   /** Whether its node has other partitions to catch up on, or to join first. */
-  boolean isBusyElsewhere() {
-    CatchUps catchUps = replica.node.catchUps;
-    return (isPatient() && (catchUps.isCrowded(this) || link.isBackedUp()))
-        || !catchUps.isTurnToJoin(this);
+  public boolean isBusyElsewhere() {
+    CatchUpPacer catchUpPacer = replica.node.catchUpPacer;
+    return (isPatient() && (catchUpPacer.isCrowded(this) || link.isBackedUp()))
+        || !catchUpPacer.isTurnToJoin(this);
   }
 
   private boolean isPatient() {
@@ -212,16 +216,16 @@ final class Follower {
   }
 
   /** The first entry that it has not been sent. */
-  long nextIndex() {
+  public long nextIndex() {
     return nextIndex;
   }
 
-  Fitness fitness() {
+  public Fitness fitness() {
     return fitness;
   }
 
   /** How far it has synced this primary's log, or -1. */
-  long ackedIndex() {
+  public long ackedIndex() {
     return ackedIndex;
   }
 
@@ -235,7 +239,7 @@ final class Follower {
   }
 
   /** For how long it has owed an answer, on the awake clock, to what has had time to arrive. */
-  long overdueNanos() {
+  public long overdueNanos() {
     boolean queued = catchUp != null && catchUp.isQueued();
     boolean owes = !isFenced() || (primary.isLeading() && ackedIndex < log.lastIndex() && !queued);
     long awake = replica.node.parts.clock().awakeNanos();
@@ -263,7 +267,7 @@ final class Follower {
         && (role != Role.LEARNER
             || isAwaited()
             || !primary.isServing()
-            || replica.node.catchUps.tryOpen(this))) {
+            || replica.node.catchUpPacer.tryOpen(this))) {
       stage = Stage.OPENING;
       ticket = replica.node.nextTicket();
       openedForEvidence = primary.needsEvidence();
@@ -282,8 +286,8 @@ final class Follower {
     congestion.onDetached();
     fitness = Fitness.DAMAGED;
     commitNoticeDue = false;
-    replica.node.catchUps.onOpeningEnded(this);
-    replica.node.catchUps.onReturnEnded(this);
+    replica.node.catchUpPacer.onOpeningEnded(this);
+    replica.node.catchUpPacer.onReturnEnded(this);
     endCatchUp();
     if (backfill != null) {
       backfill.close();
@@ -302,7 +306,7 @@ final class Follower {
     if (stage == Stage.OPENING) {
       stage = Stage.OPENED;
       opened = answer;
-      replica.node.catchUps.onOpeningEnded(this);
+      replica.node.catchUpPacer.onOpeningEnded(this);
       noteProgress();
     }
   }
@@ -376,7 +380,7 @@ final class Follower {
     if (how == Alignment.CONTINUE) {
       behindCommits = index < replica.commitIndex();
       if (role == Role.LEARNER) {
-        replica.node.catchUps.onReturning(this);
+        replica.node.catchUpPacer.onReturning(this);
       }
     }
     stage = Stage.CATCHING_UP;
@@ -439,7 +443,7 @@ final class Follower {
   }
 
   /** Goes live if all that the follower lacks is in memory. */
-  boolean sendCachedTail() {
+  public boolean sendCachedTail() {
     List<Entries> tail = new ArrayList<>();
     long bytes = 0;
     for (long index = nextIndex; index <= log.lastIndex(); ) {
@@ -463,7 +467,7 @@ final class Follower {
     onCommitted();
   }
 
-  void send(Entries entries) {
+  public void send(Entries entries) {
     sentCommitIndex = replica.commitIndex();
     nextIndex = entries.lastIndex() + 1;
     link.send(new PeerMessage.Prepare(replica.partition, sentCommitIndex, entries));
@@ -495,7 +499,7 @@ final class Follower {
     }
   }
 
-  void noteProgress() {
+  public void noteProgress() {
     progressAt = replica.node.parts.clock().awakeNanos();
     progressNanos = replica.node.parts.clock().turnNanos();
   }

@@ -17,7 +17,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The replicas that a primary feeds, kept in step with the configuration. */
-final class Followers implements Iterable<Follower> {
+public final class Followers implements Iterable<Follower> {
   private final Primary primary;
   private Follower[] all = {};
 
@@ -111,7 +111,7 @@ final class Followers implements Iterable<Follower> {
           known.noteProgress();
         }
         if (known.role != role) {
-          primary.replica.node.catchUps.onReturnEnded(known);
+          primary.replica.node.catchUpPacer.onReturnEnded(known);
         }
         known.member = member;
         known.role = role;
@@ -157,7 +157,7 @@ final class Followers implements Iterable<Follower> {
   }
 
   /** Whether no member on another machine is to stay. */
-  boolean isShortOfAMachine() {
+  public boolean isShortOfAMachine() {
     for (Follower follower : all) {
       if (follower.role == Follower.Role.MEMBER
           && follower.isOnAnotherMachine()

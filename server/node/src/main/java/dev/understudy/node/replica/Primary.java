@@ -5,6 +5,14 @@ import dev.understudy.log.PartitionLog;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage;
+import dev.understudy.node.replica.admission.Admission;
+import dev.understudy.node.replica.catchup.CopyWait;
+import dev.understudy.node.replica.due.StrandedCalls;
+import dev.understudy.node.replica.health.CommitWait;
+import dev.understudy.node.replica.health.StoppedPrimaryHandover;
+import dev.understudy.node.replica.health.StoppedReplicas;
+import dev.understudy.node.replica.membership.FailoverBacklog;
+import dev.understudy.node.replica.membership.Proposer;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
@@ -22,7 +30,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** One term of a partition on this node: it takes over, then numbers and commits writes. */
-final class Primary implements Role {
+public final class Primary implements ReplicaRole {
   private enum Phase {
     /** Fencing the others and completing the log. */
     FENCING,
@@ -36,16 +44,16 @@ final class Primary implements Role {
     RESIGNED
   }
 
-  final Replica replica;
-  final long term;
-  final Admission.Allowance allowance;
-  final Followers followers;
-  final Writes writes;
-  final CommitWait commitWait;
-  final CopyWait copyWait;
-  final Impasse impasse;
-  final Grace grace;
-  final ReadRight readRight;
+  public final Replica replica;
+  public final long term;
+  public final Admission.Allowance allowance;
+  public final Followers followers;
+  public final Writes writes;
+  public final CommitWait commitWait;
+  public final CopyWait copyWait;
+  public final StoppedPrimaryHandover stoppedPrimaryHandover;
+  public final LeaseGrace grace;
+  public final ReadRight readRight;
   private final Reads reads;
   private final StrandedCalls strandedCalls;
   private final Proposer proposer;
@@ -80,8 +88,8 @@ final class Primary implements Role {
 
   private long firstIndex = Long.MAX_VALUE;
 
-  /** Entries beyond it wait for their turn among the {@link Arrears}. */
-  long commitLimit = Long.MAX_VALUE;
+  /** Entries beyond it wait for their turn among the {@link FailoverBacklog}. */
+  public long commitLimit = Long.MAX_VALUE;
 
   /** Whether this partition is in the node's list of those that need ticks. */
   boolean watched;
@@ -90,7 +98,7 @@ final class Primary implements Role {
   boolean needsTick;
 
   /** Requests since the node last reported its load. */
-  int recentRequests;
+  public int recentRequests;
 
   /**
    * Starts fencing.
@@ -108,12 +116,12 @@ final class Primary implements Role {
     writes = new Writes(this);
     commitWait = new CommitWait(this);
     copyWait = new CopyWait(this);
-    impasse = new Impasse(this);
+    stoppedPrimaryHandover = new StoppedPrimaryHandover(this);
     strandedCalls = new StrandedCalls(this);
     reads = new Reads(this);
     proposer = new Proposer(this);
     readRight = new ReadRight(this);
-    grace = new Grace(parts.env(), this::advance);
+    grace = new LeaseGrace(parts.env(), this::advance);
     takeover = new Takeover(this);
     if (replica.config().released()) {
       grace.endBy(0);
@@ -126,13 +134,14 @@ final class Primary implements Role {
   }
 
   void listParts(List<Object> found) {
-    Collections.addAll(found, allowance, commitWait, impasse, grace, readRight, proposer);
+    Collections.addAll(
+        found, allowance, commitWait, stoppedPrimaryHandover, grace, readRight, proposer);
     writes.listParts(found);
     reads.listParts(found);
   }
 
   /** Whether the log is complete and new writes are logged. */
-  boolean isLeading() {
+  public boolean isLeading() {
     return phase == Phase.LEADING || phase == Phase.SERVING;
   }
 
@@ -141,33 +150,33 @@ final class Primary implements Role {
     return phase == Phase.FENCING && replica.standing() != Standing.SURE;
   }
 
-  boolean isServing() {
+  public boolean isServing() {
     return phase == Phase.SERVING;
   }
 
   /** Whether a call or an entry waits for something, or the term has yet to commit. */
-  boolean isAwaited() {
+  public boolean isAwaited() {
     return !isServing()
         || !writes.isEmpty()
         || !reads.isEmpty()
         || replica.commitIndex() < replica.log.lastIndex();
   }
 
-  boolean hasLightCaller() {
+  public boolean hasLightCaller() {
     return writes.hasLightCaller() || reads.hasLightCaller();
   }
 
   /** Whether nothing is known to keep a new write from committing. */
-  boolean canCommit() {
+  public boolean canCommit() {
     return isServing() && allowedToCommit && followers.areRequiredWell();
   }
 
-  boolean isAllowedToCommit() {
+  public boolean isAllowedToCommit() {
     return allowedToCommit;
   }
 
   /** The index of the entry that opens this term. */
-  long firstIndex() {
+  public long firstIndex() {
     return firstIndex;
   }
 
@@ -186,13 +195,13 @@ final class Primary implements Role {
   }
 
   /** The same, and no recovery can be undone by another, as its history has a floor. */
-  boolean isHistorySettled() {
+  public boolean isHistorySettled() {
     Config config = replica.config();
     return knowsEveryOutcome() && config.evidence().floor().term() >= config.forcedAt();
   }
 
   /** What a read must see, however early it came. */
-  long readableIndex() {
+  public long readableIndex() {
     return isServing() ? firstIndex : replica.commitIndex();
   }
 
@@ -202,7 +211,7 @@ final class Primary implements Role {
     return proposed != null && !proposed.equals(life);
   }
 
-  boolean canTakeWrites() {
+  public boolean canTakeWrites() {
     return !replica.node.saturated && !followers.anySaturated() && !wouldFillALog();
   }
 
@@ -211,7 +220,7 @@ final class Primary implements Role {
     if (!hasHeardOfAFullLog) {
       return false;
     }
-    Stop stop = Stops.of(replica);
+    Stop stop = StoppedReplicas.of(replica);
     boolean would = stop != null && stop.lasts() && followers.anyLogIsFull();
     if (would && !hasToldOfAFullLog) {
       parts
@@ -226,8 +235,8 @@ final class Primary implements Role {
     return would;
   }
 
-  void onRequest(Caller caller, CallMessage.Request request) {
-    if (impasse.turnsAway(caller, request)) {
+  public void onRequest(Caller caller, CallMessage.Request request) {
+    if (stoppedPrimaryHandover.turnsAway(caller, request)) {
       return;
     }
     commitWait.endIfOver();
@@ -289,7 +298,7 @@ final class Primary implements Role {
     if (failed && replica.commitIndex() < replica.log.lastIndex()) {
       commitWait.onMoved();
       commitWait.onReconfigured();
-      replica.node.arrears.addCommits(this);
+      replica.node.failoverBacklog.addCommits(this);
     }
   }
 
@@ -334,7 +343,7 @@ final class Primary implements Role {
   }
 
   /** A follower is gone for now. A later tick, or a new connection, opens it again. */
-  void onDetached(Follower follower) {
+  public void onDetached(Follower follower) {
     follower.detach();
     if (takeover != null) {
       takeover.onDetached(follower);
@@ -344,7 +353,7 @@ final class Primary implements Role {
   }
 
   /** Takes every step that has become possible. */
-  void advance() {
+  public void advance() {
     if (phase == Phase.FENCING) {
       takeOver();
     }
@@ -465,7 +474,7 @@ final class Primary implements Role {
   }
 
   /** A deposed primary that is still in touch spares its successor the wait. */
-  void onResigned(long resignedTerm) {
+  public void onResigned(long resignedTerm) {
     if (resignedTerm == previousTerm && !grace.isOver()) {
       parts.env().reached("a resignation ends the grace early");
       grace.endBy(0);
@@ -474,7 +483,7 @@ final class Primary implements Role {
   }
 
   /** A planned handover: stops first, so that the successor need not wait. */
-  void release(@Nullable Member successor) {
+  public void release(@Nullable Member successor) {
     parting = successor == null ? List.of() : List.of(successor);
     phase = Phase.RELEASED;
     replica.announce(Activity.RELEASED);
@@ -508,7 +517,7 @@ final class Primary implements Role {
     if (replica.state.appliedIndex() < replica.commitIndex()) {
       replica.node.disk.probe(nowNanos);
     }
-    return impasse.advance() || waitsForSomething();
+    return stoppedPrimaryHandover.advance() || waitsForSomething();
   }
 
   private boolean waitsForSomething() {

@@ -6,13 +6,13 @@ import dev.understudy.protocol.Config;
 import org.jspecify.annotations.Nullable;
 
 /** Whether a primary knows that no successor can have answered a write before a read came (L2). */
-final class ReadRight {
+public final class ReadRight {
   private final Primary primary;
   private final Replica replica;
   private @Nullable Link awaited;
 
   /** What a read may rely on. */
-  enum Ground {
+  public enum Ground {
     /** Every required follower has a lease running now. */
     LEASES,
     /** Those without one have answered since the read came, or the managers have. */
@@ -26,7 +26,7 @@ final class ReadRight {
     this.replica = primary.replica;
   }
 
-  Ground groundFor(long takenNanos, long nowNanos) {
+  public Ground groundFor(long takenNanos, long nowNanos) {
     if (!primary.isServing()) {
       // No write of this term can commit yet. Those before it can be read, if none is in doubt.
       // Earlier terms' entries commit during the grace, and their primary may not have seen that.

@@ -2,9 +2,10 @@ package dev.understudy.node.replica;
 
 import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
+import dev.understudy.node.replica.admission.Admission;
 import dev.understudy.protocol.CallMessage.ReadRequest;
 import dev.understudy.protocol.CallMessage.Status;
-import dev.understudy.service.Dropped;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.PartitionState;
 import java.util.Arrays;
 import java.util.Collections;
@@ -160,7 +161,7 @@ final class Reads {
     public void accept(Status status, byte[] result) {
       running.remove(this);
       answer(status, result);
-      boolean dropped = nextTwin != null && status == Status.OK && Dropped.is(result);
+      boolean dropped = nextTwin != null && status == Status.OK && DroppedResults.is(result);
       for (Taken twin = nextTwin, next; twin != null; twin = next) {
         next = twin.nextTwin;
         twin.nextTwin = null;

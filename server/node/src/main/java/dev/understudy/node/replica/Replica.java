@@ -6,6 +6,7 @@ import dev.understudy.node.Timing;
 import dev.understudy.node.link.Link;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Configure;
+import dev.understudy.node.replica.membership.PeerLives;
 import dev.understudy.protocol.Activity;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
@@ -22,19 +23,19 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of one partition, and whichever role the configuration gives it. */
-final class Replica extends Warmable {
+public final class Replica extends Warmable {
   /** How many of the first parts an ack needs: the primary and a usual set of followers. */
   static final int PARTS_FOR_AN_ACK = 5;
 
   /** The same for appending, in either role. */
   static final int PARTS_FOR_APPENDING = 9;
 
-  final Replicas node;
-  final int partition;
-  final PartitionLog log;
-  final PartitionState state;
+  public final Replicas node;
+  public final int partition;
+  public final PartitionLog log;
+  public final PartitionState state;
   final Applier applier;
-  final Aligner aligner;
+  public final LogAligner aligner;
 
   /** Whether the history waits for a full copy. It is kept here to spare each commit a visit. */
   boolean isCopying;
@@ -45,10 +46,10 @@ final class Replica extends Warmable {
   /**
    * Since when a write waited in an earlier term here, until this node commits or follows; or 0.
    */
-  long writeWaitsSinceNanos;
+  public long writeWaitsSinceNanos;
 
   private Config config;
-  private Role role = Role.Idle.IDLE;
+  private ReplicaRole role = ReplicaRole.Idle.IDLE;
   private long commitIndex;
   private long committedAfterBootNanos;
   private long followedTerm;
@@ -63,13 +64,13 @@ final class Replica extends Warmable {
   private boolean member;
   private boolean complete;
 
-  Replica(Replicas node, Config config) {
+  public Replica(Replicas node, Config config) {
     this.node = node;
     this.partition = config.partition();
     this.config = config;
     log = node.parts.log().partition(partition);
     state = node.parts.state().partition(partition);
-    aligner = new Aligner(this);
+    aligner = new LogAligner(this);
     applier = new Applier(this);
     commitIndex = Math.max(log.baseIndex(), state.exists() ? state.appliedIndex() : 0);
   }
@@ -106,23 +107,23 @@ final class Replica extends Warmable {
     return partition + (role instanceof Backup backup ? backup.warmEnd() : 0);
   }
 
-  Config config() {
+  public Config config() {
     return config;
   }
 
-  @Nullable Primary primary() {
+  public @Nullable Primary primary() {
     return role instanceof Primary primary ? primary : null;
   }
 
-  @Nullable Backup backup() {
+  public @Nullable Backup backup() {
     return role instanceof Backup backup ? backup : null;
   }
 
-  boolean isRemoved() {
+  public boolean isRemoved() {
     return removed;
   }
 
-  long commitIndex() {
+  public long commitIndex() {
     return commitIndex;
   }
 
@@ -132,7 +133,7 @@ final class Replica extends Warmable {
   }
 
   /** Takes up the role that the first configuration gives. */
-  void start() {
+  public void start() {
     forEachPeer(config, Link::retain);
     onConfigured(true);
     if (!member && isIntact() && primary() == null) {
@@ -144,7 +145,7 @@ final class Replica extends Warmable {
   }
 
   /** Moves to a later configuration. */
-  void configure(Config next) {
+  public void configure(Config next) {
     Config previous = config;
     config = next;
     node.givenUp.onConfigured(previous, next);
@@ -169,13 +170,13 @@ final class Replica extends Warmable {
 
   /** Only the peer can tell whether it has been replaced, or has just restarted. */
   void tellIfReplaced(Link link) {
-    if (link.isUp() && Lives.namesAnother(config, link.remote())) {
+    if (link.isUp() && PeerLives.namesAnother(config, link.remote())) {
       link.send(news());
     }
   }
 
   /** Ends all work, before the data is deleted. */
-  void remove(Config last) {
+  public void remove(Config last) {
     forEachPeer(config, Link::release);
     config = last;
     removed = true;
@@ -235,7 +236,7 @@ final class Replica extends Warmable {
   }
 
   /** Whether the log and state are whole, as far as this node can tell. */
-  boolean isIntact() {
+  public boolean isIntact() {
     return !log.isDamaged() && hasState();
   }
 
@@ -304,7 +305,7 @@ final class Replica extends Warmable {
 
   void stopFollowing() {
     if (role instanceof Backup) {
-      become(Role.Idle.IDLE);
+      become(ReplicaRole.Idle.IDLE);
     }
   }
 
@@ -312,13 +313,13 @@ final class Replica extends Warmable {
     if (role instanceof Backup backup && backup.link.isUp()) {
       backup.link.send(news());
     }
-    become(Role.Idle.IDLE);
+    become(ReplicaRole.Idle.IDLE);
     announce(Activity.IDLE);
   }
 
   /** The one place where the role changes. */
-  private void become(Role next) {
-    Role ended = role;
+  private void become(ReplicaRole next) {
+    ReplicaRole ended = role;
     role = next;
     forgetParts();
     if (ended instanceof Backup backup) {
@@ -395,7 +396,7 @@ final class Replica extends Warmable {
   }
 
   /** For how long this boot has heard of no new commit. */
-  long standstillNanos() {
+  public long standstillNanos() {
     return node.parts.clock().turnNanos() - node.bootNanos - committedAfterBootNanos;
   }
 
@@ -431,7 +432,7 @@ final class Replica extends Warmable {
     commit(keptIndex());
   }
 
-  boolean isMember() {
+  public boolean isMember() {
     return member;
   }
 
@@ -440,12 +441,12 @@ final class Replica extends Warmable {
     return complete;
   }
 
-  boolean isReplaying() {
+  public boolean isReplaying() {
     return applier.isReplaying();
   }
 
   /** The state can take more work, or has arrived. */
-  void onReady() {
+  public void onReady() {
     if (removed) {
       return;
     }
@@ -456,10 +457,10 @@ final class Replica extends Warmable {
       primary.serveReads();
     }
     applyCommitted();
-    node.stops.review(this);
+    node.stoppedReplicas.review(this);
     if (role instanceof Primary primary) {
       primary.serveReads();
-      if (primary.impasse.advance()) {
+      if (primary.stoppedPrimaryHandover.advance()) {
         node.watch(primary);
       }
     } else if (role instanceof Backup backup) {
@@ -468,7 +469,7 @@ final class Replica extends Warmable {
   }
 
   /** The primary's state has taken the place of one that had stopped. All in it is committed. */
-  void onRepaired() {
+  public void onRepaired() {
     Position end = state.recoverableEnd();
     if (end != null && end.isIn(log)) {
       commit(state.appliedIndex());
@@ -476,12 +477,12 @@ final class Replica extends Warmable {
     onReady();
   }
 
-  void onDurable() {
+  public void onDurable() {
     role.onDurable();
   }
 
   /** Stored data turned out to be bad, so nothing that this replica said before counts. */
-  void onDamaged() {
+  public void onDamaged() {
     node.parts.env().reached("replica damaged while running");
     if (state.exists() && state.appliedIndex() > log.lastIndex()) {
       state.discard();
@@ -503,12 +504,12 @@ final class Replica extends Warmable {
     onDurable();
   }
 
-  boolean isDamageUnheard() {
+  public boolean isDamageUnheard() {
     return damageUnheard;
   }
 
   /** The configuration, in a form that another node can act on. */
-  Configure news() {
+  public Configure news() {
     return node.newsOf(config);
   }
 

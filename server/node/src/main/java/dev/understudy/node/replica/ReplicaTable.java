@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
  * A node's replicas by partition. Most are also in an array that needs no probing, since a branch
  * that hangs on a cache miss keeps the lookups behind it from overlapping.
  */
-final class ReplicaTable {
+public final class ReplicaTable {
   private final Int2ObjectHashMap<Replica> all = new Int2ObjectHashMap<>();
   private @Nullable Replica[] latest = new Replica[2];
 
-  @Nullable Replica get(int partition) {
+  public @Nullable Replica get(int partition) {
     Replica guessed = guess(partition);
     if (guessed != null && guessed.partition == partition) {
       return guessed;
@@ -29,7 +29,7 @@ final class ReplicaTable {
     return latest[slotOf(partition)];
   }
 
-  void put(int partition, Replica replica) {
+  public void put(int partition, Replica replica) {
     all.put(partition, replica);
     if (2 * all.size() > latest.length) {
       latest = new Replica[2 * latest.length];
@@ -37,12 +37,12 @@ final class ReplicaTable {
     latest[slotOf(partition)] = replica;
   }
 
-  @Nullable Replica remove(int partition) {
+  public @Nullable Replica remove(int partition) {
     latest[slotOf(partition)] = null;
     return all.remove(partition);
   }
 
-  Collection<Replica> values() {
+  public Collection<Replica> values() {
     return all.values();
   }
 

@@ -9,6 +9,28 @@ import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage;
 import dev.understudy.node.link.PeerMessage.Configure;
 import dev.understudy.node.link.StrainGauge;
+import dev.understudy.node.replica.admission.Admission;
+import dev.understudy.node.replica.admission.HeapBudget;
+import dev.understudy.node.replica.admission.IdWindows;
+import dev.understudy.node.replica.admission.LargeResults;
+import dev.understudy.node.replica.admission.WriteDelay;
+import dev.understudy.node.replica.catchup.CatchUpPacer;
+import dev.understudy.node.replica.catchup.ReadBacks;
+import dev.understudy.node.replica.catchup.ReadTurns;
+import dev.understudy.node.replica.divergence.Divergences;
+import dev.understudy.node.replica.divergence.GivenUpGate;
+import dev.understudy.node.replica.divergence.HeldHistories;
+import dev.understudy.node.replica.due.DueQueue;
+import dev.understudy.node.replica.due.DueTurns;
+import dev.understudy.node.replica.due.DueWork;
+import dev.understudy.node.replica.due.PrimaryTerm;
+import dev.understudy.node.replica.due.SystemWork;
+import dev.understudy.node.replica.health.Counters;
+import dev.understudy.node.replica.health.DiskTroubles;
+import dev.understudy.node.replica.health.StoppedReplicas;
+import dev.understudy.node.replica.membership.Assignments;
+import dev.understudy.node.replica.membership.FailoverBacklog;
+import dev.understudy.node.replica.membership.PushedConfigs;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
@@ -31,31 +53,31 @@ import org.jspecify.annotations.Nullable;
 public final class Replicas {
   private static final SystemWork[] NO_WORKS = {};
 
-  final NodeParts parts;
-  final Member self;
+  public final NodeParts parts;
+  public final Member self;
   final long bootNanos;
   final List<Long> provenBoots;
-  final Links links;
-  final Assignments assignments;
-  final PushedConfigs pushedConfigs;
-  final Arrears arrears;
-  final Divergences divergences = new Divergences(this);
-  public final Budget budget;
-  final Admission admission;
-  final LaterTurns laterTurns;
+  public final Links links;
+  public final Assignments assignments;
+  public final PushedConfigs pushedConfigs;
+  public final FailoverBacklog failoverBacklog;
+  public final Divergences divergences = new Divergences(this);
+  public final HeapBudget budget;
+  public final Admission admission;
+  public final DueTurns dueTurns;
   final LargeResults largeResults;
   final Slots<Writes.Taken> takenWrites = new Slots<>();
   final Slots<Reads.Taken> takenReads = new Slots<>();
   public final ReadAhead readAhead = new ReadAhead(this);
   final Appends appends;
-  final WriteDelay writeDelay;
-  final CatchUps catchUps;
+  public final WriteDelay writeDelay;
+  public final CatchUpPacer catchUpPacer;
   final ReadTurns replays;
   final ReadBacks readBacks;
-  final HeldHistories heldHistories;
-  final GivenUp givenUp;
-  final Stops stops = new Stops(this);
-  final Waiting waiting = new Waiting();
+  public final HeldHistories heldHistories;
+  public final GivenUpGate givenUp;
+  public final StoppedReplicas stoppedReplicas = new StoppedReplicas(this);
+  public final WaitingPrimaries waiting = new WaitingPrimaries();
   final DiskTroubles disk = new DiskTroubles(this);
   public final Counters counters;
 
@@ -67,7 +89,7 @@ public final class Replicas {
   IntConsumer onSuspected = peer -> {};
   boolean saturated;
 
-  boolean hasLaterCalls;
+  public boolean hasLaterCalls;
 
   private final IdWindows idWindows = new IdWindows(this);
   private Encoder scratch = Encoder.sharing(256);
@@ -81,7 +103,7 @@ public final class Replicas {
    */
   public Replicas(
       NodeParts parts,
-      Budget budget,
+      HeapBudget budget,
       long bootNanos,
       long registeredVersion,
       List<Long> provenBoots,
@@ -91,18 +113,18 @@ public final class Replicas {
     this.budget = budget;
     parts.switchboard().limitTails(() -> budget.fullLogBytes() - parts.log().unsyncedBytes());
     admission = new Admission(budget.requestBytes());
-    laterTurns = new LaterTurns(parts.env());
+    dueTurns = new DueTurns(parts.env());
     readBacks = new ReadBacks(budget.shareBytes());
     largeResults = new LargeResults(parts.state());
     this.self = parts.log().self();
     this.bootNanos = bootNanos;
     this.assignments = new Assignments(this, registeredVersion, onRouteChanged);
-    this.arrears = new Arrears(this);
+    this.failoverBacklog = new FailoverBacklog(this);
     this.pushedConfigs = new PushedConfigs(this, registeredVersion, onRouteChanged);
     this.heldHistories = new HeldHistories(parts);
-    this.givenUp = new GivenUp(this);
+    this.givenUp = new GivenUpGate(this);
     this.writeDelay = new WriteDelay(parts.clock());
-    this.catchUps = new CatchUps(parts.env(), writeDelay, budget.readBackBytes());
+    this.catchUpPacer = new CatchUpPacer(parts.env(), writeDelay, budget.readBackBytes());
     this.replays = new ReadTurns(parts.env(), ReadTurns.CROWD, budget.readBackBytes(), () -> 0);
     this.appends = new Appends(this);
     this.links = new Links(parts, new PeerRouter(this));
@@ -145,8 +167,8 @@ public final class Replicas {
   }
 
   /** Has each primary do other work too, which must not use its lead while it is being made. */
-  public void addWork(Function<Lead, SystemWork> start) {
-    add(primary -> start.apply(new Lead(primary)));
+  public void addWork(Function<PrimaryTerm, SystemWork> start) {
+    add(primary -> start.apply(new PrimaryTerm(primary)));
   }
 
   private void add(Function<Primary, SystemWork> start) {
@@ -178,7 +200,7 @@ public final class Replicas {
 
   /** An operator lets a stopped partition go on, if it is led here. With -1, all of them. */
   public void resume(int partition) {
-    stops.resume(partition);
+    stoppedReplicas.resume(partition);
   }
 
   public void onLeft() {
@@ -218,10 +240,10 @@ public final class Replicas {
 
   /** Gives a request to its partition's primary. Returns false if that is not here. */
   public boolean offer(Caller caller, CallMessage.Request request) {
-    return arrears.keeps(caller, request) || offerNow(caller, request);
+    return failoverBacklog.keeps(caller, request) || offerNow(caller, request);
   }
 
-  boolean offerNow(Caller caller, CallMessage.Request request) {
+  public boolean offerNow(Caller caller, CallMessage.Request request) {
     pushedConfigs.take(request.partition());
     Replica replica = assignments.replica(request.partition());
     Primary primary = replica == null ? null : replica.primary();
@@ -253,7 +275,7 @@ public final class Replicas {
   public long surelyLatestIndex(int partition, long nowNanos) {
     Replica replica = assignments.replica(partition);
     Primary primary = replica == null ? null : replica.primary();
-    return primary != null && new Lead(primary).wasSolePrimaryAt(nowNanos, nowNanos)
+    return primary != null && new PrimaryTerm(primary).wasSolePrimaryAt(nowNanos, nowNanos)
         ? primary.replica.commitIndex()
         : -1;
   }
@@ -299,7 +321,7 @@ public final class Replicas {
     admission.onTick(now);
     idWindows.onTick(now, assignments.replicas());
     disk.onTick(now);
-    stops.onTick(now);
+    stoppedReplicas.onTick(now);
     assignments.reconsiderRelayed();
     waiting.onTick(now);
   }
@@ -352,7 +374,7 @@ public final class Replicas {
     return addresses;
   }
 
-  void alarm(int partition, String what) {
+  public void alarm(int partition, String what) {
     parts.env().log(Environment.Level.ALARM, "partition " + partition + " " + what);
   }
 }

@@ -3,6 +3,9 @@ package dev.understudy.node.replica;
 import dev.understudy.env.Slots;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.RunTimes;
+import dev.understudy.node.replica.admission.Admission;
+import dev.understudy.node.replica.admission.LargeResults;
+import dev.understudy.node.replica.due.SystemWork;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.CallMessage.WriteRequest;
 import dev.understudy.protocol.Effect;
@@ -11,8 +14,8 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.service.Glance;
 import dev.understudy.service.Versions;
+import dev.understudy.service.call.CallPeek;
 import dev.understudy.state.Growth;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.machine.SystemCommand;
@@ -28,7 +31,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The writes that a primary has taken and not yet answered. */
-final class Writes {
+public final class Writes {
   /**
    * A partition that has been stuck for longer takes no more, since it could not let them go. A
    * patience is the suspicion time, and grows where syncs are slow.
@@ -130,7 +133,7 @@ final class Writes {
                 > STUCK_PATIENCES * replica.node.links.patienceNanos()
             || wouldFillReserve(command, waitedNanos);
     LargeResults results = replica.node.largeResults;
-    int method = Glance.methodOf(command);
+    int method = CallPeek.methodOf(command);
     int expectedBytes = original == null ? results.sizes.expectedBytes(method) : 0;
     boolean mustWait = original == null && replica.node.admission.held.standsBefore(primary);
     if (mustWait && !stuck && replica.node.admission.held.tryHold(primary, caller, request, now)) {
@@ -179,12 +182,12 @@ final class Writes {
     return isEmpty() && primary.isServing() && primary.followers.areRequiredWell();
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return open.isEmpty();
   }
 
   /** Whether some write, logged or not, needs a commit beyond that index. */
-  boolean anyAfter(long index) {
+  public boolean anyAfter(long index) {
     return !open.isEmpty() && (open.newest().index == 0 || open.newest().index > index);
   }
 
@@ -244,7 +247,7 @@ final class Writes {
   }
 
   /** Logs an encoded {@link SystemCommand} if it {@link #canRun}, and returns its index. */
-  long runSystem(byte[] command) {
+  public long runSystem(byte[] command) {
     run(SystemCommand.writeOf(replica.partition, command), onCompleted);
     return lastNumberedIndex;
   }
@@ -257,15 +260,15 @@ final class Writes {
     }
   }
 
-  boolean hasOpenSystemWrite() {
+  public boolean hasOpenSystemWrite() {
     return lastSystemIndex > replica.commitIndex();
   }
 
-  boolean isReadBehindSystemWrite() {
+  public boolean isReadBehindSystemWrite() {
     return Math.min(lastSystemIndex, lastReadIndex) > replica.commitIndex();
   }
 
-  boolean canRun() {
+  public boolean canRun() {
     if (!primary.isLeading()) {
       return false;
     }
@@ -276,7 +279,7 @@ final class Writes {
   }
 
   /** Changes for how long request ids are remembered, if it can. Returns the window in force. */
-  int trySetIdWindow(int millis) {
+  public int trySetIdWindow(int millis) {
     NodeClock clock = replica.node.parts.clock();
     boolean allAreOld = clock.turnNanos() / 1_000_000 - lastNumberedMillis > millis;
     if ((millis != idWindowMillis || (mayHoldIds && allAreOld)) && canRun()) {
@@ -373,7 +376,7 @@ final class Writes {
   }
 
   /** When the oldest numbered write was taken, or 0 if there is none. */
-  long oldestNanos() {
+  public long oldestNanos() {
     return open.isEmpty() || open.oldest().index == 0 ? 0 : open.oldest().takenNanos;
   }
 
@@ -439,7 +442,7 @@ final class Writes {
     return first;
   }
 
-  boolean mayGrow() {
+  public boolean mayGrow() {
     return growth() == Growth.ANY;
   }
 

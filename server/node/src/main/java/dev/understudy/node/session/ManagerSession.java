@@ -36,19 +36,19 @@ public final class ManagerSession implements Managers {
   private final NodeProfile identity;
   private final Listener node;
   private final ManagerGroup group;
-  private final Petitions petitions;
+  private final PendingRequests pendingRequests;
   private final Verifications verifications;
   private final Confirmations confirmations;
   private final Surveyor surveyor;
   private final Deletions deletions;
   private final Reporter reporter;
-  private final Recollection recollection;
+  private final RebuildAnswers rebuildAnswers;
   private final HeardVersion heard;
 
   private final Spans steps = new Spans();
   private final ConfigFeed feed;
   private final Registration registration;
-  private final Leave leave;
+  private final PlannedStop plannedStop;
   private final ColdStart coldStart;
 
   private ManagerSession(
@@ -71,20 +71,21 @@ public final class ManagerSession implements Managers {
         new ManagerGroup(
             env, address -> new ManagerLink(env, switchboard, address, new Conversation()));
     reporter = new Reporter(env, log, state, group, node, feed::syncedVersion, this::ping);
-    petitions = new Petitions(env, group, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
+    pendingRequests =
+        new PendingRequests(env, group, () -> reporter.reportChange(UNSETTLED_REPORT_NANOS));
     verifications =
         new Verifications(
             env,
             group,
             node::hasTakenConfigs,
-            proposal -> petitions.propose(proposal, Petitions.Urgency.ROUTINE));
-    recollection =
-        new Recollection(env, log, identity, node, group, this::ping, this::askToBeInvited);
+            proposal -> pendingRequests.propose(proposal, PendingRequests.Urgency.ROUTINE));
+    rebuildAnswers =
+        new RebuildAnswers(env, log, identity, node, group, this::ping, this::askToBeInvited);
 
     registration =
         new Registration(
             env, switchboard, log, identity, node, group, feed, managers, this::askToBeInvited);
-    leave = new Leave(env, group, reporter, feed);
+    plannedStop = new PlannedStop(env, group, reporter, feed);
     confirmations = new Confirmations(env, group);
     surveyor = new Surveyor(env, switchboard);
     deletions = new Deletions(env, group);
@@ -113,8 +114,8 @@ public final class ManagerSession implements Managers {
             distinct,
             listener);
     switchboard.identify(log.cluster(), log.self());
-    Arrival arrival =
-        new Arrival(
+    RegistrationTurn registrationTurn =
+        new RegistrationTurn(
             env,
             switchboard,
             distinct,
@@ -126,9 +127,9 @@ public final class ManagerSession implements Managers {
     Runnable arrive =
         () -> {
           listener.onArriving();
-          arrival.knock();
+          registrationTurn.knock();
         };
-    session.recollection.read(() -> session.heard.read(log, arrive));
+    session.rebuildAnswers.read(() -> session.heard.read(log, arrive));
     return session;
   }
 
@@ -137,7 +138,7 @@ public final class ManagerSession implements Managers {
   }
 
   private boolean mayBeInCluster(int peer) {
-    return recollection.mayList(peer);
+    return rebuildAnswers.mayList(peer);
   }
 
   private void askToBeInvited() {
@@ -146,15 +147,15 @@ public final class ManagerSession implements Managers {
 
   @Override
   public void suspect(List<Suspicion> suspicions, boolean isNews) {
-    petitions.suspect(suspicions, isNews);
-    leave.onSuspicions(suspicions);
+    pendingRequests.suspect(suspicions, isNews);
+    plannedStop.onSuspicions(suspicions);
     reporter.readiness().onComplaints(!suspicions.isEmpty());
   }
 
   @Override
   public void propose(Proposal proposal) {
     verifications.withdraw(proposal.partition());
-    petitions.propose(proposal, Petitions.Urgency.URGENT);
+    pendingRequests.propose(proposal, PendingRequests.Urgency.URGENT);
   }
 
   @Override
@@ -165,7 +166,7 @@ public final class ManagerSession implements Managers {
   @Override
   public void withdraw(int partition) {
     verifications.withdraw(partition);
-    petitions.withdraw(partition);
+    pendingRequests.withdraw(partition);
     deletions.withdraw(partition);
   }
 
@@ -213,12 +214,12 @@ public final class ManagerSession implements Managers {
 
   @Override
   public void leave(Runnable mayStop) {
-    leave.ask(mayStop);
+    plannedStop.ask(mayStop);
   }
 
   @Override
   public boolean hasFailed(int peer) {
-    return leave.hasFailed(peer);
+    return plannedStop.hasFailed(peer);
   }
 
   @Override
@@ -264,8 +265,8 @@ public final class ManagerSession implements Managers {
 
   @Override
   public boolean believesPeerOf(Era theirs) {
-    recollection.onFounded(theirs.epoch());
-    return theirs.equals(era()) && theirs.epoch() == recollection.epoch();
+    rebuildAnswers.onFounded(theirs.epoch());
+    return theirs.equals(era()) && theirs.epoch() == rebuildAnswers.epoch();
   }
 
   @Override
@@ -320,7 +321,7 @@ public final class ManagerSession implements Managers {
 
   private void onSynced(ManagerLink link, ReportMessage.Synced synced, List<Config> configs) {
     boolean registered = feed.isRegistered();
-    if (!registered && !recollection.isStored()) {
+    if (!registered && !rebuildAnswers.isStored()) {
       link.send(new ReportMessage.Ack(0));
       return;
     }
@@ -358,18 +359,18 @@ public final class ManagerSession implements Managers {
     public void onOpen(ManagerLink link) {
       delta = List.of();
       link.ask(ping());
-      petitions.sendTo(link);
+      pendingRequests.sendTo(link);
     }
 
     @Override
     public void onMessage(ManagerLink link, ReportMessage message) {
-      if (link.epoch() < recollection.epoch()) {
+      if (link.epoch() < rebuildAnswers.epoch()) {
         group.onNotLeader(link);
       }
       if (!mayOvertakeConfigs(message)) {
         feed.takeAll();
       }
-      if (recollection.takes(link, message)) {
+      if (rebuildAnswers.takes(link, message)) {
         return;
       }
       boolean newLeader =
@@ -408,13 +409,13 @@ public final class ManagerSession implements Managers {
       } else if (message instanceof ReportMessage.Expendable expendable) {
         deletions.onAnswer(expendable);
       } else if (message instanceof ReportMessage.Noted) {
-        petitions.onNoted();
+        pendingRequests.onNoted();
       } else if (message instanceof ReportMessage.Survey survey) {
         surveyor.survey(link, survey.targets());
       } else if (message instanceof ReportMessage.Waited waited) {
         node.onWaited(waited.partition(), waited.term(), waited.nanos());
       } else if (message instanceof ReportMessage.MayStop mayStop) {
-        leave.onGranted(mayStop);
+        plannedStop.onGranted(mayStop);
       } else if (message instanceof ReportMessage.Resume resume) {
         node.onResume(resume.partition());
       } else if (message instanceof ReportMessage.AcceptClocks) {
@@ -429,7 +430,7 @@ public final class ManagerSession implements Managers {
       }
       if (newLeader) {
         coldStart.onLeader();
-        petitions.onNewLeader(link);
+        pendingRequests.onNewLeader(link);
         if (!(message instanceof ReportMessage.Reported)) {
           reporter.onNewLeader();
         }

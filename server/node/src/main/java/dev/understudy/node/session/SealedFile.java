@@ -6,7 +6,7 @@ import dev.understudy.env.Completion;
 import dev.understudy.env.Disk;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
-import dev.understudy.env.Twice;
+import dev.understudy.env.TwoCopyFile;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
@@ -16,7 +16,7 @@ import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A small file of checksum, length, format, and then a record, all of it {@link Twice}. It is
+ * A small file of checksum, length, format, and then a record, all of it {@link TwoCopyFile}. It is
  * written in place, so one that is torn in both halves reads as absent.
  */
 final class SealedFile {
@@ -46,7 +46,7 @@ final class SealedFile {
       return;
     }
     fileBytes = Math.toIntExact(length);
-    Twice.read(
+    TwoCopyFile.read(
         env.disk().open(name, Disk.Lane.READ),
         fileBytes,
         (found, failure) -> {
@@ -60,7 +60,7 @@ final class SealedFile {
             return;
           }
           // An earlier release writes only the first half.
-          if (stored.length > 0 && !Arrays.equals(found, Twice.of(stored, fileBytes))) {
+          if (stored.length > 0 && !Arrays.equals(found, TwoCopyFile.of(stored, fileBytes))) {
             write(() -> {});
           }
           then.run();
@@ -101,7 +101,7 @@ final class SealedFile {
           }
         };
     DiskFile file = env.disk().open(name, Disk.Lane.BULK);
-    byte[] twice = Twice.of(bytes, fileBytes);
+    byte[] twice = TwoCopyFile.of(bytes, fileBytes);
     fileBytes = twice.length;
     file.writeAndSync(
         0, twice, twice.length, orFail(() -> env.disk().syncDirectory(Disk.Lane.BULK, done), done));

@@ -13,7 +13,7 @@ import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.CopySettings;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.reach.Whereabouts;
+import dev.understudy.state.reach.MemberLocations;
 import dev.understudy.state.snapshot.Frames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -39,7 +39,7 @@ final class Downloads implements Snapshots {
   private static final int AT_ONCE = 3;
 
   private final Environment env;
-  private final Whereabouts whereabouts;
+  private final MemberLocations memberLocations;
   private final SpaceGauge space;
   private final String prefix;
   private final Copies copies;
@@ -48,9 +48,10 @@ final class Downloads implements Snapshots {
   /** By the source's partition, of which a node may lead several children. */
   private final Map<Integer, Download> running = new HashMap<>();
 
-  Downloads(Environment env, Switchboard switchboard, Whereabouts whereabouts, SpaceGauge space) {
+  Downloads(
+      Environment env, Switchboard switchboard, MemberLocations memberLocations, SpaceGauge space) {
     this.env = env;
-    this.whereabouts = whereabouts;
+    this.memberLocations = memberLocations;
     this.space = space;
     prefix = "%s%08x-".formatted(FILE_PREFIX, env.random().nextInt());
     copies =
@@ -124,10 +125,10 @@ final class Downloads implements Snapshots {
       Supplier<List<Address>> primaryLast =
           () -> {
             if (isRetry[0]) {
-              whereabouts.doubt(partition);
+              memberLocations.doubt(partition);
             }
             isRetry[0] = true;
-            List<Address> members = new ArrayList<>(whereabouts.known(partition));
+            List<Address> members = new ArrayList<>(memberLocations.known(partition));
             Collections.rotate(members, -1);
             return members;
           };

@@ -5,7 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.protocol.wire.MalformedException;
-import dev.understudy.service.Admissions;
+import dev.understudy.service.schema.UpgradeRules;
 import dev.understudy.state.PartitionState;
 import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.ids.Mode;
@@ -17,7 +17,7 @@ import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
 import dev.understudy.state.owners.Portion;
 import dev.understudy.state.snapshot.SnapshotReader;
-import dev.understudy.state.standby.Transcript;
+import dev.understudy.state.standby.MirrorStepBuilder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -43,7 +43,7 @@ final class Mirror {
   private byte[] schema = {};
   private byte[] lastNeeded = {};
   private Runnable stopTask = () -> {};
-  private @Nullable Pursuit pursuit;
+  private @Nullable LogTailer logTailer;
   private boolean isStopped;
 
   Mirror(Mirrors all, int partition, long term, Mode mode) {
@@ -91,13 +91,13 @@ final class Mirror {
   void follow() {
     stopTask.run();
     all.setTrouble(partition, null);
-    pursuit = new Pursuit(this);
-    stopTask = pursuit::stop;
+    logTailer = new LogTailer(this);
+    stopTask = logTailer::stop;
   }
 
   void copy() {
     stopTask.run();
-    pursuit = null;
+    logTailer = null;
     stopTask = new Refill(this)::stop;
   }
 
@@ -115,7 +115,7 @@ final class Mirror {
   /** Callers' writes no longer reach the parent's log, so its time stands still from here on. */
   void onHandedTo(String rival) {
     stopTask.run();
-    pursuit = null;
+    logTailer = null;
     noteRival(rival);
   }
 
@@ -196,19 +196,19 @@ final class Mirror {
   void needSchema(byte[] needed) {
     if (!Arrays.equals(needed, lastNeeded)) {
       lastNeeded = needed;
-      schema = schema.length == 0 ? needed : Admissions.newer(schema, needed);
+      schema = schema.length == 0 ? needed : UpgradeRules.newer(schema, needed);
     }
   }
 
   /** Returns null if some row cannot be given to a key, and it then stops. */
-  @Nullable Transcript transcribe(Consumer<Transcript> filling) {
+  @Nullable MirrorStepBuilder transcribe(Consumer<MirrorStepBuilder> filling) {
     try {
-      Transcript transcript =
-          new Transcript(
+      MirrorStepBuilder mirrorStepBuilder =
+          new MirrorStepBuilder(
               new Portion(all.service, stored().sourcePartitions(), all.partitions, partition),
               all.parts.switchboard().level());
-      filling.accept(transcript);
-      return transcript;
+      filling.accept(mirrorStepBuilder);
+      return mirrorStepBuilder;
     } catch (IllegalArgumentException | MalformedException | SnapshotReader.Unsupported unfit) {
       all.alarm("partition " + partition + " cannot follow its source: " + unfit.getMessage());
       stopLater();
@@ -269,8 +269,8 @@ final class Mirror {
   }
 
   void onTick() {
-    if (pursuit != null) {
-      pursuit.advance();
+    if (logTailer != null) {
+      logTailer.advance();
     }
   }
 
@@ -286,13 +286,13 @@ final class Mirror {
   /** For trouble that the next one would meet too. */
   void stopLater() {
     stopTask.run();
-    pursuit = null;
+    logTailer = null;
     env.schedule(LONG_PAUSE_NANOS, this::stop);
   }
 
   void stop() {
     isStopped = true;
-    pursuit = null;
+    logTailer = null;
     stopTask.run();
   }
 }

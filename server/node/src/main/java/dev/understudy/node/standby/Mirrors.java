@@ -6,7 +6,7 @@ import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.replica.Replicas;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Standby;
-import dev.understudy.service.Schema;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.ids.Mode;
 import java.util.List;

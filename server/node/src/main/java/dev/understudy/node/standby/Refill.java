@@ -11,7 +11,7 @@ import dev.understudy.state.machine.StagedCopy;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
-import dev.understudy.state.standby.Transcript;
+import dev.understudy.state.standby.MirrorStepBuilder;
 import java.nio.charset.StandardCharsets;
 import java.util.function.Consumer;
 
@@ -126,12 +126,12 @@ final class Refill {
           } else {
             stage(
                 MirrorStep.Kind.COPY_GOES_ON,
-                transcript ->
+                mirrorStepBuilder ->
                     reader.add(
                         block,
                         0,
                         block.length,
-                        (group, count, bytes) -> transcript.rows(group)::put),
+                        (group, count, bytes) -> mirrorStepBuilder.rows(group)::put),
                 () -> stageRows(reader));
           }
         },
@@ -159,18 +159,18 @@ final class Refill {
       int[] next = {from};
       stage(
           MirrorStep.Kind.COPY_GOES_ON,
-          transcript -> next[0] = transcript.addIds(ids, from),
+          mirrorStepBuilder -> next[0] = mirrorStepBuilder.addIds(ids, from),
           () -> stageIds(ids, next[0]));
     }
   }
 
-  private void stage(MirrorStep.Kind kind, Consumer<Transcript> filling, Runnable then) {
-    Transcript transcript = mirror.transcribe(filling);
-    if (transcript == null) {
+  private void stage(MirrorStep.Kind kind, Consumer<MirrorStepBuilder> filling, Runnable then) {
+    MirrorStepBuilder mirrorStepBuilder = mirror.transcribe(filling);
+    if (mirrorStepBuilder == null) {
       return;
     }
     MirrorStep step =
-        transcript.toStep(
+        mirrorStepBuilder.toStep(
             kind, download.position, kind == MirrorStep.Kind.COPY_ENDS ? askedMillis : 0);
     if (kind == MirrorStep.Kind.COPY_GOES_ON && step.changes().length + step.ids().length == 0) {
       then.run();

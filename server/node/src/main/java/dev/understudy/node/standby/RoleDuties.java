@@ -38,7 +38,7 @@ public final class RoleDuties {
   private final Map<Integer, Long> fitting = new TreeMap<>();
 
   private final Set<Integer> asked = new TreeSet<>();
-  private final Map<Role.Elder, Notice> notices = new LinkedHashMap<>();
+  private final Map<Role.Elder, StopNotice> notices = new LinkedHashMap<>();
   private Role role = Role.UNKNOWN;
   private @Nullable RoleChange news;
   private long reviewNanos;
@@ -152,7 +152,7 @@ public final class RoleDuties {
     }
     for (Role.Elder elder : due) {
       if (notices
-          .computeIfAbsent(elder, absent -> new Notice(parts, elder, role.ownAddress()))
+          .computeIfAbsent(elder, absent -> new StopNotice(parts, elder, role.ownAddress()))
           .isDone()) {
         tell(new RoleChange(RoleChange.Kind.STOPPED, "", List.of(elder)));
       }

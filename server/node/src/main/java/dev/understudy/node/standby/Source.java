@@ -10,7 +10,7 @@ import dev.understudy.state.archive.LogMessage;
 import dev.understudy.state.archive.LogTail;
 import dev.understudy.state.archive.PollTime;
 import dev.understudy.state.archive.ReaderClock;
-import dev.understudy.state.reach.Whereabouts;
+import dev.understudy.state.reach.MemberLocations;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
@@ -22,7 +22,7 @@ final class Source {
   private static final long POLL_PAUSE_NANOS = 100_000_000;
 
   final String address;
-  final Whereabouts whereabouts;
+  final MemberLocations memberLocations;
   final LogTail tail;
   final Downloads downloads;
   private final LogLinks links;
@@ -44,15 +44,15 @@ final class Source {
     Environment env = parts.env();
     Switchboard switchboard =
         new Switchboard(env, ClusterAddress.idIn(address), parts.log().self());
-    whereabouts = new Whereabouts(env, switchboard, Address.parseAll(address));
+    memberLocations = new MemberLocations(env, switchboard, Address.parseAll(address));
     links = new LogLinks(env, switchboard, new OwnClock(parts, comparer));
     tail = new LogTail(env, links, POLL_PAUSE_NANOS);
-    downloads = new Downloads(env, switchboard, whereabouts, parts.state().space());
+    downloads = new Downloads(env, switchboard, memberLocations, parts.state().space());
   }
 
   /** Null until one of its nodes has named its managers. */
   @Nullable String heardAddress() {
-    List<Address> managers = whereabouts.heardManagers();
+    List<Address> managers = memberLocations.heardManagers();
     return managers.isEmpty()
         ? null
         : new ClusterAddress(ClusterAddress.idIn(address), managers).toString();
@@ -60,11 +60,11 @@ final class Source {
 
   /** One attempt, whose answer is NotNow if there was none. */
   void askPrimary(int partition, LongFunction<LogMessage> question, Consumer<LogMessage> then) {
-    links.askPrimary(whereabouts, partition, question, then);
+    links.askPrimary(memberLocations, partition, question, then);
   }
 
   void close() {
-    whereabouts.close();
+    memberLocations.close();
     links.close();
   }
 }

@@ -8,7 +8,7 @@ import dev.understudy.state.machine.StagedCopy;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotReader;
-import dev.understudy.state.standby.Transcript;
+import dev.understudy.state.standby.MirrorStepBuilder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -71,8 +71,9 @@ final class Unpacking {
   }
 
   private void eraseRowsOf(byte[] block, SnapshotReader reader, Position ofCopy, Runnable then) {
-    Transcript erasure =
-        mirror.transcribe(transcript -> reader.add(block, 0, block.length, eraserFor(transcript)));
+    MirrorStepBuilder erasure =
+        mirror.transcribe(
+            mirrorStepBuilder -> reader.add(block, 0, block.length, eraserFor(mirrorStepBuilder)));
     if (erasure == null) {
       return;
     }
@@ -84,12 +85,12 @@ final class Unpacking {
     }
   }
 
-  private SnapshotReader.RowSink eraserFor(Transcript transcript) {
+  private SnapshotReader.RowSink eraserFor(MirrorStepBuilder mirrorStepBuilder) {
     return (group, count, bytes) -> {
       List<byte[]> keys = new ArrayList<>(count);
       return (key, value) -> {
         if (keys.add(key) && keys.size() == count) {
-          transcript.erase(group, keys, mirror.mayHoldParcelsTwice());
+          mirrorStepBuilder.erase(group, keys, mirror.mayHoldParcelsTwice());
         }
       };
     };

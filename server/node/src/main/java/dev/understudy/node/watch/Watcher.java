@@ -21,7 +21,7 @@ final class Watcher implements Channel.Handler<WatchMessage> {
   private static final int SMALL_MESSAGE_BYTES = 32;
 
   private final Watchers all;
-  private final Map<Audience, LongHashSet> topics = new LinkedHashMap<>(0);
+  private final Map<PartitionWatchers, LongHashSet> topics = new LinkedHashMap<>(0);
   private final List<Integer> doubted = new ArrayList<>(0);
   private @Nullable Channel<WatchMessage> channel;
   private int uncheckedBytes;
@@ -51,40 +51,40 @@ final class Watcher implements Channel.Handler<WatchMessage> {
     if ((long) watch.topics().size() * Watchers.BYTES_A_WATCH > all.freeBytes) {
       return Answer.FULL;
     }
-    Audience audience = all.audiences.get(watch.partition());
-    if (audience == null || !audience.takesWatches()) {
+    PartitionWatchers partitionWatchers = all.audiences.get(watch.partition());
+    if (partitionWatchers == null || !partitionWatchers.takesWatches()) {
       return Answer.NOT_SERVING;
     }
-    LongHashSet own = topics.computeIfAbsent(audience, absent -> new LongHashSet());
-    audience.join(this);
+    LongHashSet own = topics.computeIfAbsent(partitionWatchers, absent -> new LongHashSet());
+    partitionWatchers.join(this);
     for (long topic : watch.topics()) {
       if (own.add(topic)) {
-        audience.add(topic, this);
+        partitionWatchers.add(topic, this);
       }
     }
     return Answer.TAKEN;
   }
 
   private void giveUp(WatchMessage.Unwatch unwatch) {
-    Audience audience = all.audiences.get(unwatch.partition());
-    LongHashSet own = audience == null ? null : topics.get(audience);
-    if (audience == null || own == null) {
+    PartitionWatchers partitionWatchers = all.audiences.get(unwatch.partition());
+    LongHashSet own = partitionWatchers == null ? null : topics.get(partitionWatchers);
+    if (partitionWatchers == null || own == null) {
       return;
     }
     for (long topic : unwatch.topics()) {
       if (own.remove(topic)) {
-        audience.remove(topic, this);
+        partitionWatchers.remove(topic, this);
       }
     }
     if (own.isEmpty()) {
-      topics.remove(audience);
-      audience.leave(this);
+      topics.remove(partitionWatchers);
+      partitionWatchers.leave(this);
     }
   }
 
-  void onTermEnded(Audience audience) {
-    topics.remove(audience);
-    send(new WatchMessage.Dropped(audience.partition), 0);
+  void onTermEnded(PartitionWatchers partitionWatchers) {
+    topics.remove(partitionWatchers);
+    send(new WatchMessage.Dropped(partitionWatchers.partition), 0);
   }
 
   void doubt(int partition) {
@@ -123,9 +123,9 @@ final class Watcher implements Channel.Handler<WatchMessage> {
   private void forget() {
     all.connected.remove(this);
     topics.forEach(
-        (audience, own) -> {
-          own.forEachLong(topic -> audience.remove(topic, this));
-          audience.leave(this);
+        (partitionWatchers, own) -> {
+          own.forEachLong(topic -> partitionWatchers.remove(topic, this));
+          partitionWatchers.leave(this);
         });
     topics.clear();
   }

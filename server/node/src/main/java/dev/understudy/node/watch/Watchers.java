@@ -2,8 +2,8 @@ package dev.understudy.node.watch;
 
 import dev.understudy.env.Environment;
 import dev.understudy.node.link.NodeParts;
-import dev.understudy.node.replica.Lead;
 import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.due.PrimaryTerm;
 import dev.understudy.protocol.wire.Family;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.service.events.WatchMessage;
@@ -22,7 +22,7 @@ public final class Watchers {
 
   final Environment env;
   final Set<Watcher> connected = new LinkedHashSet<>();
-  final Map<Integer, Audience> audiences = new LinkedHashMap<>();
+  final Map<Integer, PartitionWatchers> audiences = new LinkedHashMap<>();
   long freeBytes;
 
   private boolean isPulsing;
@@ -45,10 +45,10 @@ public final class Watchers {
             () -> new Watcher(all));
   }
 
-  private Audience onTermBegun(Lead lead) {
-    Audience audience = new Audience(this, lead);
-    audiences.put(lead.partition(), audience);
-    return audience;
+  private PartitionWatchers onTermBegun(PrimaryTerm primaryTerm) {
+    PartitionWatchers partitionWatchers = new PartitionWatchers(this, primaryTerm);
+    audiences.put(primaryTerm.partition(), partitionWatchers);
+    return partitionWatchers;
   }
 
   void onConnected(Watcher watcher) {
@@ -62,8 +62,8 @@ public final class Watchers {
   /** A primary that is cut off from its peers would otherwise keep its watchers from the next. */
   private void pulse() {
     long now = env.nanos();
-    for (Audience audience : audiences.values()) {
-      audience.beforePulse(now - WatchMessage.PULSE_NANOS, now);
+    for (PartitionWatchers partitionWatchers : audiences.values()) {
+      partitionWatchers.beforePulse(now - WatchMessage.PULSE_NANOS, now);
     }
     List.copyOf(connected).forEach(Watcher::pulse);
     isPulsing = !connected.isEmpty();

@@ -15,8 +15,8 @@ import dev.understudy.log.NodeLog;
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
-import dev.understudy.node.replica.Budget;
 import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.replica.admission.HeapBudget;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.Member;
@@ -24,7 +24,7 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.service.Schema;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.NodeState;
 import dev.understudy.state.StateSettings;
 import java.lang.reflect.Proxy;
@@ -71,7 +71,12 @@ class CallsTest {
         new Calls(
             parts,
             new Replicas(
-                parts, Budget.of(StateSettings.DEFAULTS.calls()), 1, 1, List.of(), partition -> {}),
+                parts,
+                HeapBudget.of(StateSettings.DEFAULTS.calls()),
+                1,
+                1,
+                List.of(),
+                partition -> {}),
             1,
             OWN_SCHEMA,
             (command, write, home) -> null,

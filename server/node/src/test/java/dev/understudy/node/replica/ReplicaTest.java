@@ -11,11 +11,14 @@ import dev.understudy.log.LogSettings;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.PartitionLog;
 import dev.understudy.log.SharedLog;
-import dev.understudy.log.Stretch;
+import dev.understudy.log.SharedLogRange;
 import dev.understudy.node.Timing;
 import dev.understudy.node.link.NodeClock;
 import dev.understudy.node.link.NodeParts;
 import dev.understudy.node.link.PeerMessage;
+import dev.understudy.node.replica.admission.HeapBudget;
+import dev.understudy.node.replica.catchup.ReadTurns;
+import dev.understudy.node.replica.membership.FailoverBacklog;
 import dev.understudy.node.session.Managers;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Entries;
@@ -101,11 +104,11 @@ class ReplicaTest {
   @Test
   void oldEntriesWaitForAFailoverButNotForArrearsThatLast() {
     Replica replica = learner();
-    Arrears arrears = replica.node.arrears;
-    arrears.begin();
+    FailoverBacklog failoverBacklog = replica.node.failoverBacklog;
+    failoverBacklog.begin();
     // Work that is never ripe goes at a few thousand a second.
     for (int partition = 0; partition < 30_000; partition++) {
-      arrears.addConfig(partition, env.nanos() + ofSeconds(100).toNanos());
+      failoverBacklog.addConfig(partition, env.nanos() + ofSeconds(100).toNanos());
     }
     ReadTurns turns = new ReadTurns(env, 1, 24 << 20, () -> 0);
     List<Integer> served = new ArrayList<>();
@@ -117,7 +120,7 @@ class ReplicaTest {
     assertEquals(List.of(), served);
     world.runFor(ofSeconds(2));
 
-    assertFalse(arrears.isEmpty());
+    assertFalse(failoverBacklog.isEmpty());
     assertEquals(ReadTurns.CROWD, served.size());
   }
 
@@ -173,7 +176,7 @@ class ReplicaTest {
   private record NotingReader(Replica replica, int number, Consumer<Integer> onTurn)
       implements ReadTurns.Reader {
     @Override
-    public void readBatch(int maxBytes, @Nullable Stretch stretch) {
+    public void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange) {
       onTurn.accept(number);
     }
   }
@@ -243,7 +246,7 @@ class ReplicaTest {
     return new Replica(
         new Replicas(
             parts,
-            Budget.of(StateSettings.DEFAULTS.calls()),
+            HeapBudget.of(StateSettings.DEFAULTS.calls()),
             env.nanos(),
             TERM,
             List.of(),

@@ -3,7 +3,7 @@ package dev.understudy.process.code;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.understudy.runtime.DurableFiles;
+import dev.understudy.runtime.disk.DurableFiles;
 import dev.understudy.service.BoundService;
 import dev.understudy.service.ContextLoader;
 import dev.understudy.service.Service;

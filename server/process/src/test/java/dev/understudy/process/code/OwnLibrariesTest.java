@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import dev.understudy.api.Store;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import dev.understudy.env.Timer;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.state.reach.Whereabouts;
+import dev.understudy.state.reach.MemberLocations;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -59,20 +59,20 @@ public final class LogLinks {
 
   /** One attempt, whose answer is NotNow if there was none. */
   public void askPrimary(
-      Whereabouts whereabouts,
+      MemberLocations memberLocations,
       int partition,
       LongFunction<LogMessage> question,
       Consumer<LogMessage> then) {
     Consumer<LogMessage> answered =
         answer -> {
           if (answer instanceof LogMessage.NotNow) {
-            whereabouts.doubt(partition);
+            memberLocations.doubt(partition);
           }
           then.accept(answer);
         };
-    whereabouts.whenLoaded(
+    memberLocations.whenLoaded(
         () -> {
-          List<Address> members = whereabouts.known(partition);
+          List<Address> members = memberLocations.known(partition);
           if (members.isEmpty()) {
             answered.accept(new LogMessage.NotNow(0));
           } else {

@@ -4,8 +4,8 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.service.Lineage;
-import dev.understudy.service.Schema;
+import dev.understudy.service.schema.CodeHistory;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.machine.Position;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +42,7 @@ public final class LogTail {
   private final Set<Cursor> cursors = new LinkedHashSet<>();
   private boolean isWatching;
   private byte[] decodedSchema = {};
-  private Lineage.@Nullable Earlier earlier;
+  private CodeHistory.@Nullable Earlier earlier;
 
   /** Tells the way, and takes what is found. */
   public interface Listener {
@@ -112,7 +112,7 @@ public final class LogTail {
     return cursor;
   }
 
-  private Lineage.@Nullable Earlier earlierIn(byte[] schema) {
+  private CodeHistory.@Nullable Earlier earlierIn(byte[] schema) {
     if (!Arrays.equals(schema, decodedSchema)) {
       decodedSchema = schema;
       earlier = schema.length == 0 ? null : Schema.decode(schema).lineage().earlier();
@@ -347,7 +347,7 @@ public final class LogTail {
 
     private void onFound(LogMessage.Found found, boolean fromPrimary, PollTime asked) {
       lastPrimary = fromPrimary ? members.get(0) : lastPrimary;
-      Lineage.Earlier before = earlierIn(found.schema());
+      CodeHistory.Earlier before = earlierIn(found.schema());
       if (before != null && before.throughTerm() >= at.term()) {
         covers.computeIfAbsent(before.throughTerm(), term -> before.schema().encode());
       }

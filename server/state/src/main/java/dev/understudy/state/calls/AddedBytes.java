@@ -1,6 +1,6 @@
 package dev.understudy.state.calls;
 
-import dev.understudy.service.Dropped;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.Growth;
 import dev.understudy.state.work.Invocation.Breach;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +22,7 @@ final class AddedBytes {
     private static final long serialVersionUID = 1;
 
     Refused() {
-      super(Dropped.NO_SPACE);
+      super(DroppedResults.NO_SPACE);
     }
   }
 

@@ -1,7 +1,7 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.Glance;
+import dev.understudy.service.call.CallPeek;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Miss;
@@ -75,7 +75,7 @@ abstract class CallJob extends StoreJob {
     int from = request.offset();
     return request.handler() != null
         ? 0
-        : Glance.methodOf(Arrays.copyOfRange(request.bytes(), from, from + request.length()));
+        : CallPeek.methodOf(Arrays.copyOfRange(request.bytes(), from, from + request.length()));
   }
 
   @Override

@@ -5,7 +5,7 @@ import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.LateWrite;
+import dev.understudy.service.call.LateWrite;
 import dev.understudy.state.ids.Closing;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.KeyedStore;
-import dev.understudy.service.TimerTable;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.TimerTable;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.mail.Marks;
@@ -39,7 +39,7 @@ record DeliverHandler(Deliver deliver) implements SystemHandler {
       return Runner.NO_ROOM;
     }
     Parcel.Message message = deliver.message();
-    return Amendment.of(
+    return SystemRowChange.of(
         by,
         machine,
         rows -> {

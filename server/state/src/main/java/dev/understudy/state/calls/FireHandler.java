@@ -1,11 +1,11 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.Glance;
-import dev.understudy.service.KeyedStore;
-import dev.understudy.service.Setbacks;
-import dev.understudy.service.SystemRows;
-import dev.understudy.service.TimerTable;
+import dev.understudy.service.call.CallPeek;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.OverdueCounts;
+import dev.understudy.service.rows.SystemRows;
+import dev.understudy.service.rows.TimerTable;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.PartitionMachine;
 import java.util.Objects;
@@ -37,7 +37,7 @@ record FireHandler(Fire fire) implements SystemHandler {
   /** A call that is to blame would most likely fail again. Any other timer is put off. */
   @Override
   public Effect afterDrop(Runner by, PartitionMachine machine, Request request, Effect dropped) {
-    return Amendment.of(
+    return SystemRowChange.of(
         by,
         machine,
         rows -> {
@@ -52,14 +52,14 @@ record FireHandler(Fire fire) implements SystemHandler {
   /** Thousands that all came again at once would keep the partition's other timers waiting. */
   private long spreadMillis(SystemRows rows, Request request) {
     long eachMillis = SPREAD_MILLIS_EACH + fire.call().length / SPREAD_BYTES_A_MILLI;
-    long spanMillis = Math.min(LONGEST_SPREAD_MILLIS, Setbacks.in(rows).putOff() * eachMillis);
+    long spanMillis = Math.min(LONGEST_SPREAD_MILLIS, OverdueCounts.in(rows).putOff() * eachMillis);
     return Math.floorMod(PartitionMachine.seedOf(request.entry(), request.write()), spanMillis + 1);
   }
 
   /** Empty if the call is not to blame. */
   static String failureIn(Effect dropped) {
     byte[] result = dropped.result();
-    return result.length == 0 ? "" : Objects.requireNonNull(Glance.thrownIn(result)).detail();
+    return result.length == 0 ? "" : Objects.requireNonNull(CallPeek.thrownIn(result)).detail();
   }
 
   static long retryOf(Request putOff) {

@@ -3,14 +3,14 @@ package dev.understudy.state.calls;
 import dev.understudy.api.Rows;
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.Entry;
-import dev.understudy.service.Dropped;
-import dev.understudy.service.Glance;
 import dev.understudy.service.NamedService;
-import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.VersionGap;
 import dev.understudy.service.Versions;
+import dev.understudy.service.call.CallPeek;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.rows.Groups;
@@ -91,7 +91,7 @@ final class Instance {
                 request.length(),
                 entry.wallMillis(),
                 PartitionMachine.seedOf(entry, request.write()));
-    if (handler != null && result.length > 0 && !Dropped.isOverlong(result)) {
+    if (handler != null && result.length > 0 && !DroppedResults.isOverlong(result)) {
       requireReturned(result);
     }
     if (handler != null && result.length > 0) {
@@ -107,11 +107,11 @@ final class Instance {
 
   /** No caller hears of a system command's exception, so its call is dropped and can be retried. */
   private static void requireReturned(byte[] result) {
-    ServiceException thrown = Glance.thrownIn(result);
+    ServiceException thrown = CallPeek.thrownIn(result);
     if (thrown == null) {
       return;
 
-    } else if (Dropped.is(result)) {
+    } else if (DroppedResults.is(result)) {
       throw new VersionGap(thrown.detail());
     }
     throw new Invocation.Breach("threw the exception " + thrown.getMessage());

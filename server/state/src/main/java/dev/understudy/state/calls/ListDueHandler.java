@@ -2,13 +2,13 @@ package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.DueIndex;
-import dev.understudy.service.KeptMessage;
-import dev.understudy.service.Schema;
-import dev.understudy.service.Setbacks;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.SystemRows;
-import dev.understudy.service.TimerRow;
+import dev.understudy.service.rows.DueIndex;
+import dev.understudy.service.rows.KeptMessage;
+import dev.understudy.service.rows.OverdueCounts;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.SystemRows;
+import dev.understudy.service.rows.TimerRow;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.machine.ExpireEvents;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.ListDue;
@@ -40,7 +40,7 @@ record ListDueHandler(ListDue asked, byte @Nullable [] held) implements RowsHand
     List<DueIndex.Item> items = new ArrayList<>();
     new DueIndex(rows.system(DueIndex.group())).visitFrom(asked.fromMillis(), filling(items));
     long firstMillis = items.isEmpty() ? DueIndex.NEVER : items.get(0).atMillis();
-    boolean isPaused = Setbacks.isPaused(rows);
+    boolean isPaused = OverdueCounts.isPaused(rows);
     return ListDue.Found.CODEC.toBytes(workIn(items, item -> !isPaused, firstMillis, rows, own));
   }
 
@@ -88,7 +88,7 @@ record ListDueHandler(ListDue asked, byte @Nullable [] held) implements RowsHand
       }
     }
     return new ListDue.Found(
-        commands, firstMillis, nextMillis, Setbacks.in(rows), Setbacks.isPaused(rows));
+        commands, firstMillis, nextMillis, OverdueCounts.in(rows), OverdueCounts.isPaused(rows));
   }
 
   private static boolean isMessage(DueIndex.Item item) {

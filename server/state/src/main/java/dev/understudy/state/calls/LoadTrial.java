@@ -1,8 +1,8 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.env.Environment;
-import dev.understudy.service.SystemGroups;
 import dev.understudy.service.Versions;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.Holdbacks;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.GuardedStore;

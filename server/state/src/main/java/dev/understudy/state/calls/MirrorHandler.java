@@ -3,10 +3,10 @@ package dev.understudy.state.calls;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.service.Setbacks;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.SystemRows;
-import dev.understudy.service.TimerRow;
+import dev.understudy.service.rows.OverdueCounts;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.SystemRows;
+import dev.understudy.service.rows.TimerRow;
 import dev.understudy.state.archive.ChangedRows;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.MirrorStep;
@@ -54,7 +54,7 @@ record MirrorHandler(MirrorStep step) implements SystemHandler {
       return TOO_LONG;
     }
     Effect own =
-        Amendment.of(
+        SystemRowChange.of(
             by,
             machine,
             rows -> {
@@ -100,7 +100,7 @@ record MirrorHandler(MirrorStep step) implements SystemHandler {
           if (SystemGroups.spaceOf(group) == SystemGroups.Space.TIMERS) {
             ChangedRows timers = changed.computeIfAbsent(group, absent -> new ChangedRows());
             byte[] old = timers.covers(key) ? timers.get(key) : rows.system(group).get(key);
-            Setbacks.onReplaced(
+            OverdueCounts.onReplaced(
                 rows,
                 old == null ? null : TimerRow.decode(old),
                 value == null ? null : TimerRow.decode(value.toBytes()));

@@ -2,10 +2,10 @@ package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Partitioning;
-import dev.understudy.service.KeptMessage;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.KeptMessage;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.mail.Backlog;
-import dev.understudy.state.mail.Jams;
+import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.work.Invocation;
@@ -49,9 +49,9 @@ final class Outgoing {
     if (messages.isEmpty()) {
       return;
     }
-    Jams jams = shared.host.events().jams();
-    if (jams.holdsAny() && mayBeHeld(sender)) {
-      requireNoneHeld(jams, shared.host.events().partitions());
+    BlockedKeys blockedKeys = shared.host.events().jams();
+    if (blockedKeys.holdsAny() && mayBeHeld(sender)) {
+      requireNoneHeld(blockedKeys, shared.host.events().partitions());
     }
     Backlog full =
         new OutboxTable(store)
@@ -70,10 +70,10 @@ final class Outgoing {
     bytes = 0;
   }
 
-  private void requireNoneHeld(Jams jams, int partitions) {
+  private void requireNoneHeld(BlockedKeys blockedKeys, int partitions) {
     for (Parcel.Message each : messages) {
       int target = Partitioning.partitionOf(each.to(), 0, each.to().length, partitions);
-      if (jams.heldUntilNanos(target, Jams.hashOf(each.to())) != 0) {
+      if (blockedKeys.heldUntilNanos(target, BlockedKeys.hashOf(each.to())) != 0) {
         throw new Stuck(
             "sent to a key of partition "
                 + target

@@ -2,7 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.Miss;
 import java.util.ArrayList;

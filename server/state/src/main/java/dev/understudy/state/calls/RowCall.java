@@ -2,8 +2,8 @@ package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.Service;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.DiskStore;
 import dev.understudy.state.Growth;
 import dev.understudy.state.calls.Instance.CallRows;
@@ -50,7 +50,7 @@ abstract class RowCall extends Invocation {
     private static final long serialVersionUID = 1;
 
     LostRows(DiskStore.Failure failure) {
-      super(Dropped.LOST_ROWS + ", as " + failure.getMessage());
+      super(DroppedResults.LOST_ROWS + ", as " + failure.getMessage());
     }
   }
 

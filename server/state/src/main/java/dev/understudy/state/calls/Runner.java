@@ -6,10 +6,10 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Role;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.UnknownConstant;
 import dev.understudy.service.UnknownField;
 import dev.understudy.service.VersionGap;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.saved.UnreadableState;
@@ -238,7 +238,8 @@ final class Runner {
       return request.handler() != null
           ? HELD
           : new Effect(
-              Effect.Kind.RAN, Dropped.forBacklog(detailOf(request, Invocation.causeOf(failure))));
+              Effect.Kind.RAN,
+              DroppedResults.forBacklog(detailOf(request, Invocation.causeOf(failure))));
     }
     return mayWait(request.handler(), failure)
         ? BLAMELESS
@@ -277,7 +278,7 @@ final class Runner {
   }
 
   Effect dropped(Request request, String cause) {
-    return new Effect(Effect.Kind.RAN, Dropped.result(detailOf(request, cause)));
+    return new Effect(Effect.Kind.RAN, DroppedResults.result(detailOf(request, cause)));
   }
 
   private String detailOf(Request request, String cause) {

@@ -1,8 +1,8 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.KeyedStore;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.machine.ExpireEvents;
@@ -150,10 +150,10 @@ interface SystemHandler {
   /** For a write that needs its logged time. */
   private static RowsHandler onRowsAt(BiFunction<SystemRows, Long, byte[]> work) {
     return (by, machine, request) ->
-        Amendment.of(by, machine, rows -> work.apply(rows, request.entry().wallMillis()));
+        SystemRowChange.of(by, machine, rows -> work.apply(rows, request.entry().wallMillis()));
   }
 
   private static RowsHandler onRows(Function<SystemRows, byte[]> work) {
-    return (by, machine, request) -> Amendment.of(by, machine, work);
+    return (by, machine, request) -> SystemRowChange.of(by, machine, work);
   }
 }

@@ -2,7 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.machine.AskStation;
@@ -34,7 +34,7 @@ record TransitionHandler(Transition transition) implements SystemHandler {
     by.transitionDueNanos = Long.MIN_VALUE;
     Position position = new Position(request.entry().index(), request.entry().term());
     Effect effect =
-        Amendment.of(
+        SystemRowChange.of(
             by,
             machine,
             rows -> {

@@ -1,7 +1,7 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.KeyedStore;
+import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Visit;
@@ -23,7 +23,7 @@ record VisitHandler(Visit visit, SystemCommand command) implements SystemHandler
   public Effect afterDrop(Runner by, PartitionMachine machine, Request request, Effect dropped) {
     return dropped.result().length == 0
         ? Runner.NO_ROOM
-        : Amendment.of(
+        : SystemRowChange.of(
             by,
             machine,
             rows ->

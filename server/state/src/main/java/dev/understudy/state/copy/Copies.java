@@ -34,8 +34,8 @@ public final class Copies {
   final Switchboard switchboard;
   final Snapshots snapshots;
   final long ballastBytes;
-  final Turnstile outbound;
-  final Turnstile inbound;
+  final CopyTurns outbound;
+  final CopyTurns inbound;
 
   /** How many copies are being sent. */
   int sending;
@@ -114,8 +114,8 @@ public final class Copies {
     this.ballastBytes = ballastBytes;
     this.observer = observer;
     pace = new Pace(env, settings);
-    outbound = new Turnstile(env, pace, true);
-    inbound = new Turnstile(env, pace, false);
+    outbound = new CopyTurns(env, pace, true);
+    inbound = new CopyTurns(env, pace, false);
     env.disk().filesAtStart().keySet().stream()
         .filter(name -> name.startsWith(spoolPrefix))
         .forEach(this::deleteLater);

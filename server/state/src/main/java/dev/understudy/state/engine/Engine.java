@@ -3,7 +3,7 @@ package dev.understudy.state.engine;
 import dev.understudy.env.Completion;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.work.Ailment;
+import dev.understudy.state.work.ProcessDamage;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -65,5 +65,5 @@ public interface Engine {
   long stalledNanos();
 
   /** As {@link NodeState#ailment}. */
-  @Nullable Ailment ailment();
+  @Nullable ProcessDamage ailment();
 }

@@ -3,9 +3,9 @@ package dev.understudy.state.engine;
 import dev.understudy.env.Environment;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Role;
-import dev.understudy.service.Lineage;
 import dev.understudy.service.Service;
 import dev.understudy.service.Versions;
+import dev.understudy.service.schema.CodeHistory;
 import dev.understudy.state.Holdbacks;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.Stop;
@@ -13,7 +13,7 @@ import dev.understudy.state.ids.IdAccount;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.mail.Jams;
+import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.snapshot.SnapshotId;
 import java.util.function.Supplier;
@@ -81,13 +81,13 @@ public record Host(
     }
 
     /** That of the enabled schema. It is asked on any thread. */
-    default Lineage lineage() {
-      return Lineage.NONE;
+    default CodeHistory lineage() {
+      return CodeHistory.NONE;
     }
 
     /** It is asked on any thread. */
-    default Jams jams() {
-      return new Jams(0, () -> false);
+    default BlockedKeys jams() {
+      return new BlockedKeys(0, () -> false);
     }
 
     default Holdbacks holdbacks() {

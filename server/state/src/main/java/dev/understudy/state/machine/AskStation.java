@@ -1,7 +1,7 @@
 package dev.understudy.state.machine;
 
 import dev.understudy.protocol.Effect;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.ids.Restoration;
 
 /** Reads a partition's {@link Station}, whether it is open or not. */

@@ -1,9 +1,9 @@
 package dev.understudy.state.machine;
 
 import dev.understudy.protocol.wire.Codec;
-import dev.understudy.service.KeyedStore;
-import dev.understudy.service.SystemRows;
-import dev.understudy.service.TimerTable;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.SystemRows;
+import dev.understudy.service.rows.TimerTable;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.mail.Stamp;

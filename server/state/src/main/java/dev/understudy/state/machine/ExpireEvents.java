@@ -1,7 +1,7 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.service.SystemRows;
 import dev.understudy.service.events.EventWriter;
+import dev.understudy.service.rows.SystemRows;
 
 /** Removes the first of the events whose time is over by then. Its result is empty. */
 public record ExpireEvents(long nowMillis) implements SystemCommand {

@@ -1,7 +1,7 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.service.KeyedStore;
-import dev.understudy.service.TimerTable;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.TimerTable;
 
 /**
  * Removes a timer of its call's key, and runs that call. If the timer is no longer set just so, it

@@ -3,8 +3,8 @@ package dev.understudy.state.machine;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.SystemRows;
 import org.jspecify.annotations.Nullable;
 
 /**

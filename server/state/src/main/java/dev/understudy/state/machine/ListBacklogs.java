@@ -2,7 +2,7 @@ package dev.understudy.state.machine;
 
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.understudy.state.machine;
 
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
-import dev.understudy.service.Setbacks;
+import dev.understudy.service.rows.OverdueCounts;
 import java.util.List;
 
 /**
@@ -24,7 +24,7 @@ public record ListDue(long fromMillis, long throughMillis, int most) implements 
       List<byte[]> commands,
       long firstMillis,
       long nextMillis,
-      Setbacks setbacks,
+      OverdueCounts setbacks,
       boolean isPaused) {
     public static final Codec<Found> CODEC = Records.codec(Found.class);
   }

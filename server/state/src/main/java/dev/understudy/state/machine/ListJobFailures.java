@@ -3,7 +3,7 @@ package dev.understudy.state.machine;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.SystemRows;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

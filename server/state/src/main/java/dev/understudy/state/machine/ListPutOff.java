@@ -2,12 +2,12 @@ package dev.understudy.state.machine;
 
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Records;
-import dev.understudy.service.DueIndex;
-import dev.understudy.service.Setbacks;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.SystemRows;
-import dev.understudy.service.TimerRow;
-import dev.understudy.service.TimerTable;
+import dev.understudy.service.rows.DueIndex;
+import dev.understudy.service.rows.OverdueCounts;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.SystemRows;
+import dev.understudy.service.rows.TimerRow;
+import dev.understudy.service.rows.TimerTable;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,7 +29,7 @@ public record ListPutOff(byte[] passed) implements SystemCommand {
   /** Takes the latest time to which a call can have been put off. */
   public byte[] runOn(SystemRows store, long throughMillis) {
     List<DueIndex.Item> items = new ArrayList<>();
-    if (Setbacks.in(store).putOff() > 0) {
+    if (OverdueCounts.in(store).putOff() > 0) {
       new DueIndex(store.system(DueIndex.group()))
           .visitAfter(
               passed,

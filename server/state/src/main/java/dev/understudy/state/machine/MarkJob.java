@@ -1,6 +1,6 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.SystemRows;
 
 /**
  * Notes in partition 0 that a run of a job has begun, which comes before any of its calls, or in

@@ -1,6 +1,6 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.SystemRows;
 
 /** Reads a {@link JobProgress}. */
 public record ReadJob(long job) implements SystemCommand {

@@ -1,7 +1,7 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.service.SystemRows;
-import dev.understudy.service.TimerTable;
+import dev.understudy.service.rows.SystemRows;
+import dev.understudy.service.rows.TimerTable;
 import java.util.List;
 
 /**

@@ -3,7 +3,7 @@ package dev.understudy.state.machine;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.MalformedException;
-import dev.understudy.service.RowLimits;
+import dev.understudy.service.rows.RowLimits;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.ids.Restoration;
 import dev.understudy.state.ids.Restoration.Stage;

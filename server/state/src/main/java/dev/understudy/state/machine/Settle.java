@@ -1,6 +1,6 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Stamp;
 import java.util.List;

@@ -2,8 +2,8 @@ package dev.understudy.state.machine;
 
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.rows.Changes;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

@@ -5,7 +5,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.MalformedException;
-import dev.understudy.service.KeyedStore;
+import dev.understudy.service.rows.KeyedStore;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package dev.understudy.state.machine;
 
 import dev.understudy.api.ServiceException;
-import dev.understudy.service.Glance;
-import dev.understudy.service.KeyedStore;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.call.CallPeek;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.SystemRows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +20,7 @@ public record Visit(long job, long run, @Nullable String previous, String key, b
 
   /** What the call threw, or null if it returned. */
   public static @Nullable String failureIn(byte[] result) {
-    ServiceException thrown = Glance.thrownIn(result);
+    ServiceException thrown = CallPeek.thrownIn(result);
     return thrown == null ? null : String.valueOf(thrown.getMessage());
   }
 

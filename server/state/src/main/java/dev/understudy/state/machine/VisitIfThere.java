@@ -1,9 +1,9 @@
 package dev.understudy.state.machine;
 
-import dev.understudy.service.KeyedStore;
-import dev.understudy.service.RowLimits;
-import dev.understudy.service.SystemGroups;
 import dev.understudy.service.events.EventRows;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.RowLimits;
+import dev.understudy.service.rows.SystemGroups;
 import java.util.Arrays;
 
 /**

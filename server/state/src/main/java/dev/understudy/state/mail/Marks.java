@@ -1,9 +1,9 @@
 package dev.understudy.state.mail;
 
 import dev.understudy.protocol.wire.MalformedException;
-import dev.understudy.service.Setbacks;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.OverdueCounts;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.SystemRows;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -32,7 +32,7 @@ public final class Marks {
 
   /** Whether a message may have to queue behind another. No call makes that true by itself. */
   public boolean isAnyPutOff(SystemRows store) {
-    noneIsPutOff = noneIsPutOff || Setbacks.in(store).putOff() == 0;
+    noneIsPutOff = noneIsPutOff || OverdueCounts.in(store).putOff() == 0;
     return !noneIsPutOff;
   }
 
@@ -42,7 +42,7 @@ public final class Marks {
 
   /** A group has been changed outside a call. */
   public void onAmended(byte[] group) {
-    noneIsPutOff &= !Arrays.equals(group, Setbacks.group());
+    noneIsPutOff &= !Arrays.equals(group, OverdueCounts.group());
   }
 
   /**

@@ -11,8 +11,8 @@ import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Slabs;
-import dev.understudy.state.work.Ailment;
 import dev.understudy.state.work.Backpressure;
+import dev.understudy.state.work.ProcessDamage;
 import dev.understudy.state.work.Turns;
 import dev.understudy.state.work.WorkQueue;
 import java.io.IOException;
@@ -133,8 +133,8 @@ public final class MemoryEngine implements Engine {
   }
 
   @Override
-  public @Nullable Ailment ailment() {
-    return queue.ailment();
+  public @Nullable ProcessDamage ailment() {
+    return queue.processDamage();
   }
 
   /** A slow checkpoint holds up no write; the log speaks for the disk. */

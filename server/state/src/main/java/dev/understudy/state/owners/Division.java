@@ -1,11 +1,11 @@
 package dev.understudy.state.owners;
 
 import dev.understudy.api.Rows;
-import dev.understudy.service.Setbacks;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.TimerRow;
+import dev.understudy.service.rows.OverdueCounts;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.TimerRow;
 import dev.understudy.state.archive.ChangedRows;
-import dev.understudy.state.archive.Sequel;
+import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.mail.OutboxTable;
 import java.util.Arrays;
 import java.util.Map;
@@ -13,9 +13,9 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a child's rows of its parent's. The same rows always give the same, in the same order. */
-public final class Division implements Sequel.RowTaker {
+public final class Division implements ChangesSinceSave.RowTaker {
   private final Portion portion;
-  private final Sequel.RowTaker taker;
+  private final ChangesSinceSave.RowTaker taker;
 
   /** The groups that sum up others, and so come last. */
   private final Map<byte[], ChangedRows> derived = new TreeMap<>(Arrays::compareUnsigned);
@@ -24,7 +24,7 @@ public final class Division implements Sequel.RowTaker {
   private SystemGroups.@Nullable Space space;
   private boolean isTaken;
 
-  public Division(Portion portion, Sequel.RowTaker taker) {
+  public Division(Portion portion, ChangesSinceSave.RowTaker taker) {
     this.portion = portion;
     this.taker = taker;
   }
@@ -46,7 +46,7 @@ public final class Division implements Sequel.RowTaker {
     } else if (isTaken && portion.takes(group, key)) {
       taker.accept(group, key, value);
       if (space == SystemGroups.Space.TIMERS) {
-        Setbacks.onReplaced(this::derivedRows, null, TimerRow.decode(value));
+        OverdueCounts.onReplaced(this::derivedRows, null, TimerRow.decode(value));
       }
     }
   }

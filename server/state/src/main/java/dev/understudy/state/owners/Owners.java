@@ -1,9 +1,9 @@
 package dev.understudy.state.owners;
 
 import dev.understudy.protocol.Partitioning;
-import dev.understudy.service.Names;
-import dev.understudy.service.Schema;
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.encoding.Names;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.schema.Schema;
 import org.jspecify.annotations.Nullable;
 
 /** Tells whose rows a partition holds, or why that cannot be known. It never guesses. */

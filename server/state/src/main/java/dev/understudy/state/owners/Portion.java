@@ -1,10 +1,10 @@
 package dev.understudy.state.owners;
 
 import dev.understudy.protocol.Partitioning;
-import dev.understudy.service.DueIndex;
-import dev.understudy.service.Schema;
-import dev.understudy.service.Setbacks;
-import dev.understudy.service.SystemRows;
+import dev.understudy.service.rows.DueIndex;
+import dev.understudy.service.rows.OverdueCounts;
+import dev.understudy.service.rows.SystemRows;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.OutboxTable;
 import dev.understudy.state.mail.Parcel;
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Portion {
   private static final byte[] DUE = DueIndex.group();
-  private static final byte[] SETBACKS = Setbacks.group();
+  private static final byte[] SETBACKS = OverdueCounts.group();
 
   private final int child;
   private final int children;
@@ -64,7 +64,7 @@ public final class Portion {
     } else if (Arrays.equals(group, DUE)) {
       return takesFrom(DueIndex.Item.of(row).group());
     }
-    return !Arrays.equals(group, SETBACKS) || Arrays.equals(row, Setbacks.pauseKey());
+    return !Arrays.equals(group, SETBACKS) || Arrays.equals(row, OverdueCounts.pauseKey());
   }
 
   /** The rows that stand for one of the parent's marks, since its sender is divided too. */

@@ -20,7 +20,7 @@ final class ManagerSurvey implements Channel.Handler<CallMessage> {
 
   private final Environment env;
   private final Switchboard switchboard;
-  private final Whereabouts whereabouts;
+  private final MemberLocations memberLocations;
   private final int partitions;
   private Timer timer;
   private int partition;
@@ -28,10 +28,11 @@ final class ManagerSurvey implements Channel.Handler<CallMessage> {
   /** Null unless an answer is due. */
   private @Nullable Channel<CallMessage> channel;
 
-  ManagerSurvey(Environment env, Switchboard switchboard, Whereabouts whereabouts, int partitions) {
+  ManagerSurvey(
+      Environment env, Switchboard switchboard, MemberLocations memberLocations, int partitions) {
     this.env = env;
     this.switchboard = switchboard;
-    this.whereabouts = whereabouts;
+    this.memberLocations = memberLocations;
     this.partitions = partitions;
     timer = env.schedule(PERIOD_NANOS, this::ask);
   }
@@ -40,13 +41,13 @@ final class ManagerSurvey implements Channel.Handler<CallMessage> {
   private void ask() {
     timer = env.schedule(PERIOD_NANOS, this::ask);
     hangUp();
-    List<Address> members = whereabouts.known(partition);
+    List<Address> members = memberLocations.known(partition);
     if (!members.isEmpty()) {
       Address node = members.get(env.random().nextInt(members.size()));
       channel = switchboard.connect(node, Hello.Purpose.CALLS, CallMessage.CODEC, this);
     }
     partition = env.random().nextInt(partitions);
-    whereabouts.doubt(partition);
+    memberLocations.doubt(partition);
   }
 
   @Override
@@ -61,7 +62,7 @@ final class ManagerSurvey implements Channel.Handler<CallMessage> {
   @Override
   public void onMessage(Channel<CallMessage> from, CallMessage message) {
     if (message instanceof CallMessage.Bearings bearings) {
-      whereabouts.onManagers(bearings.managers());
+      memberLocations.onManagers(bearings.managers());
       hangUp();
     }
   }

@@ -28,7 +28,7 @@ public final class Primaries {
   private static final long PAUSE_STEP_NANOS = 10_000_000;
   private static final long LONGEST_PAUSE_NANOS = 500_000_000;
 
-  public final Whereabouts whereabouts;
+  public final MemberLocations memberLocations;
   private final Environment env;
   private final Switchboard switchboard;
   private final Duration patience;
@@ -41,7 +41,7 @@ public final class Primaries {
     this.env = env;
     this.switchboard = switchboard;
     this.patience = patience;
-    whereabouts = new Whereabouts(env, switchboard, managers);
+    memberLocations = new MemberLocations(env, switchboard, managers);
   }
 
   /** Gives either the result, or the reason why there is none. */
@@ -111,7 +111,7 @@ public final class Primaries {
     }
 
     void attempt() {
-      List<Address> members = whereabouts.known(partition);
+      List<Address> members = memberLocations.known(partition);
       if (members.isEmpty()) {
         onResponse(noAnswer(""));
       } else {
@@ -134,7 +134,7 @@ public final class Primaries {
         failed.accept(stalled(partition, response.status() == Status.UNCERTAIN ? text : ""));
       } else {
         if (response.status() != Status.OVERLOADED || failures > 0) {
-          whereabouts.doubt(partition);
+          memberLocations.doubt(partition);
         }
         env.schedule(pauseNanos(failures++), this::attempt);
       }

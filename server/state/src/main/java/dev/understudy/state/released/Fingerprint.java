@@ -4,7 +4,7 @@ import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.service.ReleasedEncodings;
-import dev.understudy.service.Shape;
+import dev.understudy.service.schema.Shape;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.understudy.state.released;
 
 import dev.understudy.protocol.wire.Checksums;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.ReleasedEncodings;
+import dev.understudy.service.call.DroppedResults;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.TreeMap;
@@ -18,7 +18,7 @@ final class OutdatedCallers {
 
   private static final String UNREADABLE = "had a result that its caller's version cannot read";
   private static final byte[] NOT_RUN =
-      Dropped.result(
+      DroppedResults.result(
           "the call was not run, since another has just " + UNREADABLE + "; it changed nothing");
 
   /** The logged time of the last such write, by a checksum of its {@link Heading}. */

@@ -1,11 +1,11 @@
 package dev.understudy.state.released;
 
-import dev.understudy.service.Dropped;
 import dev.understudy.service.ReleasedEncodings;
-import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.GuardedStore;
 import dev.understudy.state.saved.HeapMachine;
@@ -133,7 +133,7 @@ final class ReleasedInstance implements StateMachine {
   public byte[] write(byte[] command, long wallMillis, long seed) {
     if (skipReason != null) {
       outdated.onSkipped(command, skipReason, wallMillis);
-      return Dropped.result(skipReason);
+      return DroppedResults.result(skipReason);
     } else if (isEarlierWrite) {
       machine().asReleased().repeatEarlierRelease(true);
       byte[] result = machine().write(command, wallMillis, seed);

@@ -3,10 +3,10 @@ package dev.understudy.state.released;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.Dropped;
-import dev.understudy.service.SystemGroups;
 import dev.understudy.service.Versions;
 import dev.understudy.service.WrappedService;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.Stop;
 import dev.understudy.state.ids.IdAccount;
@@ -107,7 +107,8 @@ final class Replay {
   /** Does what a note without a write asks for. */
   private void follow(Entry entry, @Nullable Note note, @Nullable String skipReason) {
     if (note instanceof Note.Ask ask) {
-      byte[] found = skipReason == null ? instance.read(ask.command()) : Dropped.result(skipReason);
+      byte[] found =
+          skipReason == null ? instance.read(ask.command()) : DroppedResults.result(skipReason);
       ledger.onRead(entry.index(), methodOf(ask), Note.Check.digestOf(Status.OK, found));
     } else if (note instanceof Note.Check check && check.samples()) {
       ledger.onSample(

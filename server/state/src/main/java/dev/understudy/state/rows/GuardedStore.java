@@ -3,10 +3,10 @@ package dev.understudy.state.rows;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
 import dev.understudy.api.Text;
-import dev.understudy.service.KeyedStore;
 import dev.understudy.service.Misuse;
-import dev.understudy.service.Names;
-import dev.understudy.service.RowLimits;
+import dev.understudy.service.encoding.Names;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.RowLimits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,7 @@
 package dev.understudy.state.rows;
 
 import dev.understudy.api.Text;
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.rows.SystemGroups;
 import java.util.Arrays;
 
 /**

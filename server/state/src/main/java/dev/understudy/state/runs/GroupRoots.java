@@ -1,6 +1,12 @@
 package dev.understudy.state.runs;
 
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.runs.block.Block;
+import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.memtable.Arena;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * note    length:4 key (file:8 start:8 length:4 root)...      no bytes if the run lacks the group
  * </pre>
  */
-final class GroupRoots {
+public final class GroupRoots {
   private static final Block ABSENT = new Block(new byte[0], 0, 0);
   private static final int LONGEST_NOTE = 8 << 10;
   private static final int START = Long.BYTES;
@@ -64,7 +70,7 @@ final class GroupRoots {
     if (root == null) {
       Run run = runs[index];
       Item found = new Item();
-      boolean isThere = run.find(run.root(reader), Cut.before(group.groupKey), reader, found);
+      boolean isThere = run.find(run.root(reader), KeyBound.before(group.groupKey), reader, found);
       root = isThere ? Block.inside(found) : ABSENT;
       roots[index] = root;
       hasSearched = true;

@@ -3,6 +3,16 @@ package dev.understudy.state.runs;
 import dev.understudy.api.Rows;
 import dev.understudy.api.Text;
 import dev.understudy.state.DiskStore;
+import dev.understudy.state.runs.block.Block;
+import dev.understudy.state.runs.block.BlockSource;
+import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.block.GroupKeys;
+import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.LayerCursor;
+import dev.understudy.state.runs.block.TreeCursor;
+import dev.understudy.state.runs.memtable.FrozenMemtable;
+import dev.understudy.state.runs.memtable.Memtable;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +53,7 @@ final class GroupRows implements Rows {
   public byte @Nullable [] get(byte[] key) {
     boolean isFirst = !layers.hasRead;
     layers.hasRead = true;
-    Cut row = Cut.before(key);
+    KeyBound row = KeyBound.before(key);
     if (isInMemory(row, item)) {
       return valueOf(item);
     }
@@ -52,7 +62,7 @@ final class GroupRows implements Rows {
 
   /** Reads the blocks that a get would. Several threads may, while the partition waits. */
   void fetchRow(byte[] key, CachedReader source) {
-    Cut row = Cut.before(key);
+    KeyBound row = KeyBound.before(key);
     Item found = new Item();
     if (!isInMemory(row, found)) {
       isStored(row, source, found);
@@ -61,22 +71,24 @@ final class GroupRows implements Rows {
 
   /** The same for a descent. */
   void fetchHighest(int rows, CachedReader source) {
-    skim(merge(Cut.after(Rows.key(-1)), Cut.before(new byte[0]), true, source), Math.max(1, rows));
+    skim(
+        merge(KeyBound.after(Rows.key(-1)), KeyBound.before(new byte[0]), true, source),
+        Math.max(1, rows));
   }
 
   /** The same for the first row past a summary. A queue's follows its latest deletions. */
   void fetchLowest(CachedReader source) {
-    Cut start = Cut.before(new byte[0]);
-    Cut end = Cut.after(Rows.key(-1));
-    Cut deleted = merge(start, end, false, source).newestLeadingDeletion();
+    KeyBound start = KeyBound.before(new byte[0]);
+    KeyBound end = KeyBound.after(Rows.key(-1));
+    KeyBound deleted = merge(start, end, false, source).newestLeadingDeletion();
     skim(merge(deleted == null ? start : deleted, end, false, source), deleted == null ? 2 : 1);
   }
 
-  private boolean isInMemory(Cut row, Item into) {
+  private boolean isInMemory(KeyBound row, Item into) {
     if (isIn(layers.active, row, into)) {
       return true;
     }
-    for (Freeze frozen : layers.frozen) {
+    for (FrozenMemtable frozen : layers.frozen) {
       if (isIn(frozen.table(), row, into)) {
         return true;
       }
@@ -84,18 +96,18 @@ final class GroupRows implements Rows {
     return false;
   }
 
-  private boolean isIn(@Nullable Memtable table, Cut row, Item into) {
+  private boolean isIn(@Nullable Memtable table, KeyBound row, Item into) {
     int found = table == null ? Memtable.ABSENT : table.find(groupKey, hash);
     return table != null && found != Memtable.ABSENT && table.get(found, row, into);
   }
 
-  private byte @Nullable [] stored(Cut row, boolean isFirst) {
+  private byte @Nullable [] stored(KeyBound row, boolean isFirst) {
     CachedReader reader = layers.worker.readers.take(!layers.mayMiss);
     try {
       return isStored(row, reader, item) ? valueOf(item) : null;
     } catch (CachedReader.Uncached uncached) {
-      Cut kept = row.copy();
-      throw new Fetch(
+      KeyBound kept = row.copy();
+      throw new ColdRead(
           this, isFirst ? kept.bytes : null, 0, source -> isStored(kept, source, new Item()));
     } catch (DiskStore.Failure failure) {
       layers.failure = failure;
@@ -105,7 +117,7 @@ final class GroupRows implements Rows {
     }
   }
 
-  private boolean isStored(Cut row, CachedReader source, Item into) {
+  private boolean isStored(KeyBound row, CachedReader source, Item into) {
     GroupRoots roots = new GroupRoots(this, source);
     for (int i = 0; i < roots.runs.length; i++) {
       Block root = roots.in(i);
@@ -137,7 +149,7 @@ final class GroupRows implements Rows {
 
   private void change(byte[] key, @Nullable Text value) {
     Memtable table = changing();
-    table.put(group, Cut.before(key), value, item);
+    table.put(group, KeyBound.before(key), value, item);
   }
 
   private Memtable changing() {
@@ -152,22 +164,22 @@ final class GroupRows implements Rows {
 
   @Override
   public void deleteRange(byte[] from, byte[] to) {
-    Cut low = Cut.before(from);
-    Cut high = Cut.after(to);
+    KeyBound low = KeyBound.before(from);
+    KeyBound high = KeyBound.after(to);
     if (low.compareTo(high) < 0) {
       long coveredBytes = storedBytesBetween(low, high);
       putGap(low, high).coveredBytes += coveredBytes;
     }
   }
 
-  private Memtable putGap(Cut low, Cut high) {
+  private Memtable putGap(KeyBound low, KeyBound high) {
     Memtable table = changing();
     table.putGap(group, low, high, item);
     return table;
   }
 
   /** It reads only the blocks at the two ends. */
-  private long storedBytesBetween(Cut low, Cut high) {
+  private long storedBytesBetween(KeyBound low, KeyBound high) {
     CachedReader reader = layers.worker.readers.take(true);
     try {
       long bytes = 0;
@@ -195,30 +207,30 @@ final class GroupRows implements Rows {
 
   @Override
   public void ascend(byte[] from, byte[] to, Visitor visitor) {
-    scan(Cut.before(from.clone()), Cut.after(to.clone()), false, visitor);
+    scan(KeyBound.before(from.clone()), KeyBound.after(to.clone()), false, visitor);
   }
 
   @Override
   public void descend(byte[] from, byte[] to, Visitor visitor) {
-    scan(Cut.after(to.clone()), Cut.before(from.clone()), true, visitor);
+    scan(KeyBound.after(to.clone()), KeyBound.before(from.clone()), true, visitor);
   }
 
-  private void scan(Cut start, Cut limit, boolean descending, Visitor visitor) {
+  private void scan(KeyBound start, KeyBound limit, boolean descending, Visitor visitor) {
     RunWorker worker = layers.worker;
     layers.hasRead = true;
     CachedReader reader = worker.readers.take(!layers.mayMiss);
-    Cut lastRow = new Cut().set(start);
+    KeyBound lastRow = new KeyBound().set(start);
     int rows = 0;
     try {
-      Merge items = merge(start, limit, descending, reader);
+      MergedCursor items = merge(start, limit, descending, reader);
       for (boolean wanted = true; wanted && nextRow(items, lastRow, descending); rows++) {
         wanted = visitor.visit(items.item().low.key(), items.item().value());
       }
       worker.onScanned(descending, rows);
     } catch (CachedReader.Uncached uncached) {
       int more = Math.max(1, worker.likelyRows(descending) - rows);
-      Cut from = lastRow.copy();
-      throw new Fetch(
+      KeyBound from = lastRow.copy();
+      throw new ColdRead(
           this,
           null,
           descending ? -1 : 1,
@@ -231,14 +243,14 @@ final class GroupRows implements Rows {
     }
   }
 
-  private static void skim(Merge items, int rows) {
+  private static void skim(MergedCursor items, int rows) {
     for (int left = rows; left > 0 && items.next(); ) {
       left -= items.item().kind == Item.ROW ? 1 : 0;
     }
   }
 
   /** Takes where the last row ended, and moves that on. */
-  private boolean nextRow(Merge items, Cut lastRow, boolean descending) {
+  private boolean nextRow(MergedCursor items, KeyBound lastRow, boolean descending) {
     int deletions = 0;
     for (; items.next(); deletions++) {
       if (items.item().kind == Item.ROW) {
@@ -252,15 +264,16 @@ final class GroupRows implements Rows {
   }
 
   /** A queue would otherwise step over all that it has ever popped, at each pop. */
-  private void noteDeletions(int deletions, Cut from, Cut to, boolean descending) {
+  private void noteDeletions(int deletions, KeyBound from, KeyBound to, boolean descending) {
     if (deletions >= DELETIONS_WORTH_A_GAP) {
-      Cut low = (descending ? to : from).copy();
-      Cut high = (descending ? from : to).copy();
+      KeyBound low = (descending ? to : from).copy();
+      KeyBound high = (descending ? from : to).copy();
       layers.afterThisCall(() -> putGap(low, high));
     }
   }
 
-  private Merge merge(Cut start, Cut limit, boolean descending, CachedReader source) {
+  private MergedCursor merge(
+      KeyBound start, KeyBound limit, boolean descending, CachedReader source) {
     GroupRoots roots = new GroupRoots(this, source);
     LayerCursor[] cursors = new LayerCursor[1 + layers.frozen.length + roots.runs.length];
     int count = 0;
@@ -278,11 +291,11 @@ final class GroupRows implements Rows {
       }
     }
     roots.leaveNote();
-    return new Merge(cursors, count, descending, start, limit);
+    return new MergedCursor(cursors, count, descending, start, limit);
   }
 
   private static @Nullable LayerCursor cursorIn(
-      GroupRoots roots, int run, boolean descending, Cut start, BlockSource source) {
+      GroupRoots roots, int run, boolean descending, KeyBound start, BlockSource source) {
     Block root = roots.in(run);
     return root == null ? null : new TreeCursor(roots.runs[run], source, root, descending, start);
   }

@@ -8,6 +8,13 @@ import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.rows.Miss;
+import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.StoredRuns;
+import dev.understudy.state.runs.memtable.FrozenMemtable;
+import dev.understudy.state.runs.memtable.Memtable;
+import dev.understudy.state.runs.repair.BadRead;
+import dev.understudy.state.runs.repair.ReadRetryPause;
 import dev.understudy.state.work.Track;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,9 +24,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The worker's side of one partition's state. Its constructor runs on the loop. */
-final class Layers implements StoreCalls.Backing, Groups {
+public final class Layers implements StoreCalls.Backing, Groups {
   private static final byte[] NO_IDS = {};
-  private static final Freeze[] NONE_FROZEN = {};
+  private static final FrozenMemtable[] NONE_FROZEN = {};
 
   /** The loop's side, which the worker only passes back. */
   final RunState state;
@@ -29,10 +36,10 @@ final class Layers implements StoreCalls.Backing, Groups {
   final Track track = new Track();
 
   /** Null unless an entry has been applied since the last freeze. */
-  @Nullable Memtable active;
+  public @Nullable Memtable active;
 
   /** Newest first, as are the runs under them. */
-  Freeze[] frozen = NONE_FROZEN;
+  FrozenMemtable[] frozen = NONE_FROZEN;
 
   Run[] runs;
 
@@ -48,7 +55,7 @@ final class Layers implements StoreCalls.Backing, Groups {
   /** A failed read that the loop has yet to hear of. */
   DiskStore.@Nullable Failure untold;
 
-  /** Whether a read may end the running call with a {@link Fetch}. */
+  /** Whether a read may end the running call with a {@link ColdRead}. */
   boolean mayMiss;
 
   /** Whether the running call has read anything. */
@@ -67,7 +74,7 @@ final class Layers implements StoreCalls.Backing, Groups {
   /** Stretches of deleted rows that the running call has stepped over. */
   private @Nullable List<Runnable> shortcuts;
 
-  Layers(RunState state, RunWorker worker, Stored stored, @Nullable String damage) {
+  Layers(RunState state, RunWorker worker, StoredRuns stored, @Nullable String damage) {
     this.state = state;
     this.worker = worker;
     this.damage = damage;
@@ -178,15 +185,16 @@ final class Layers implements StoreCalls.Backing, Groups {
   }
 
   /** Null if nothing has changed. */
-  @Nullable Freeze freeze() {
+  @Nullable FrozenMemtable frozenMemtable() {
     Memtable table = active;
     if (table == null) {
       return null;
     }
     active = null;
     boolean isFirst = frozen.length + runs.length == 0;
-    Freeze made = new Freeze(state, table, machine().position(), machine().encodeIds(), isFirst);
-    Freeze[] more = new Freeze[frozen.length + 1];
+    FrozenMemtable made =
+        new FrozenMemtable(state, table, machine().position(), machine().encodeIds(), isFirst);
+    FrozenMemtable[] more = new FrozenMemtable[frozen.length + 1];
     System.arraycopy(frozen, 0, more, 1, frozen.length);
     more[0] = made;
     frozen = more;
@@ -229,7 +237,7 @@ final class Layers implements StoreCalls.Backing, Groups {
   public @Nullable Miss pauseFor(DiskStore.Failure failed) {
     failure = null;
     return failed instanceof BadRead read && isWorthWaitingFor(read)
-        ? new Pause(worker.host.env(), () -> state.onPaused(read))
+        ? new ReadRetryPause(worker.host.env(), () -> state.onPaused(read))
         : null;
   }
 

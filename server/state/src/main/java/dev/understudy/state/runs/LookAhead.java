@@ -1,6 +1,6 @@
 package dev.understudy.state.runs;
 
-import dev.understudy.service.RowLimits;
+import dev.understudy.service.rows.RowLimits;
 import dev.understudy.state.calls.Request;
 import dev.understudy.state.calls.StoreJob;
 import dev.understudy.state.work.WorkQueue.Task;
@@ -33,25 +33,25 @@ final class LookAhead {
   }
 
   /** Takes a partition's parked tasks, of which the first is the call that has missed. */
-  void extend(Fetch fetch, List<Task> parked) {
+  void extend(ColdRead coldRead, List<Task> parked) {
     StoreJob missed = (StoreJob) parked.get(0);
-    if (methodOf(missed) == null || !fetch.group.isNamed(missed.likelyGroup())) {
+    if (methodOf(missed) == null || !coldRead.group.isNamed(missed.likelyGroup())) {
       return;
     }
     Habit learnt = habits.computeIfAbsent(methodOf(missed), any -> new Habit());
-    learnt.firstKey = fetch.firstKey == null ? learnt.firstKey : fetch.firstKey;
-    learnt.descends |= fetch.step < 0;
-    learnt.ascends |= fetch.step > 0;
+    learnt.firstKey = coldRead.firstKey == null ? learnt.firstKey : coldRead.firstKey;
+    learnt.descends |= coldRead.step < 0;
+    learnt.ascends |= coldRead.step > 0;
     boolean isBehind = parked.size() >= BACKLOG_TASKS;
-    expect(fetch, missed, isBehind);
+    expect(coldRead, missed, isBehind);
     for (Task task : parked.subList(1, Math.min(MOST_TASKS, parked.size()))) {
       if (task.isCall() && task instanceof StoreJob job) {
-        expect(fetch, job, isBehind);
+        expect(coldRead, job, isBehind);
       }
     }
   }
 
-  private void expect(Fetch fetch, StoreJob job, boolean isBehind) {
+  private void expect(ColdRead coldRead, StoreJob job, boolean isBehind) {
     Habit habit = habits.get(methodOf(job));
     if (habit == null) {
       return;
@@ -61,7 +61,7 @@ final class LookAhead {
     byte[] name = reads > job.guessedReads ? job.likelyGroup() : null;
     if (name != null && name.length <= RowLimits.MAX_KEY_BYTES) {
       job.guessedReads = (byte) reads;
-      fetch.expect(name, habit.firstKey, ascends, habit.descends);
+      coldRead.expect(name, habit.firstKey, ascends, habit.descends);
     }
   }
 

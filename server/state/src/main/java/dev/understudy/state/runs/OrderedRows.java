@@ -1,12 +1,16 @@
 package dev.understudy.state.runs;
 
 import dev.understudy.protocol.wire.MalformedException;
+import dev.understudy.state.runs.block.GroupKeys;
+import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunBuilder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Builds a partition's only run from rows that come from outside, and checks their order. */
-final class OrderedRows {
-  static final String DISORDER = "its rows are out of order";
+public final class OrderedRows {
+  public static final String DISORDER = "its rows are out of order";
 
   private final RunBuilder builder;
   private byte[] groupKey = {};
@@ -23,7 +27,7 @@ final class OrderedRows {
     if (order < 0) {
       throw new MalformedException(DISORDER);
     } else if (order > 0) {
-      builder.endGroup(Cut.before(groupKey));
+      builder.endGroup(KeyBound.before(groupKey));
       groupKey = key;
       lastKey = null;
     }
@@ -35,11 +39,11 @@ final class OrderedRows {
       throw new MalformedException(DISORDER);
     }
     lastKey = key;
-    builder.addRow(Cut.before(key), value, 0, value.length);
+    builder.addRow(KeyBound.before(key), value, 0, value.length);
   }
 
   Run end(byte[] ids, long nowHour) {
-    builder.endGroup(Cut.before(groupKey));
+    builder.endGroup(KeyBound.before(groupKey));
     return builder.endRun(ids, 0, 0, nowHour);
   }
 }

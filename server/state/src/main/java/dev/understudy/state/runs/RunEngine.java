@@ -8,7 +8,19 @@ import dev.understudy.state.engine.Engine;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.work.Ailment;
+import dev.understudy.state.runs.compaction.Flusher;
+import dev.understudy.state.runs.compaction.GarbageEstimator;
+import dev.understudy.state.runs.compaction.MergeRule;
+import dev.understudy.state.runs.compaction.Merger;
+import dev.understudy.state.runs.compaction.SpaceReclaimer;
+import dev.understudy.state.runs.compaction.WriteFailures;
+import dev.understudy.state.runs.file.Catalog;
+import dev.understudy.state.runs.file.StoreManifest;
+import dev.understudy.state.runs.file.StoreOpening;
+import dev.understudy.state.runs.file.StoredRuns;
+import dev.understudy.state.runs.repair.RunRepair;
+import dev.understudy.state.runs.repair.Scrubber;
+import dev.understudy.state.work.ProcessDamage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,33 +41,33 @@ public final class RunEngine implements Engine {
   private static final int UNWRITTEN_SHARE = 8;
   private static final long LEAST_UNWRITTEN_BYTES = 256 << 10;
 
-  final Host host;
-  final Trouble trouble;
-  final Catalog catalog;
+  public final Host host;
+  public final WriteFailures writeFailures;
+  public final Catalog catalog;
   final Flusher flusher;
-  final Merger merger;
+  public final Merger merger;
 
-  final Sweeper sweeper;
-  final Appraiser appraiser;
+  public final SpaceReclaimer spaceReclaimer;
+  final GarbageEstimator garbageEstimator;
   private final List<RunWorker> workers = new ArrayList<>();
 
   /** Every partition that has a state here, though it may be closed. */
   private final Map<Integer, RunState> states = new LinkedHashMap<>();
 
-  /** Whether a {@link Mending} writes. One at a time does, as each counts on the free space. */
-  boolean isMending;
+  /** Whether a {@link RunRepair} writes. One at a time does, as each counts on the free space. */
+  public boolean isMending;
 
   private int withManyRuns;
   private int withTooManyRuns;
 
   public RunEngine(Host host, DiskStore store) {
     this.host = host;
-    trouble = new Trouble(host);
-    catalog = new Catalog(host, trouble);
+    writeFailures = new WriteFailures(host);
+    catalog = new Catalog(host, writeFailures);
     flusher = new Flusher(this);
     merger = new Merger(this);
-    sweeper = new Sweeper(this);
-    appraiser = new Appraiser(this);
+    spaceReclaimer = new SpaceReclaimer(this);
+    garbageEstimator = new GarbageEstimator(this);
     while (workers.size() < store.workers()) {
       OnWorker env = new OnWorker(host.env(), workers.size());
       workers.add(
@@ -67,23 +79,24 @@ public final class RunEngine implements Engine {
 
   @Override
   public void open(Consumer<TreeMap<Integer, Position>> then) {
-    new Opening(host.env(), catalog, manifest -> onOpened(manifest, then)).start();
+    new StoreOpening(host.env(), catalog, manifest -> onOpened(manifest, then)).start();
   }
 
-  private void onOpened(@Nullable Manifest manifest, Consumer<TreeMap<Integer, Position>> then) {
+  private void onOpened(
+      @Nullable StoreManifest manifest, Consumer<TreeMap<Integer, Position>> then) {
     TreeMap<Integer, Position> positions = new TreeMap<>();
     if (manifest != null) {
       if (!catalog.files().isEmpty() && !host.events().admits(manifest.owner(), "The disk store")) {
         return;
       }
-      TreeMap<Integer, Stored> latest = new TreeMap<>();
-      for (Stored stored : manifest.states()) {
+      TreeMap<Integer, StoredRuns> latest = new TreeMap<>();
+      for (StoredRuns stored : manifest.states()) {
         latest.merge(
             stored.partition(),
             stored,
             (one, other) -> one.position().index() > other.position().index() ? one : other);
       }
-      for (Stored stored : latest.values()) {
+      for (StoredRuns stored : latest.values()) {
         RunState state = new RunState(this, stored, damageOf(stored));
         states.put(stored.partition(), state);
         catalog.adopt(state, stored);
@@ -91,15 +104,15 @@ public final class RunEngine implements Engine {
       }
       catalog.onOpened(manifest);
     }
-    sweeper.start();
+    spaceReclaimer.start();
     new Scrubber(this).start();
     // Writes may be waiting for a merge that the last process did not finish.
     states.values().forEach(merger::consider);
-    states.values().forEach(appraiser::consider);
+    states.values().forEach(garbageEstimator::consider);
     then.accept(positions);
   }
 
-  private static @Nullable String damageOf(Stored stored) {
+  private static @Nullable String damageOf(StoredRuns stored) {
     return stored.runs().stream()
         .filter(run -> run.end() > run.file.length)
         .map(run -> run.file.name + " is missing or cut short")
@@ -110,7 +123,8 @@ public final class RunEngine implements Engine {
   @Override
   public LiveState attach(int partition, Position position) {
     return states.computeIfAbsent(
-        partition, unused -> new RunState(this, new Stored(partition, position, List.of()), null));
+        partition,
+        unused -> new RunState(this, new StoredRuns(partition, position, List.of()), null));
   }
 
   @Override
@@ -128,7 +142,7 @@ public final class RunEngine implements Engine {
   }
 
   /** Hands over an imported state, whose taker closes the old one, and then erases that. */
-  void install(RunImport from, Stored stored, Consumer<LiveState> built) {
+  void install(RunImport from, StoredRuns stored, Consumer<LiveState> built) {
     RunState imported = new RunState(this, stored, null);
     catalog.transfer(from, imported);
     RunState old = states.put(stored.partition(), imported);
@@ -160,7 +174,7 @@ public final class RunEngine implements Engine {
 
   @Override
   public void giveBackSpace() {
-    sweeper.hurry();
+    spaceReclaimer.hurry();
   }
 
   @Override
@@ -169,7 +183,7 @@ public final class RunEngine implements Engine {
     return state == null ? 0 : state.stored().bytes();
   }
 
-  List<RunState> states() {
+  public List<RunState> states() {
     return List.copyOf(states.values());
   }
 
@@ -183,7 +197,7 @@ public final class RunEngine implements Engine {
   }
 
   /** Has the deletions that wait in memtables reach the files. */
-  void flushDeletions() {
+  public void flushDeletions() {
     workers.forEach(RunWorker::freezeDeletions);
   }
 
@@ -192,11 +206,11 @@ public final class RunEngine implements Engine {
     return mostUnwrittenBytes() / workers.size();
   }
 
-  long mostUnwrittenBytes() {
-    return Math.max(LEAST_UNWRITTEN_BYTES, sweeper.freeBytes() / UNWRITTEN_SHARE);
+  public long mostUnwrittenBytes() {
+    return Math.max(LEAST_UNWRITTEN_BYTES, spaceReclaimer.freeBytes() / UNWRITTEN_SHARE);
   }
 
-  long hour() {
+  public long hour() {
     return TimeUnit.MILLISECONDS.toHours(host.env().wallMillis());
   }
 
@@ -210,7 +224,7 @@ public final class RunEngine implements Engine {
     }
   }
 
-  boolean hasManyRuns() {
+  public boolean hasManyRuns() {
     return withManyRuns > 0;
   }
 
@@ -235,7 +249,7 @@ public final class RunEngine implements Engine {
 
   @Override
   public boolean isFailing() {
-    return trouble.isPresent() && workers.stream().anyMatch(RunWorker::isFull);
+    return writeFailures.isPresent() && workers.stream().anyMatch(RunWorker::isFull);
   }
 
   @Override
@@ -248,12 +262,12 @@ public final class RunEngine implements Engine {
   }
 
   @Override
-  public @Nullable Ailment ailment() {
-    Ailment worst = null;
+  public @Nullable ProcessDamage ailment() {
+    ProcessDamage worst = null;
     for (RunWorker worker : workers) {
-      Ailment ailment = worker.queue.ailment();
-      if (ailment != null && (worst == null || ailment.fatal())) {
-        worst = ailment;
+      ProcessDamage processDamage = worker.queue.processDamage();
+      if (processDamage != null && (worst == null || processDamage.fatal())) {
+        worst = processDamage;
       }
     }
     return worst;

@@ -6,6 +6,12 @@ import dev.understudy.state.DiskStore;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.rows.RowSource;
+import dev.understudy.state.runs.block.GroupKeys;
+import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.memtable.FrozenMemtable;
+import dev.understudy.state.runs.memtable.Memtable;
+import dev.understudy.state.runs.repair.Holes;
 import dev.understudy.state.snapshot.SnapshotId;
 import dev.understudy.state.snapshot.SnapshotWriter;
 import java.util.ArrayDeque;
@@ -33,7 +39,7 @@ final class RunExport implements Snapshots.Export {
   private final @Nullable Holes part;
 
   private long estimatedBytes;
-  private @Nullable Walk walk;
+  private @Nullable GroupWalk walk;
   private boolean reading;
   private boolean closed;
 
@@ -83,7 +89,7 @@ final class RunExport implements Snapshots.Export {
     layers.requireSound();
     PartitionMachine machine = layers.machine();
     worker.freeze(layers);
-    for (Freeze frozen : layers.frozen) {
+    for (FrozenMemtable frozen : layers.frozen) {
       frozen.table().isExported = true;
       tables.add(frozen.table());
       estimatedBytes += frozen.table().bytes();
@@ -95,18 +101,18 @@ final class RunExport implements Snapshots.Export {
     snapshot = new SnapshotWriter(identity, ids, this::giveRows);
   }
 
-  private Walk newWalk() {
+  private GroupWalk newWalk() {
     Holes holes = part;
-    return new Walk(tables, runs, reads)
+    return new GroupWalk(tables, runs, reads)
         .only(holes == null ? null : (run, group, item) -> holes.touch(group, item));
   }
 
   private boolean giveRows(RowSource.Taker taker) {
-    Walk from = walk == null ? newWalk() : walk;
+    GroupWalk from = walk == null ? newWalk() : walk;
     walk = from;
     do {
       boolean named = false;
-      for (Merge items = from.items(); items.next(); ) {
+      for (MergedCursor items = from.items(); items.next(); ) {
         Item item = items.item();
         if (item.kind == Item.ROW && (part == null || part.touch(from.group, item))) {
           if (!named) {

@@ -11,6 +11,9 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunOutput;
+import dev.understudy.state.runs.file.StoredRuns;
 import dev.understudy.state.snapshot.SnapshotReader;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -22,7 +25,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes a copy as one run in a file of its own, which no manifest lists until it is whole. */
-final class RunImport implements Snapshots.Import {
+public final class RunImport implements Snapshots.Import {
   /** Each trip to the bulk worker and the disk takes two turns of the loop, so blocks share one. */
   private static final int WAITING_BYTES = 1 << 20;
 
@@ -48,7 +51,7 @@ final class RunImport implements Snapshots.Import {
   private @Nullable Run made;
 
   /** Takes the run once it is synced. Unless it lists or holds that, the file goes. */
-  interface Ending {
+  public interface Ending {
     void onWritten(RunImport from, Run made, Completion done);
   }
 
@@ -57,7 +60,7 @@ final class RunImport implements Snapshots.Import {
     this(engine, partition, position, (from, made, done) -> from.commit(made, built, done));
   }
 
-  RunImport(RunEngine engine, int partition, Position position, Ending ending) {
+  public RunImport(RunEngine engine, int partition, Position position, Ending ending) {
     this.engine = engine;
     this.partition = partition;
     this.position = position;
@@ -147,7 +150,7 @@ final class RunImport implements Snapshots.Import {
 
   private void commit(Run run, Consumer<LiveState> built, Completion done) {
     run.throughIndex = position.index();
-    Stored stored = new Stored(partition, position, List.of(run));
+    StoredRuns stored = new StoredRuns(partition, position, List.of(run));
     engine.catalog.list(this, stored, () -> {});
     Runnable install =
         () -> {

@@ -12,6 +12,16 @@ import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.block.BlockCache;
+import dev.understudy.state.runs.compaction.MergeRule;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.StoredRuns;
+import dev.understudy.state.runs.memtable.FrozenMemtable;
+import dev.understudy.state.runs.repair.BadRead;
+import dev.understudy.state.runs.repair.Holes;
+import dev.understudy.state.runs.repair.ReadRetryPause;
+import dev.understudy.state.runs.repair.RunHealth;
+import dev.understudy.state.runs.repair.RunRepair;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -19,22 +29,24 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The loop's side of one partition's state in the disk store. All calls go to its worker. */
-final class RunState implements LiveState {
+public final class RunState implements LiveState {
   /** A larger run is too old for most of its rows to be read soon. */
   private static final int CACHED_RUN_SHARE = 64;
 
   private static final String RESUMING =
       ". It has the request ids. `resume` keeps every row and gives those up: a retry of an earlier write is told that its outcome is unknown, or runs again if its id is dated in the future, and a partition that a restore or a switchover has closed is opened";
 
-  final int partition;
+  public final int partition;
 
   /** Whether damage has left nothing of use. */
-  boolean isUnreadable;
+  public boolean isUnreadable;
 
-  /** What its work waits for in a {@link Pause}, so that more would only fill the queue. */
+  /**
+   * What its work waits for in a {@link ReadRetryPause}, so that more would only fill the queue.
+   */
   private @Nullable BadRead awaited;
 
-  final Health health;
+  public final RunHealth health;
 
   private final RunEngine engine;
   private final RunWorker worker;
@@ -45,16 +57,16 @@ final class RunState implements LiveState {
   private boolean isBeingMended;
   private long appliedIndex;
   private Position durable;
-  private Stored stored;
+  private StoredRuns stored;
   private int surplus;
 
   /** It must be durable. A state that is known to be damaged says so at its first use. */
-  RunState(RunEngine engine, Stored stored, @Nullable String damage) {
+  RunState(RunEngine engine, StoredRuns stored, @Nullable String damage) {
     this.engine = engine;
     this.stored = stored;
     partition = stored.partition();
     worker = engine.workerOf(partition);
-    health = new Health(engine, this);
+    health = new RunHealth(engine, this);
     layers = new Layers(this, worker, stored, damage);
     calls = new StoreCalls(worker.callHost, partition, layers.track, layers);
     appliedIndex = stored.position().index();
@@ -77,15 +89,15 @@ final class RunState implements LiveState {
     engine.onSurplus(before, surplus);
   }
 
-  int surplus() {
+  public int surplus() {
     return surplus;
   }
 
-  boolean uses(Run run) {
+  public boolean uses(Run run) {
     return !isClosed() && stored.runs().contains(run);
   }
 
-  boolean needs(BadRead place) {
+  public boolean needs(BadRead place) {
     return uses(place.run) && (!place.isOfIds() || place.run == stored.runs().get(0));
   }
 
@@ -95,14 +107,14 @@ final class RunState implements LiveState {
   }
 
   /** Work that still cannot go on pauses again. */
-  void endPause() {
+  public void endPause() {
     if (awaited != null) {
       awaited = null;
       engine.host.env().schedule(0, onReady);
     }
   }
 
-  void onHealthChanged() {
+  public void onHealthChanged() {
     countSurplus();
     engine.merger.consider(this);
     engine.host.events().onHealth(partition, health.stop());
@@ -140,38 +152,38 @@ final class RunState implements LiveState {
     health.awaitPeer();
   }
 
-  Stored stored() {
+  public StoredRuns stored() {
     return stored;
   }
 
   /** The cache that a new run of this size should be in from the start, if any. */
-  @Nullable BlockCache cacheFor(long bytes) {
+  public @Nullable BlockCache cacheFor(long bytes) {
     BlockCache cache = worker.readers.cache;
     return takesCalls && bytes < cache.capacity / CACHED_RUN_SHARE ? cache : null;
   }
 
-  void onFlushed(List<Freeze> frozen, Run made) {
+  public void onFlushed(List<FrozenMemtable> frozen, Run made) {
     List<Run> runs = new ArrayList<>(stored.runs());
     runs.add(0, made);
     made.throughIndex = frozen.get(0).position().index();
-    engine.sweeper.onWritten(made.bytes());
+    engine.spaceReclaimer.onWritten(made.bytes());
     become(frozen.get(0).position(), runs, frozen.size());
     engine.merger.consider(this);
-    engine.appraiser.consider(this);
+    engine.garbageEstimator.consider(this);
   }
 
-  void onMerged(List<Run> merged, Run made) {
+  public void onMerged(List<Run> merged, Run made) {
     List<Run> runs = new ArrayList<>(stored.runs());
     runs.set(runs.indexOf(merged.get(0)), made);
     runs.removeAll(merged);
     made.throughIndex = merged.get(0).throughIndex;
-    engine.sweeper.onWritten(made.bytes());
+    engine.spaceReclaimer.onWritten(made.bytes());
     become(stored.position(), runs, 0);
   }
 
   private void become(Position position, List<Run> runs, int flushed) {
     List<Run> old = stored.runs();
-    Stored next = new Stored(partition, position, List.copyOf(runs));
+    StoredRuns next = new StoredRuns(partition, position, List.copyOf(runs));
     stored = next;
     countSurplus();
     engine.catalog.list(this, next, flushed == 0 ? () -> {} : () -> onDurable(position));
@@ -290,18 +302,18 @@ final class RunState implements LiveState {
   public void mend(Donors donors, Function<Snapshots, Copies> fetcher) {
     if (!isBeingMended && !runsToMend().isEmpty()) {
       isBeingMended = true;
-      new Mending(engine, this, runsToMend(), donors, fetcher).start();
+      new RunRepair(engine, this, runsToMend(), donors, fetcher).start();
     }
   }
 
   /** The newest that its parity cannot mend, and those under it. */
-  List<Run> runsToMend() {
+  public List<Run> runsToMend() {
     return isClosed()
         ? List.of()
         : stored.runs().stream().dropWhile(run -> !run.isFlawed || !run.isBeyondMending).toList();
   }
 
-  void onMendingEnded() {
+  public void onMendingEnded() {
     isBeingMended = false;
   }
 
@@ -316,7 +328,7 @@ final class RunState implements LiveState {
   }
 
   /** Any thread may ask. */
-  boolean isClosed() {
+  public boolean isClosed() {
     return calls.isClosed();
   }
 
@@ -338,7 +350,7 @@ final class RunState implements LiveState {
     }
   }
 
-  void onDamaged(String reason) {
+  public void onDamaged(String reason) {
     isUnreadable = true;
     if (!isClosed()) {
       engine.host.events().onDamaged(partition, reason);

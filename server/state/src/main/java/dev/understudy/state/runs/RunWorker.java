@@ -6,6 +6,11 @@ import dev.understudy.state.calls.CallHost;
 import dev.understudy.state.calls.Prefetch;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.rows.Miss;
+import dev.understudy.state.runs.block.CachedReader;
+import dev.understudy.state.runs.memtable.FrozenMemtable;
+import dev.understudy.state.runs.memtable.Memtable;
+import dev.understudy.state.runs.memtable.MemtablePrefetch;
+import dev.understudy.state.runs.memtable.PagePool;
 import dev.understudy.state.work.Backpressure;
 import dev.understudy.state.work.WorkQueue;
 import java.util.ArrayDeque;
@@ -17,7 +22,7 @@ import java.util.List;
  * One thread that runs calls and applies entries for its share of the partitions, with a cache and
  * memtables that no other shares. It freezes the oldest memtables when they take too much room.
  */
-final class RunWorker implements WorkQueue.Batches {
+public final class RunWorker implements WorkQueue.Batches {
   /** Memtables are frozen this share of their room at a time, so that they fill a file. */
   private static final int FROZEN_TOGETHER = 16;
 
@@ -35,10 +40,10 @@ final class RunWorker implements WorkQueue.Batches {
   final CallHost callHost;
   final Backpressure busy;
   final Backpressure behind;
-  final long tableSeed;
+  public final long tableSeed;
   final CachedReader.Pool readers;
 
-  /** When each {@link Fetch} that has not ended began, oldest first. It is for the loop. */
+  /** When each {@link ColdRead} that has not ended began, oldest first. It is for the loop. */
   final ArrayDeque<Long> fetchingSince = new ArrayDeque<>();
 
   private final RunEngine engine;
@@ -49,8 +54,8 @@ final class RunWorker implements WorkQueue.Batches {
   // These belong to the worker.
   private final PagePool pages;
   private final LinkedHashSet<Layers> changed = new LinkedHashSet<>();
-  private List<Freeze> newlyFrozen = new ArrayList<>();
-  private final Prefetch prefetch = new Prefetch(new Warming(this));
+  private List<FrozenMemtable> newlyFrozen = new ArrayList<>();
+  private final Prefetch prefetch = new Prefetch(new MemtablePrefetch(this));
   private final LookAhead guesses = new LookAhead();
   private int ascendedRows;
   private int descendedRows;
@@ -100,7 +105,7 @@ final class RunWorker implements WorkQueue.Batches {
   }
 
   void freeze(Layers layers) {
-    Freeze frozen = layers.freeze();
+    FrozenMemtable frozen = layers.frozenMemtable();
     if (frozen != null) {
       env.did(Work.FREEZE);
       forget(layers);
@@ -131,7 +136,7 @@ final class RunWorker implements WorkQueue.Batches {
   }
 
   /** A frozen memtable no longer takes room. */
-  void onLeft(Freeze frozen) {
+  void onLeft(FrozenMemtable frozen) {
     frozenBytes -= frozen.bytes();
   }
 
@@ -147,8 +152,8 @@ final class RunWorker implements WorkQueue.Batches {
 
   @Override
   public void onMissed(Miss miss, List<WorkQueue.Task> parked) {
-    if (miss instanceof Fetch fetch) {
-      guesses.extend(fetch, parked);
+    if (miss instanceof ColdRead coldRead) {
+      guesses.extend(coldRead, parked);
     }
   }
 
@@ -158,7 +163,7 @@ final class RunWorker implements WorkQueue.Batches {
     if (activeBytes > mostBytes) {
       freezeOldest(activeBytes - mostBytes + mostBytes / FROZEN_TOGETHER, Long.MAX_VALUE);
     }
-    List<Freeze> frozen = newlyFrozen.isEmpty() ? List.of() : newlyFrozen;
+    List<FrozenMemtable> frozen = newlyFrozen.isEmpty() ? List.of() : newlyFrozen;
     if (!frozen.isEmpty()) {
       newlyFrozen = new ArrayList<>();
     }
@@ -182,7 +187,7 @@ final class RunWorker implements WorkQueue.Batches {
     chosen.forEach(this::freeze);
   }
 
-  private void onBatch(List<Freeze> frozen, boolean full, boolean hasChanges) {
+  private void onBatch(List<FrozenMemtable> frozen, boolean full, boolean hasChanges) {
     engine.flusher.add(frozen);
     diskRoomBytes = engine.diskRoomOfAWorker();
     fullSinceNanos = !full ? 0 : fullSinceNanos == 0 ? env.nanos() : fullSinceNanos;

@@ -3,6 +3,11 @@ package dev.understudy.state.runs;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunBuilder;
+import dev.understudy.state.runs.file.RunFile;
+import dev.understudy.state.runs.file.StoreManifest;
+import dev.understudy.state.runs.file.StoredRuns;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,7 +16,7 @@ import java.util.concurrent.TimeUnit;
 /** Makes the files of a new disk store out of whole states, one after another, with no loop. */
 public final class StoreFiles {
   /** The file that lists all others, and without which they are no store. */
-  public static final String LIST = Manifest.NAME;
+  public static final String LIST = StoreManifest.NAME;
 
   private static final int WRITE_BYTES = 1 << 20;
   private static final long FILE_BYTES = 32 << 20;
@@ -19,7 +24,7 @@ public final class StoreFiles {
   private final Output output;
   private final long nowHour;
   private final Encoder buffer = new Encoder(0);
-  private final List<Stored> states = new ArrayList<>();
+  private final List<StoredRuns> states = new ArrayList<>();
   private RunFile file = new RunFile(1);
   private RunBuilder builder = new RunBuilder(file, buffer);
   private OrderedRows rows = new OrderedRows(builder);
@@ -54,7 +59,7 @@ public final class StoreFiles {
   public void endState(int partition, Position position, byte[] ids) throws IOException {
     Run run = rows.end(ids, nowHour);
     run.throughIndex = position.index();
-    states.add(new Stored(partition, position, List.of(run)));
+    states.add(new StoredRuns(partition, position, List.of(run)));
     write();
     if (builder.outputOffset() >= FILE_BYTES) {
       file = new RunFile(file.number + 1);
@@ -71,7 +76,7 @@ public final class StoreFiles {
 
   /** The contents of {@link #LIST}. */
   public byte[] list(Owner owner) {
-    return new Manifest(owner, file.number + 1, states).encode();
+    return new StoreManifest(owner, file.number + 1, states).encode();
   }
 
   private void write() throws IOException {

@@ -1,13 +1,13 @@
 package dev.understudy.state.saved;
 
 import dev.understudy.api.Store;
-import dev.understudy.service.Dropped;
-import dev.understudy.service.Lineage;
-import dev.understudy.service.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.StateMachine;
-import dev.understudy.service.SystemGroups;
 import dev.understudy.service.Versions;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.schema.CodeHistory;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.state.rows.Groups;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -21,14 +21,14 @@ public final class HeapMachine implements StateMachine {
   private final Versions versions;
   private final Store store;
   private final HeapRows rows;
-  private final Supplier<Lineage> lineage;
+  private final Supplier<CodeHistory> lineage;
   private long version;
   private @Nullable StateMachine instance;
   private @Nullable Schema schema;
   private volatile int stateBytes;
   private volatile HeapRows.@Nullable Saved beingUpgraded;
 
-  public HeapMachine(Versions versions, Store store, Groups groups, Supplier<Lineage> lineage) {
+  public HeapMachine(Versions versions, Store store, Groups groups, Supplier<CodeHistory> lineage) {
     this.lineage = lineage;
     this.versions = versions;
     this.store = store;
@@ -104,7 +104,7 @@ public final class HeapMachine implements StateMachine {
     String unknown = schema == null ? null : schema.unknownIn(command);
     return unknown == null
         ? null
-        : Dropped.result(
+        : DroppedResults.result(
             "this partition runs version %s of the service, which cannot take the call: %s; it changed nothing"
                 .formatted(Versions.name(version), unknown));
   }

@@ -5,7 +5,7 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.wire.Checksums;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.rows.Cutter;
 import dev.understudy.state.rows.Slot;

@@ -2,13 +2,13 @@ package dev.understudy.state.saved;
 
 import dev.understudy.api.Rows;
 import dev.understudy.api.Store;
-import dev.understudy.service.Lineage;
 import dev.understudy.service.NamedService;
-import dev.understudy.service.RowLimits;
 import dev.understudy.service.Service;
-import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.rows.RowLimits;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.saved.StateCheck;
+import dev.understudy.service.schema.CodeHistory;
 import dev.understudy.state.rows.Groups;
 import dev.understudy.state.work.Invocation.Breach;
 import java.nio.ByteBuffer;
@@ -33,7 +33,7 @@ public final class KeyMachine implements StateMachine {
   private final Service code;
   private final Store store;
   private final Groups groups;
-  private final Supplier<Lineage> lineage;
+  private final Supplier<CodeHistory> lineage;
   private final long version;
 
   /** By group, the least recently used first. */
@@ -50,7 +50,7 @@ public final class KeyMachine implements StateMachine {
   }
 
   /** It must not be used after one of its methods has thrown. */
-  public KeyMachine(Service code, Store store, Groups groups, Supplier<Lineage> lineage) {
+  public KeyMachine(Service code, Store store, Groups groups, Supplier<CodeHistory> lineage) {
     this.lineage = lineage;
     version = NamedService.versionOf(code);
     this.code = code;

@@ -1,7 +1,7 @@
 package dev.understudy.state.saved;
 
-import dev.understudy.service.StateChange;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.saved.StateChange;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Function;

@@ -1,9 +1,9 @@
 package dev.understudy.state.saved;
 
-import dev.understudy.service.Lineage;
-import dev.understudy.service.StateChange;
-import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.saved.StateChange;
+import dev.understudy.service.saved.StateCheck;
+import dev.understudy.service.schema.CodeHistory;
 import dev.understudy.state.work.Invocation;
 import java.util.Arrays;
 import java.util.function.Function;
@@ -91,7 +91,7 @@ final class Saving {
   /**
    * Gives a new instance what the old one has just saved, and fails if that loses something.
    *
-   * @param isUnchecked see {@link Lineage#isUnchecked}
+   * @param isUnchecked see {@link CodeHistory#isUnchecked}
    */
   static StateMachine reload(
       StateMachine old, byte[] saved, boolean isUnchecked, Supplier<StateMachine> instances) {

@@ -1,7 +1,7 @@
 package dev.understudy.state.saved;
 
 import dev.understudy.service.StateMachine;
-import dev.understudy.service.Times;
+import dev.understudy.service.saved.Times;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

@@ -4,7 +4,7 @@ import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
 import dev.understudy.protocol.wire.Records;
-import dev.understudy.service.RowLimits;
+import dev.understudy.service.rows.RowLimits;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 

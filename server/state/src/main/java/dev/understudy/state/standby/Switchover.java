@@ -46,8 +46,8 @@ public final class Switchover {
   private static final AskStation ASK = new AskStation(false);
 
   private final Environment env;
-  private final Canvass source;
-  private final Canvass standby;
+  private final StationPoll source;
+  private final StationPoll standby;
   private final String successor;
   private final Function<byte[], @Nullable String> objection;
   private final Runnable done;
@@ -68,8 +68,8 @@ public final class Switchover {
   /** The objection tells why the standby cannot read rows of a schema, or gives null. */
   public Switchover(
       Environment env,
-      Canvass source,
-      Canvass standby,
+      StationPoll source,
+      StationPoll standby,
       Function<byte[], @Nullable String> objection,
       Runnable done,
       Consumer<String> failed) {
@@ -101,7 +101,7 @@ public final class Switchover {
    * that.
    */
   public static void conclude(
-      Canvass standby, String successor, Runnable done, Consumer<String> failed) {
+      StationPoll standby, String successor, Runnable done, Consumer<String> failed) {
     standby.askRole(
         role ->
             standby.changeRole(
@@ -117,7 +117,7 @@ public final class Switchover {
    * later, so that it dates no event before a time that the source has told.
    */
   public static void force(
-      Canvass standby,
+      StationPoll standby,
       String successor,
       List<Integer> leftClosed,
       Consumer<List<Station>> then,
@@ -133,7 +133,7 @@ public final class Switchover {
   }
 
   private static void forceNow(
-      Canvass standby,
+      StationPoll standby,
       String successor,
       List<Integer> leftClosed,
       Consumer<List<Station>> then,
@@ -153,7 +153,7 @@ public final class Switchover {
                 found ->
                     standby.changeRole(
                         new RoleChange(RoleChange.Kind.FORCE, successor, sourceIn(found, before)),
-                        Discharge.unlessGivenUp(
+                        EmptyingPermit.unlessGivenUp(
                             () -> promoteUsable(standby, successor, leftClosed, opened, failed),
                             failed),
                         failed),
@@ -162,7 +162,8 @@ public final class Switchover {
   }
 
   /** Ends the duty to stop an earlier cluster, which the operator knows to be gone. */
-  public static void forget(Canvass promoted, String old, Runnable done, Consumer<String> failed) {
+  public static void forget(
+      StationPoll promoted, String old, Runnable done, Consumer<String> failed) {
     RoleChange stopped =
         new RoleChange(RoleChange.Kind.STOPPED, "", List.of(new Role.Elder(old, 0)));
     promoted.once(
@@ -186,7 +187,7 @@ public final class Switchover {
   }
 
   private static void promoteUsable(
-      Canvass standby,
+      StationPoll standby,
       String successor,
       List<Integer> leftClosed,
       Consumer<List<Station>> then,
@@ -201,7 +202,7 @@ public final class Switchover {
   }
 
   /** Lets a source serve again that an unfinished switch has stopped, if that is not yet final. */
-  public static void giveUp(Canvass source, Runnable done, Consumer<String> failed) {
+  public static void giveUp(StationPoll source, Runnable done, Consumer<String> failed) {
     source.once(
         unused -> ASK,
         found -> unlessFinal(found, () -> reopen(source, found, done, failed), failed),
@@ -209,7 +210,7 @@ public final class Switchover {
   }
 
   private static void reopen(
-      Canvass source, List<Station> found, Runnable done, Consumer<String> failed) {
+      StationPoll source, List<Station> found, Runnable done, Consumer<String> failed) {
     source.once(
         seals(Seal.Kind.REOPEN, found, ""), after -> unlessFinal(after, done, failed), failed);
   }
@@ -307,7 +308,7 @@ public final class Switchover {
   private void close(List<Station> found) {
     long deadlineNanos = env.nanos() + LONGEST_STOP.toNanos();
     Consumer<String> abort = reason -> abort(found, reason);
-    Canvass.Round closing =
+    StationPoll.Round closing =
         source.once(
             seals(Seal.Kind.CLOSE, found, ""),
             closed -> {
@@ -337,7 +338,7 @@ public final class Switchover {
         stuck);
   }
 
-  private void limit(Canvass.Round round, long deadlineNanos, String complaint) {
+  private void limit(StationPoll.Round round, long deadlineNanos, String complaint) {
     env.schedule(
         Math.max(0, deadlineNanos - env.nanos()),
         () ->
@@ -345,7 +346,7 @@ public final class Switchover {
                 "%d partitions %s in time. See `status`.".formatted(round.open(), complaint)));
   }
 
-  private Canvass.Round awaitStandby(
+  private StationPoll.Round awaitStandby(
       List<Station> ofSource, Runnable then, Consumer<String> otherwise) {
     int factor = standby.partitions / source.partitions;
     return standby.until(
@@ -360,7 +361,7 @@ public final class Switchover {
 
   /** The source's service may change until it has closed. */
   private void inheritAll(List<Station> found, Runnable then, Consumer<String> otherwise) {
-    for (byte[] schema : Stakes.schemasOf(found)) {
+    for (byte[] schema : PromotionStakes.schemasOf(found)) {
       if (schema.length > 0 && inherited.add(schema)) {
         Consumer<String> refused =
             reason ->
@@ -386,7 +387,7 @@ public final class Switchover {
                 && mirrored.position().term() >= goal.term()));
   }
 
-  /** From here on, a {@link Discharge} either sees the source closed or fails to commit. */
+  /** From here on, a {@link EmptyingPermit} either sees the source closed or fails to commit. */
   private void pledge(List<Station> closed, long deadlineNanos, Consumer<String> abort) {
     boolean[] isOver = {false};
     Consumer<Runnable> ifFirst =
@@ -400,7 +401,7 @@ public final class Switchover {
     standby.changeRole(
         new RoleChange(
             RoleChange.Kind.PLEDGE, "", List.of(new Role.Elder(source.address, source.partitions))),
-        Discharge.unlessGivenUp(() -> ifFirst.accept(() -> forward(closed)), refused),
+        EmptyingPermit.unlessGivenUp(() -> ifFirst.accept(() -> forward(closed)), refused),
         refused);
     env.schedule(
         Math.max(0, deadlineNanos - env.nanos()),

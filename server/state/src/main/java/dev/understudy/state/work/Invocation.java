@@ -2,8 +2,8 @@ package dev.understudy.state.work;
 
 import dev.understudy.protocol.Write;
 import dev.understudy.service.CutShort;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.VersionGap;
+import dev.understudy.service.call.DroppedResults;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,7 @@ public abstract class Invocation {
 
   /** Fails a call whose result stands for one that was too long. */
   public static void requireFits(byte[] result) {
-    if (Dropped.isOverlong(result)) {
+    if (DroppedResults.isOverlong(result)) {
       throw new Breach("returned over " + (Write.MAX_COMMAND_BYTES >> 20) + " MiB");
     }
   }

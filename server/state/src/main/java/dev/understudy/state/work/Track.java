@@ -1,7 +1,7 @@
 package dev.understudy.state.work;
 
 import dev.understudy.env.Warmable;
-import dev.understudy.service.Glance;
+import dev.understudy.service.call.CallPeek;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class Track extends Warmable {
   // The rest belongs to the loop.
   private @Nullable ArrayDeque<WorkQueue.Task> surplus;
 
-  /** The number of its list in the {@link Gathering}, which may be gone. */
+  /** The number of its list in the {@link BatchedTasks}, which may be gone. */
   long gatheredAt;
 
   /** The weight of its tasks other than calls. */
@@ -76,7 +76,7 @@ public final class Track extends Warmable {
   }
 
   void onOverrun(byte[] command, long nowNanos, long limitNanos) {
-    int method = Glance.methodOf(command);
+    int method = CallPeek.methodOf(command);
     List<Bar> recent = bars.stream().filter(bar -> bar.untilNanos > nowNanos).toList();
     int earlier =
         recent.stream().filter(bar -> bar.method == method).mapToInt(Bar::overruns).max().orElse(0);
@@ -100,7 +100,7 @@ public final class Track extends Warmable {
         return "was not run, since the same call has just run out of time";
       } else if (bar.overruns >= MOST_OVERRUNS
           && queuedNanos < bar.methodUntilNanos
-          && bar.method == Glance.methodOf(command)) {
+          && bar.method == CallPeek.methodOf(command)) {
         return "was not run, since that method keeps running out of time";
       }
     }

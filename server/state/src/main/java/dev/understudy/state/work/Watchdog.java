@@ -399,10 +399,10 @@ final class Watchdog {
     return aside.stream().mapToLong(each -> each.stuckInStateNanos).max().orElse(0);
   }
 
-  @Nullable Ailment ailment() {
+  @Nullable ProcessDamage processDamage() {
     for (Aside each : aside) {
       if (each.endingNanos > UNWINDING_NANOS && each.hasFilled(env.heapShare(), INNOCENT_BYTES)) {
-        return new Ailment(describe(each) + ", and holds much of the heap", true);
+        return new ProcessDamage(describe(each) + ", and holds much of the heap", true);
       }
     }
     List<Aside> strays = aside.stream().filter(each -> each.stage == Stage.STRAY).toList();
@@ -410,7 +410,7 @@ final class Watchdog {
       return null;
     }
     String others = strays.size() == 1 ? "" : ", as do " + (strays.size() - 1) + " more";
-    return new Ailment(describe(strays.get(0)) + others, strays.size() >= MOST_STRAYS);
+    return new ProcessDamage(describe(strays.get(0)) + others, strays.size() >= MOST_STRAYS);
   }
 
   private static String describe(Aside stray) {

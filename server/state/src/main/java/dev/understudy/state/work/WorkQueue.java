@@ -49,10 +49,10 @@ public final class WorkQueue {
   private final ArrayDeque<Task> waiting = new ArrayDeque<>();
   private final Runnable send = this::send;
   private final Runnable onGathered = this::onGathered;
-  private final Gathering gathering = new Gathering();
+  private final BatchedTasks batchedTasks = new BatchedTasks();
   private final Consumer<Task> enqueue = this::enqueue;
   private final Consumer<Task> letWait = waiting::add;
-  private final Outflow outflow = new Outflow();
+  private final DrainRate drainRate = new DrainRate();
   private final CallPace pace = new CallPace();
   private final long fullBytes;
   private final int earlyTasks;
@@ -158,7 +158,7 @@ public final class WorkQueue {
   public void add(Task task) {
     Track track = task.track();
     if (track != null) {
-      gathering.release(track, enqueue);
+      batchedTasks.release(track, enqueue);
     }
     enqueue(task);
     count(task, task.weightBytes());
@@ -180,7 +180,7 @@ public final class WorkQueue {
    * slices, so that after a stall no call waits behind all of them.
    */
   public void addLater(Task task) {
-    gathering.add(Objects.requireNonNull(task.track()), task);
+    batchedTasks.add(Objects.requireNonNull(task.track()), task);
     count(task, task.weightBytes());
     unripeBytes += task.weightBytes();
     unripeTasks++;
@@ -200,7 +200,7 @@ public final class WorkQueue {
   }
 
   private void ripenAll() {
-    gathering.ripenAll();
+    batchedTasks.ripenAll();
     unripeBytes = 0;
     unripeTasks = 0;
     sendSoon();
@@ -232,7 +232,7 @@ public final class WorkQueue {
   }
 
   public <T> void add(@Nullable Track track, Supplier<T> work, Consumer<T> then) {
-    add(new Errand<>(track, work, then));
+    add(new WorkerTask<>(track, work, then));
   }
 
   private void count(Task task, int addedBytes) {
@@ -259,7 +259,7 @@ public final class WorkQueue {
 
   /** How long the tasks that wait will take, or 0 unless some have been waiting for a while. */
   public long lastingNanos() {
-    return outflow.nanosFor(waiting.size());
+    return drainRate.nanosFor(waiting.size());
   }
 
   /** How long the calls that have not ended will take, but for a few. */
@@ -286,8 +286,8 @@ public final class WorkQueue {
     return watchdog.hasCallsAside();
   }
 
-  public @Nullable Ailment ailment() {
-    return watchdog.ailment();
+  public @Nullable ProcessDamage processDamage() {
+    return watchdog.processDamage();
   }
 
   /** The listener runs on the loop, and is told in percent how full the heap is. */
@@ -319,7 +319,7 @@ public final class WorkQueue {
   /** Its tasks have waited their turn once, so this goes ahead of the others. */
   private void unpark(Track track) {
     waiting.addFirst(
-        new Errand<>(
+        new WorkerTask<>(
             null,
             () -> {
               agenda.unpark(track);
@@ -341,7 +341,7 @@ public final class WorkQueue {
   }
 
   private boolean maySendSlice() {
-    return gathering.hasRipe() && slicesOut < (yieldsToCalls() ? 1 : SLICES_AT_ONCE);
+    return batchedTasks.hasRipe() && slicesOut < (yieldsToCalls() ? 1 : SLICES_AT_ONCE);
   }
 
   /** What nobody waits for is put off during a backlog, for as long as the queue has room. */
@@ -351,7 +351,7 @@ public final class WorkQueue {
 
   /** A full queue would stop the writes of every primary that this node backs up. */
   private boolean yieldsToApplies() {
-    return bytes > fullBytes / 4 * 3 && gathering.hasRipe();
+    return bytes > fullBytes / 4 * 3 && batchedTasks.hasRipe();
   }
 
   private void send() {
@@ -371,11 +371,11 @@ public final class WorkQueue {
 
   private void sendSlice() {
     int sliceCost =
-        Math.max(LEAST_SLICE_COST, yieldsToCalls() ? 0 : gathering.cost() / SLICE_SHARE);
-    int leave = gathering.cost() - Math.min(BATCH_COST, sliceCost);
-    warmer.keep(gathering.warmOldest(gathering.cost() - leave));
-    while (gathering.hasRipe() && gathering.cost() > leave) {
-      gathering.releaseOldest(gathering.cost() - leave, enqueue, letWait);
+        Math.max(LEAST_SLICE_COST, yieldsToCalls() ? 0 : batchedTasks.cost() / SLICE_SHARE);
+    int leave = batchedTasks.cost() - Math.min(BATCH_COST, sliceCost);
+    warmer.keep(batchedTasks.warmOldest(batchedTasks.cost() - leave));
+    while (batchedTasks.hasRipe() && batchedTasks.cost() > leave) {
+      batchedTasks.releaseOldest(batchedTasks.cost() - leave, enqueue, letWait);
     }
     if (!waiting.isEmpty()) {
       slicesOut++;
@@ -399,7 +399,7 @@ public final class WorkQueue {
       batch.add(task);
     }
     long now = env.nanos();
-    outflow.onLeft(batch.size(), waiting.isEmpty(), now);
+    drainRate.onLeft(batch.size(), waiting.isEmpty(), now);
     if (batchesOut++ == 0) {
       progressNanos = now;
     }

@@ -13,8 +13,8 @@ import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.Services;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.machine.PartitionMachine;
@@ -94,7 +94,7 @@ class StoreFailureTest {
 
       Effect effect = Objects.requireNonNull(ran.join().effect());
       assertEquals(0, effect.length());
-      assertTrue(Dropped.is(effect.result()));
+      assertTrue(DroppedResults.is(effect.result()));
     }
   }
 }

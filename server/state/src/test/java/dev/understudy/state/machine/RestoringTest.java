@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.service.Services;
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.Counters;
 import dev.understudy.state.ids.IdAccount;
 import dev.understudy.state.mail.Marks;

@@ -3,7 +3,7 @@ package dev.understudy.state.mail;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.rows.GroupTable;
 import java.util.Arrays;
 import java.util.Map;

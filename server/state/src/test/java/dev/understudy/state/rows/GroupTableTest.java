@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Rows;
-import dev.understudy.service.RowLimits;
+import dev.understudy.service.rows.RowLimits;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;

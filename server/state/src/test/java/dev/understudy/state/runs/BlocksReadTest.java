@@ -6,6 +6,15 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.runs.block.Block;
+import dev.understudy.state.runs.block.BlockSource;
+import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.block.LayerCursor;
+import dev.understudy.state.runs.block.TreeCursor;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunBuilder;
+import dev.understudy.state.runs.file.RunFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -28,8 +37,8 @@ class BlocksReadTest implements BlockSource {
     return block;
   }
 
-  private static Cut key(long number) {
-    return Cut.before(Rows.key(number));
+  private static KeyBound key(long number) {
+    return KeyBound.before(Rows.key(number));
   }
 
   private Block onlyGroupOf(Run run) {
@@ -85,7 +94,7 @@ class BlocksReadTest implements BlockSource {
       builder.endGroup(key(0));
       Run run = builder.endRun(new byte[0], 0, 0, 0);
       LayerCursor[] cursors = {new TreeCursor(run, this, onlyGroupOf(run), true, key(rows))};
-      Merge items = new Merge(cursors, 1, true, key(rows), null);
+      MergedCursor items = new MergedCursor(cursors, 1, true, key(rows), null);
       leaves = 0;
       for (int age = 1; age <= 20; age++) {
         assertTrue(items.next());

@@ -15,6 +15,12 @@ import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.EngineRig.Kind;
+import dev.understudy.state.runs.block.GroupKeys;
+import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.file.RunBuilder;
+import dev.understudy.state.runs.file.RunFile;
+import dev.understudy.state.runs.file.StoreManifest;
+import dev.understudy.state.runs.file.StoredRuns;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -200,7 +206,7 @@ class DamageTest {
     if (crashes) {
       rig.world.runFor(Duration.ofSeconds(1));
       rig.crash();
-      drive.write(StoreFiles.LIST, new Manifest(Owner.UNKNOWN, 1, List.of()).encode());
+      drive.write(StoreFiles.LIST, new StoreManifest(Owner.UNKNOWN, 1, List.of()).encode());
       rig.start();
     }
     rig.world.runFor(Duration.ofSeconds(5));
@@ -224,14 +230,14 @@ class DamageTest {
   void aRunThatIsOutOfOrderIsNotMerged() {
     RunFile file = new RunFile(1);
     RunBuilder builder = new RunBuilder(file, new Encoder(0));
-    builder.addRow(Cut.before(new byte[] {2}), new byte[0], 0, 0);
-    builder.addRow(Cut.before(new byte[] {1}), new byte[0], 0, 0);
-    builder.endGroup(Cut.before(GroupKeys.of(new byte[] {'g'})));
-    Stored stored =
-        new Stored(
+    builder.addRow(KeyBound.before(new byte[] {2}), new byte[0], 0, 0);
+    builder.addRow(KeyBound.before(new byte[] {1}), new byte[0], 0, 0);
+    builder.endGroup(KeyBound.before(GroupKeys.of(new byte[] {'g'})));
+    StoredRuns stored =
+        new StoredRuns(
             EngineRig.PARTITION, new Position(1, 1), List.of(builder.endRun(new byte[0], 0, 0, 0)));
     drive.write(file.name, builder.output().toBytes());
-    drive.write(StoreFiles.LIST, new Manifest(Owner.UNKNOWN, 2, List.of(stored)).encode());
+    drive.write(StoreFiles.LIST, new StoreManifest(Owner.UNKNOWN, 2, List.of(stored)).encode());
     rig.start();
 
     apply(1);

@@ -5,10 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.protocol.Partitioning;
-import dev.understudy.service.Names;
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.encoding.Names;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.rows.GroupTable;
 import dev.understudy.state.rows.RowSource;
+import dev.understudy.state.runs.block.GroupKeys;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;

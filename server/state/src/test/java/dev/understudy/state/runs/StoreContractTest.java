@@ -10,11 +10,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.Dropped;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.runs.EngineRig.Kind;
+import dev.understudy.state.runs.file.Catalog;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -64,7 +65,7 @@ class StoreContractTest {
     Entry draft = new Entry(1, plain.index(), 0, 0, new Write(7, plain.index(), 0, 0, command));
     Entry ran = primary.await(then -> primary.state.run(draft, then::accept));
     if (failing) {
-      assertTrue(Dropped.is(ran.effect().result()));
+      assertTrue(DroppedResults.is(ran.effect().result()));
     } else {
       assertArrayEquals(ScriptedService.run(model, command), ran.effect().result(), ran.toString());
     }

@@ -126,7 +126,7 @@ class WatchdogTest {
     IntStream.range(0, 10).forEach(each -> call(SLOW));
     ticks.acquire(200);
 
-    assertNull(CompletableFuture.supplyAsync(queue::ailment, real).get(1, MINUTES));
+    assertNull(CompletableFuture.supplyAsync(queue::processDamage, real).get(1, MINUTES));
   }
 
   @ParameterizedTest
@@ -180,10 +180,10 @@ class WatchdogTest {
     }
   }
 
-  private @Nullable Ailment ailmentAfter(int moreTicks) throws Exception {
+  private @Nullable ProcessDamage ailmentAfter(int moreTicks) throws Exception {
     ticks.drainPermits();
     ticks.acquire(moreTicks);
-    return CompletableFuture.supplyAsync(queue::ailment, real).get(1, MINUTES);
+    return CompletableFuture.supplyAsync(queue::processDamage, real).get(1, MINUTES);
   }
 
   private WorkQueue queueWithLimit(long nanos) {

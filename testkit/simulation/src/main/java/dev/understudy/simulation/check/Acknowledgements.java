@@ -177,7 +177,7 @@ public final class Acknowledgements {
         return false;
       }
     }
-    return Prospects.voters(config).stream()
+    return ExpectedAvailability.voters(config).stream()
         .anyMatch(life -> isSpared.test(life) && !config.filling().contains(life.node()));
   }
 

@@ -4,7 +4,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
-import dev.understudy.simulation.check.Prospects.Prospect;
+import dev.understudy.simulation.check.ExpectedAvailability.Prospect;
 import dev.understudy.workload.history.Request;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ public final class BackInTime {
 
   private final Configurations configurations;
   private final OnePrimary primaries;
-  private final Prospects prospects;
+  private final ExpectedAvailability expectedAvailability;
   private final Disks disks;
   private final Verdicts verdicts;
   private final @Nullable Track[] tracks;
@@ -57,12 +57,12 @@ public final class BackInTime {
   BackInTime(
       Configurations configurations,
       OnePrimary primaries,
-      Prospects prospects,
+      ExpectedAvailability expectedAvailability,
       Disks disks,
       Verdicts verdicts) {
     this.configurations = configurations;
     this.primaries = primaries;
-    this.prospects = prospects;
+    this.expectedAvailability = expectedAvailability;
     this.disks = disks;
     this.verdicts = verdicts;
     tracks = new Track[configurations.partitions()];
@@ -90,7 +90,7 @@ public final class BackInTime {
   }
 
   private void look(Config config, Track track, Conditions conditions, long nanos) {
-    Prospect prospect = prospects.of(config, conditions);
+    Prospect prospect = expectedAvailability.of(config, conditions);
     Config seen = Objects.requireNonNullElse(track.seen, config);
     if (prospect == Prospect.ON_TWO_MACHINES
         && track.prospectSince <= nanos - LIMIT_NANOS / 2
@@ -134,26 +134,27 @@ public final class BackInTime {
       track.copyingSince = NEVER;
     }
     if (prospect == Prospect.NONE
-        || prospects.excusedCopyNanos() == 0
+        || expectedAvailability.excusedCopyNanos() == 0
         || !awaitsACopy(config, conditions)) {
       return false;
     }
     track.copyingSince = Math.min(track.copyingSince, nanos);
     return nanos - track.copyingSince
-        < prospects.excusedCopyNanos() + copyDelayNanos(config, conditions);
+        < expectedAvailability.excusedCopyNanos() + copyDelayNanos(config, conditions);
   }
 
   /** Only the primary's machine has the state, and the first copy to arrive ends the wait. */
   private static long copyDelayNanos(Config config, Conditions conditions) {
     int primary = config.primary().node();
-    return Arrays.stream(Prospects.holdersElsewhere(config, reachedByPrimary(config, conditions)))
+    return Arrays.stream(
+            ExpectedAvailability.holdersElsewhere(config, reachedByPrimary(config, conditions)))
         .mapToLong(learner -> conditions.copyDelayNanos(primary, learner))
         .min()
         .orElse(0);
   }
 
   private boolean awaitsACopy(Config config, Conditions conditions) {
-    return prospects.awaitsACopy(config, reachedByPrimary(config, conditions));
+    return expectedAvailability.awaitsACopy(config, reachedByPrimary(config, conditions));
   }
 
   private static IntPredicate reachedByPrimary(Config config, Conditions conditions) {

@@ -11,7 +11,7 @@ import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.Dropped;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.service.events.StoredEvent;
 import dev.understudy.workload.check.Hints;
 import dev.understudy.workload.history.Request;
@@ -43,7 +43,7 @@ public final class Checkers {
   private final OnePrimary primaries;
   private final EqualReplicas replicas;
   private final AppliedOnce once;
-  private final Prospects prospects;
+  private final ExpectedAvailability expectedAvailability;
   private final BackInTime back;
   private final TrueOrder order;
   private final ExcusedLosses losses;
@@ -51,7 +51,7 @@ public final class Checkers {
   /** Empty unless an operator may recover partitions, because it keeps every entry. */
   private final List<AcceptedLosses> accepted = new ArrayList<>();
 
-  private final List<Salvage> salvages = new ArrayList<>();
+  private final List<RecoverableHistory> salvages = new ArrayList<>();
 
   private final Function<Entry, String> describe;
   private @Nullable TimersOnce timers;
@@ -78,8 +78,8 @@ public final class Checkers {
     replicas = new EqualReplicas(partitions, describe, verdicts);
     once = new AppliedOnce(partitions, describe, verdicts);
     order = new TrueOrder(partitions);
-    prospects = new Prospects(copies, disks, rules);
-    back = new BackInTime(configurations, primaries, prospects, disks, verdicts);
+    expectedAvailability = new ExpectedAvailability(copies, disks, rules);
+    back = new BackInTime(configurations, primaries, expectedAvailability, disks, verdicts);
   }
 
   public Configurations configurations() {
@@ -98,8 +98,8 @@ public final class Checkers {
     return acknowledgements;
   }
 
-  public Prospects prospects() {
-    return prospects;
+  public ExpectedAvailability expectedAvailability() {
+    return expectedAvailability;
   }
 
   public Hints trueOrder() {
@@ -122,7 +122,7 @@ public final class Checkers {
   public void expectRecoveries() {
     for (int partition = 0; partition < configurations.partitions(); partition++) {
       accepted.add(new AcceptedLosses(partition, verdicts));
-      salvages.add(new Salvage(disks));
+      salvages.add(new RecoverableHistory(disks));
     }
   }
 
@@ -380,8 +380,8 @@ public final class Checkers {
       stock(
           partition,
           hasHadRole
-              ? salvage -> salvage.onLogged(node, end)
-              : salvage -> salvage.onFound(node, end));
+              ? recoverableHistory -> recoverableHistory.onLogged(node, end)
+              : recoverableHistory -> recoverableHistory.onFound(node, end));
       boolean isStarting = !hasHadRole;
       machine.tell(
           partition,
@@ -401,7 +401,7 @@ public final class Checkers {
 
     @Override
     public void onReset(int partition, long baseIndex, long baseTerm) {
-      stock(partition, salvage -> salvage.onReset(node, baseIndex));
+      stock(partition, recoverableHistory -> recoverableHistory.onReset(node, baseIndex));
       if (!hasHadRole) {
         // A starting node moves a log up to the state that it has found.
         machine.tell(partition, () -> copies.of(partition, node).onApplied(baseIndex));
@@ -427,7 +427,7 @@ public final class Checkers {
 
     @Override
     public void onRemoved(int partition) {
-      stock(partition, salvage -> salvage.onReset(node, 0));
+      stock(partition, recoverableHistory -> recoverableHistory.onReset(node, 0));
       judge(
           partition,
           () -> {
@@ -470,16 +470,19 @@ public final class Checkers {
         if (itsStatus == CallMessage.Status.OK) {
           executed.add(
               new Execution(
-                  write, Dropped.is(itsResult), Dropped.isForSpace(itsResult), resultDigest));
+                  write,
+                  DroppedResults.is(itsResult),
+                  DroppedResults.isForSpace(itsResult),
+                  resultDigest));
         }
       }
-      stock(partition, salvage -> salvage.onApplied(node, entry.index()));
+      stock(partition, recoverableHistory -> recoverableHistory.onApplied(node, entry.index()));
       Application applied =
           new Application(entry, executed, (int) stamp, results, machine.trueNanos());
       judge(partition, () -> Checkers.this.onApplied(node, partition, applied));
     }
 
-    private void stock(int partition, Consumer<Salvage> note) {
+    private void stock(int partition, Consumer<RecoverableHistory> note) {
       if (!salvages.isEmpty()) {
         machine.tell(partition, () -> note.accept(salvages.get(partition)));
       }

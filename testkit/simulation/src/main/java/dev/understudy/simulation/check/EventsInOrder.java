@@ -2,10 +2,10 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.api.Cursor;
 import dev.understudy.protocol.Entry;
-import dev.understudy.service.SystemGroups;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventRows;
 import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.rows.Changes;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,8 +2,8 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Partitioning;
-import dev.understudy.service.KeptMessage;
-import dev.understudy.service.SystemGroups;
+import dev.understudy.service.rows.KeptMessage;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.machine.Deliver;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.SystemCommand;

@@ -2,7 +2,7 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
-import dev.understudy.service.Dropped;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.mail.Backlog;
 import dev.understudy.state.mail.OutboxTable;
@@ -92,7 +92,8 @@ public final class MessagesOnce {
     if (!isFull
         && ofClients.stream()
             .anyMatch(
-                each -> Dropped.isForBacklog(each.result()) && each.kind() == Effect.Kind.RAN)) {
+                each ->
+                    DroppedResults.isForBacklog(each.result()) && each.kind() == Effect.Kind.RAN)) {
       object(partition, entry, "blames a backlog, and none is full");
     } else if (isFull && ofClients.stream().anyMatch(each -> each.kind() == Effect.Kind.REFUSED)) {
       backlogs.refusalNanos.add(nanos);

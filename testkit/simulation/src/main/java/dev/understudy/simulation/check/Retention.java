@@ -132,7 +132,7 @@ final class Retention {
   }
 
   private void requireCause(Config before, Config config) {
-    for (Member voter : Prospects.voters(before)) {
+    for (Member voter : ExpectedAvailability.voters(before)) {
       Member former = config.former(voter.node());
       if (former != null && former.isLost() && disks.isIntact(voter)) {
         verdicts.broken(

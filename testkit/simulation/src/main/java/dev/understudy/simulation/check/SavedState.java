@@ -2,7 +2,7 @@ package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.EntryId;
-import dev.understudy.state.archive.Sequel;
+import dev.understudy.state.archive.ChangesSinceSave;
 import dev.understudy.state.machine.Position;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /** A partition's state as a replica has given it out, in a form that compares. */
-public final class SavedState implements Sequel.RowTaker {
+public final class SavedState implements ChangesSinceSave.RowTaker {
   static final SavedState EMPTY = new SavedState(Position.EMPTY);
 
   public final Position position;
@@ -39,13 +39,13 @@ public final class SavedState implements Sequel.RowTaker {
   /** Whether it has the very rows and request ids that those entries make of that state. */
   @SuppressWarnings("ByteBufferBackingArray") // Each wraps a whole array.
   boolean follows(SavedState before, Collection<Entry> between) {
-    Sequel sequel = new Sequel(before.position, before.ids);
-    between.forEach(sequel::apply);
+    ChangesSinceSave changesSinceSave = new ChangesSinceSave(before.position, before.ids);
+    between.forEach(changesSinceSave::apply);
     SavedState rolled = new SavedState(position);
-    Sequel.RowTaker kept = sequel.kept(rolled);
+    ChangesSinceSave.RowTaker kept = changesSinceSave.kept(rolled);
     before.rows.forEach(
         (at, value) -> kept.accept(at.get(0).array(), at.get(1).array(), value.array()));
-    sequel.giveNewRows(rolled);
-    return rolled.rows.equals(rows) && Arrays.equals(sequel.ids(), ids);
+    changesSinceSave.giveNewRows(rolled);
+    return rolled.rows.equals(rows) && Arrays.equals(changesSinceSave.ids(), ids);
   }
 }

@@ -1,10 +1,10 @@
 package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.Entry;
-import dev.understudy.service.KeptMessage;
-import dev.understudy.service.Names;
-import dev.understudy.service.SystemGroups;
-import dev.understudy.service.TimerRow;
+import dev.understudy.service.encoding.Names;
+import dev.understudy.service.rows.KeptMessage;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.service.rows.TimerRow;
 import dev.understudy.state.machine.Fire;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.rows.Changes;

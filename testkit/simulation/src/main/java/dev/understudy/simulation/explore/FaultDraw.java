@@ -100,15 +100,16 @@ final class FaultDraw {
               away * MILLIS));
     }
     if (dice.oneIn(2)) {
-      long start = dice.below((int) Math.max(1, stormMillis - Ambushes.LONGEST_MILLIS));
+      long start = dice.below((int) Math.max(1, stormMillis - TimedFaultSequences.LONGEST_MILLIS));
       if (dice.oneIn(2)) {
         // A storm would often have moved the roles that an ambush aims at.
         faults.removeIf(
             fault ->
                 fault.forNanos() != Fault.NEVER
-                    && fault.atNanos() < (start + Ambushes.LONGEST_MILLIS) * MILLIS);
+                    && fault.atNanos() < (start + TimedFaultSequences.LONGEST_MILLIS) * MILLIS);
       }
-      faults.addAll(Ambushes.draw(dice, fleet, start, !ownFaults, leaseOutlastsSuspicion));
+      faults.addAll(
+          TimedFaultSequences.draw(dice, fleet, start, !ownFaults, leaseOutlastsSuspicion));
     }
     if (dice.oneIn(4) && faults.stream().noneMatch(fault -> fault.kind() == Kind.CLOCK_JUMP)) {
       oneWrongClock();

@@ -470,7 +470,7 @@ class CheckersTest {
     Config config = configure(2, 1, 2);
     assertBroken();
 
-    assertEquals(!isCut, checkers.prospects().needsNoOperator(config, node -> true));
+    assertEquals(!isCut, checkers.expectedAvailability().needsNoOperator(config, node -> true));
   }
 
   @Test

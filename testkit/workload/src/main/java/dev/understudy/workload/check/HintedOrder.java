@@ -2,7 +2,7 @@ package dev.understudy.workload.check;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.client.Outcome;
-import dev.understudy.service.Signature;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.Comparator;

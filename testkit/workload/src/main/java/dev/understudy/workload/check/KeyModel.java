@@ -2,7 +2,7 @@ package dev.understudy.workload.check;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Signature;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.history.Request;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -2,10 +2,10 @@ package dev.understudy.workload.check;
 
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
-import dev.understudy.service.Dropped;
-import dev.understudy.service.Glance;
-import dev.understudy.service.Schema;
-import dev.understudy.service.Signature;
+import dev.understudy.service.call.CallPeek;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -113,7 +113,7 @@ final class LoggedOrder {
       return write.id() == null ? placeLaterCall(write) : objection("no client sent", write);
     } else if (!logged.add(write.id())) {
       return Finding.of("P3 applied twice: the log has this write again", sent);
-    } else if (Dropped.is(write.result())) {
+    } else if (DroppedResults.is(write.result())) {
       return sent.answered() && !ModelJudge.wasDropped(sent) ? Finding.of(UNEXPLAINED, sent) : null;
     } else if (sent.outcome() == Outcome.REFUSED) {
       return Finding.of("P3 the log has a write that was refused", sent);
@@ -126,13 +126,13 @@ final class LoggedOrder {
   }
 
   private @Nullable Finding placeLaterCall(LoggedWrite call) {
-    boolean wasDropped = Dropped.is(call.result());
+    boolean wasDropped = DroppedResults.is(call.result());
     KeyModel runner = wasDropped ? model.copy() : model;
     if (!wasDropped && !call.claim().test(model.store)) {
       return objection("T1 no timer was due for", call);
     }
     byte[] result = runner.write(call.command(), call.inputs());
-    boolean agrees = result != null && wasDropped == (Glance.thrownIn(result) != null);
+    boolean agrees = result != null && wasDropped == (CallPeek.thrownIn(result) != null);
     return agrees || (wasDropped && allowsDroppedCalls)
         ? null
         : objection(wasDropped ? "the cluster dropped" : "only the model fails at", call);

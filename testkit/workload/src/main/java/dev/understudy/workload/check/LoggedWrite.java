@@ -1,7 +1,7 @@
 package dev.understudy.workload.check;
 
 import dev.understudy.client.RequestId;
-import dev.understudy.service.KeyedStore;
+import dev.understudy.service.rows.KeyedStore;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.understudy.workload.check;
 
 import dev.understudy.service.Service;
-import dev.understudy.service.StateCheck;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.saved.StateCheck;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -3,8 +3,8 @@ package dev.understudy.workload.check;
 import dev.understudy.api.ServiceException;
 import dev.understudy.client.Outcome;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Glance;
-import dev.understudy.service.Signature;
+import dev.understudy.service.call.CallPeek;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.clock.ShiftedCopy;
 import dev.understudy.workload.clock.ShiftedTime;
 import dev.understudy.workload.history.Request;
@@ -323,7 +323,9 @@ final class ModelJudge implements Judge {
         return null;
       }
       boolean wasUndone =
-          write.sender != null ? Glance.thrownIn(result) != null : reruns.wasUndone(write.request);
+          write.sender != null
+              ? CallPeek.thrownIn(result) != null
+              : reruns.wasUndone(write.request);
       if (wasUndone) {
         run = new Run(trial, run.placed, store.copy());
         run.heap = heap;

@@ -1,10 +1,10 @@
 package dev.understudy.workload.check;
 
 import dev.understudy.api.Rows;
-import dev.understudy.service.KeyedStore;
-import dev.understudy.service.Names;
-import dev.understudy.service.RowLimits;
+import dev.understudy.service.encoding.Names;
 import dev.understudy.service.events.EventWriter;
+import dev.understudy.service.rows.KeyedStore;
+import dev.understudy.service.rows.RowLimits;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.understudy.workload.check;
 
 import dev.understudy.service.BoundService;
-import dev.understudy.service.KeyedStore;
+import dev.understudy.service.rows.KeyedStore;
 import dev.understudy.workload.history.Request;
 import java.util.List;
 import java.util.stream.LongStream;

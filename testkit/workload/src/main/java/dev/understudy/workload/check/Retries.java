@@ -1,7 +1,7 @@
 package dev.understudy.workload.check;
 
 import dev.understudy.client.Outcome;
-import dev.understudy.service.Schema;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.workload.history.Request;
 import java.util.ArrayList;
 import java.util.HashMap;

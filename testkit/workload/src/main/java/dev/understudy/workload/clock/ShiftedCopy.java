@@ -11,19 +11,19 @@ import org.objectweb.asm.ClassWriter;
  * by a number that it has drawn once, would otherwise do the same on all its replicas.
  */
 public final class ShiftedCopy extends ClassLoader {
-  private static final ClassValue<Homes> HOMES =
+  private static final ClassValue<CodeLocations> HOMES =
       new ClassValue<>() {
         @Override
-        protected Homes computeValue(Class<?> original) {
-          return new Homes(original);
+        protected CodeLocations computeValue(Class<?> original) {
+          return new CodeLocations(original);
         }
       };
 
-  private final Homes homes;
+  private final CodeLocations codeLocations;
 
   private ShiftedCopy(Class<?> original) {
     super(original.getClassLoader());
-    homes = HOMES.get(original);
+    codeLocations = HOMES.get(original);
   }
 
   /** Whether its code can read the real clock, or has randomness of its own. */
@@ -50,7 +50,7 @@ public final class ShiftedCopy extends ClassLoader {
     if (loaded != null) {
       return loaded;
     }
-    ClassReader reader = homes.read(name);
+    ClassReader reader = codeLocations.read(name);
     if (reader == null) {
       return super.loadClass(name, resolve);
     }

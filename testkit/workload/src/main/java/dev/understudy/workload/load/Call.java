@@ -1,6 +1,6 @@
 package dev.understudy.workload.load;
 
-import dev.understudy.service.Signature;
+import dev.understudy.service.schema.Signature;
 
 /** One request, encoded. {@link Draw#call} makes one. */
 public final class Call {

@@ -9,8 +9,8 @@ import dev.understudy.client.Watches;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.MalformedException;
-import dev.understudy.service.Dropped;
-import dev.understudy.service.Signature;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.history.Bodies;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.history.RequestLog;
@@ -250,9 +250,10 @@ final class Caller {
   private void end(Open request, Outcome told, byte[] body, long now) {
     // It changed nothing, and must not count as a write that was saved.
     boolean metABadDisk =
-        (request.method.write() && Dropped.isForSpace(body)) || Dropped.isForLostRows(body);
+        (request.method.write() && DroppedResults.isForSpace(body))
+            || DroppedResults.isForLostRows(body);
     Outcome outcome = metABadDisk ? Outcome.REFUSED : told;
-    if (Dropped.isForLostRows(body)) {
+    if (DroppedResults.isForLostRows(body)) {
       load.keysWithLostRows.add(request.key);
     }
     request.ended = true;

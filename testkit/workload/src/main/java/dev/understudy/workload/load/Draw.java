@@ -2,8 +2,8 @@ package dev.understudy.workload.load;
 
 import dev.understudy.api.ServiceException;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.service.Signature;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.history.Bodies;
 import dev.understudy.workload.scenario.Traffic;
 import java.math.BigInteger;

@@ -4,7 +4,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.protocol.wire.Decoder;
 import dev.understudy.protocol.wire.Encoder;
-import dev.understudy.service.Signature;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.history.Chunks;
 import dev.understudy.workload.history.Request;
 import dev.understudy.workload.history.RequestLog;

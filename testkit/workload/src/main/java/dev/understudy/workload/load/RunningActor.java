@@ -5,7 +5,7 @@ import dev.understudy.client.Outcome;
 import dev.understudy.client.Watches;
 import dev.understudy.env.Environment;
 import dev.understudy.service.EventType;
-import dev.understudy.service.TypedMethod;
+import dev.understudy.service.call.TypedMethod;
 import dev.understudy.service.events.EventPage;
 import dev.understudy.service.events.EventQuery;
 import dev.understudy.service.events.StoredEvent;

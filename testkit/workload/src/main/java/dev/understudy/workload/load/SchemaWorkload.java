@@ -1,9 +1,9 @@
 package dev.understudy.workload.load;
 
-import dev.understudy.service.Field;
-import dev.understudy.service.Schema;
-import dev.understudy.service.Shape;
-import dev.understudy.service.Signature;
+import dev.understudy.service.schema.Field;
+import dev.understudy.service.schema.Schema;
+import dev.understudy.service.schema.Shape;
+import dev.understudy.service.schema.Signature;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.ArrayList;

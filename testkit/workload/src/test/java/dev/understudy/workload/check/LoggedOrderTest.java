@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.service.BoundService;
-import dev.understudy.service.Dropped;
 import dev.understudy.service.Services;
-import dev.understudy.service.Signature;
+import dev.understudy.service.call.DroppedResults;
+import dev.understudy.service.schema.Signature;
 import dev.understudy.workload.history.Request;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -93,9 +93,10 @@ class LoggedOrderTest {
 
   @Test
   void aLaterCallMustBeDueAndFailJustWhereTheModelDoes() {
-    assertEquals("", judge(List.of(later(-1, Dropped.result("negative"))), get(0, 0, 1)));
+    assertEquals("", judge(List.of(later(-1, DroppedResults.result("negative"))), get(0, 0, 1)));
     assertFinds(
-        "the cluster dropped", judge(List.of(later(1, Dropped.result("why"))), get(0, 0, 1)));
+        "the cluster dropped",
+        judge(List.of(later(1, DroppedResults.result("why"))), get(0, 0, 1)));
     assertFinds("only the model", judge(List.of(later(-1, new byte[] {0})), get(0, 0, 1)));
     assertFinds("T1", judge(List.of(later(0, new byte[] {0})), get(0, 0, 1)));
   }

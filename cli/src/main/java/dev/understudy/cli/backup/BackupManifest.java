@@ -1,0 +1,77 @@
+package dev.understudy.cli.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.understudy.process.support.Json;
+import dev.understudy.state.machine.Position;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+
+/**
+ * Says what a backup consists of, or, for one that is under way, which positions it must reach.
+ *
+ * @param cluster the id of the cluster that it was taken from
+ * @param began every write that was acknowledged before this time is in the backup
+ * @param schema the service's, encoded
+ * @param parts one for each partition, in their order
+ * @param starts the position after which each partition is archived, or none without an archive
+ */
+record BackupManifest(
+    String cluster, String began, byte[] schema, List<Part> parts, List<Position> starts) {
+  /** It also fixes how {@link Steps} cuts a file, on which a resumed restore relies. */
+  private static final int FORMAT = 4;
+
+  /**
+   * A partition's file. The size and the checksum are 0 and empty while the backup is under way.
+   */
+  record Part(Position position, long bytes, String sha256) {}
+
+  private record Sealed(int format, String sha256, BackupManifest backup) {}
+
+  static BackupManifest read(Path file) throws IOException {
+    JsonNode format = formatOf(file);
+    if (format.asInt() > FORMAT) {
+      throw new IllegalArgumentException(
+          file + " has format " + format + ", and this build reads formats up to " + FORMAT);
+    }
+    Sealed sealed = Json.read(file, Sealed.class);
+    if (sealed.format < 1
+        || sealed.backup == null
+        || !sealed.backup.checksum().equals(sealed.sha256)) {
+      throw new IllegalArgumentException(file + " is damaged: it fails its checksum");
+    }
+    return sealed.backup;
+  }
+
+  static boolean isOfEarlierRelease(Path file) throws IOException {
+    return formatOf(file).asInt() < FORMAT;
+  }
+
+  private static JsonNode formatOf(Path file) throws IOException {
+    return Json.read(file, JsonNode.class).path("format");
+  }
+
+  void write(Path file) throws IOException {
+    Json.write(file, new Sealed(FORMAT, checksum(), this), BackupDirectory.PRIVATE);
+  }
+
+  /** Tells this backup from others, and is never 0. */
+  long id() {
+    return HexFormat.fromHexDigitsToLong(checksum(), 0, 16) | 1;
+  }
+
+  boolean archived() {
+    return !starts.isEmpty();
+  }
+
+  long bytes() {
+    return parts.stream().mapToLong(Part::bytes).sum();
+  }
+
+  private String checksum() {
+    byte[] text = Json.line(this).getBytes(StandardCharsets.UTF_8);
+    return HexFormat.of().formatHex(SnapshotFile.sha256().digest(text));
+  }
+}

@@ -1,0 +1,170 @@
+package dev.understudy.cli.backup;
+
+import dev.understudy.cli.support.Failure;
+import dev.understudy.cli.support.ProgressLine;
+import dev.understudy.process.support.Waiting;
+import dev.understudy.runtime.disk.DurableFiles;
+import dev.understudy.state.machine.Position;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What a directory holds when a backup into it begins, and the rules for replacing that. */
+final class PreviousBackup {
+  private final Partitions partitions;
+  private final BackupDirectory directory;
+  private final @Nullable BackupManifest finished;
+
+  /** Read first, since a new archive would fall behind while a long one is gone through. */
+  private final List<Position> ends;
+
+  /** The saved states of its archive's legs. */
+  private final List<Path> legFiles = new ArrayList<>();
+
+  /** Refuses a directory that this cluster's backup must not go into now. */
+  PreviousBackup(Partitions partitions, BackupDirectory directory) throws IOException {
+    this.partitions = partitions;
+    this.directory = directory;
+    requireSameCluster(partitions, directory);
+    finished =
+        DurableFiles.exists(directory.finished())
+            ? BackupManifest.read(directory.finished())
+            : null;
+    if (finished != null) {
+      try (DirectoryLock lock = DirectoryLock.tryToReplace(directory)) {
+        if (lock == null) {
+          throw inUse("Nothing was changed.");
+        }
+      }
+    }
+    ends = finished == null ? List.of() : endsOf(finished);
+  }
+
+  /** Comes after the new backup's positions are fixed, so that a later loss shows in those. */
+  void requireAllHeld(PartitionSweep sweep) {
+    if (finished != null) {
+      sweep.run(
+          "comparing with the last backup",
+          PartitionSweep.QUESTIONS_AT_ONCE,
+          partition -> requireHeld(partition, ends.get(partition)));
+    }
+  }
+
+  /**
+   * A position names a state only within its cluster, and a new cluster must not replace a backup.
+   */
+  static void requireSameCluster(Partitions partitions, BackupDirectory directory)
+      throws IOException {
+    List<Path> manifests =
+        List.of(directory.finished(), directory.unfinished()).stream()
+            .filter(DurableFiles::exists)
+            .toList();
+    if (manifests.isEmpty() && !directory.files().isEmpty()) {
+      throw new IllegalArgumentException(
+          directory.path() + " holds parts of an unknown backup: choose another directory");
+    }
+    for (Path manifest : manifests) {
+      String cluster = BackupManifest.read(manifest).cluster();
+      if (!cluster.equals(partitions.clusterId())) {
+        throw new IllegalArgumentException(
+            "%s holds a backup of cluster %s, and this is cluster %s: choose another directory"
+                .formatted(directory.path(), cluster, partitions.clusterId()));
+      }
+    }
+  }
+
+  /** The last entry that it has of each partition. */
+  private List<Position> endsOf(BackupManifest backup) throws IOException {
+    List<Position> saved = backup.parts().stream().map(BackupManifest.Part::position).toList();
+    if (!backup.archived() || !DurableFiles.exists(directory.archive(backup))) {
+      return saved;
+    }
+    try {
+      Archive archive = new Archive(directory, backup);
+      return IntStream.range(0, saved.size())
+          .mapToObj(
+              at -> {
+                archive
+                    .legs(at)
+                    .forEach(
+                        restoreChain ->
+                            legFiles.add(directory.file(at, restoreChain.saved.position()).path()));
+                Position archived = archive.lastLeg(at).lineage.last();
+                return archived.index() > saved.get(at).index() ? archived : saved.get(at);
+              })
+          .toList();
+    } catch (IllegalArgumentException damaged) {
+      throw new Failure(
+          ("%s. So nobody can tell whether the cluster still has its entries, and the backup in %s"
+                  + " may be their only copy. Back up into another directory, or move this one aside.")
+              .formatted(damaged.getMessage(), directory.path()));
+    }
+  }
+
+  private boolean requireHeld(int partition, Position end) {
+    if (!partitions.trace(partition, end).holds()) {
+      throw new Failure(
+          ("partition %d has lost entries, as after `recover`, or has restarted too often since to"
+                  + " tell. The backup in %s may be their only copy. It was left as it is. Back up into another directory, or move this"
+                  + " one aside.")
+              .formatted(partition, directory.path()));
+    }
+    return true;
+  }
+
+  /** Without this, what failed runs have left would keep a full disk full. */
+  void deleteLeftovers(List<SnapshotFile> wanted) throws IOException {
+    deleteAllBut(
+        finished,
+        Stream.concat(wanted.stream().map(SnapshotFile::path), legFiles.stream()).toList());
+  }
+
+  /**
+   * Makes a backup the directory's own. It waits for a restore that has begun meanwhile.
+   *
+   * @param savedAgain the files that only its archive names
+   */
+  void replaceWith(BackupManifest backup, List<Path> savedAgain) throws IOException {
+    DurableFiles.sync(directory.path());
+    try (DirectoryLock unused = finished == null ? null : awaitLock()) {
+      backup.write(directory.finished());
+    }
+    Files.delete(directory.unfinished());
+    deleteAllBut(backup, savedAgain);
+  }
+
+  private DirectoryLock awaitLock() throws IOException {
+    ProgressLine line = new ProgressLine();
+    long deadline = System.nanoTime() + partitions.patience.toNanos();
+    for (; System.nanoTime() < deadline; Waiting.millis(100)) {
+      DirectoryLock lock = DirectoryLock.tryToReplace(directory);
+      if (lock != null) {
+        return lock;
+      }
+      line.show("waiting until the last backup is no longer read");
+    }
+    throw inUse("It stays, and `backup --resume` finishes the new one later.");
+  }
+
+  private Failure inUse(String consequence) {
+    return new Failure(
+        "a restore or a replay is reading the backup in %s. %s"
+            .formatted(directory.path(), consequence));
+  }
+
+  private void deleteAllBut(@Nullable BackupManifest backup, List<Path> more) throws IOException {
+    List<Path> kept = new ArrayList<>(more);
+    if (backup != null) {
+      kept.addAll(List.of(directory.archive(backup), directory.archiveEnd(backup)));
+      for (int partition = 0; partition < backup.parts().size(); partition++) {
+        kept.add(directory.file(partition, backup.parts().get(partition).position()).path());
+      }
+    }
+    directory.deleteAllBut(kept);
+  }
+}

@@ -1,0 +1,38 @@
+package dev.understudy.env;
+
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Walks a long list a stretch at a time, so that the loop serves calls in between. Visiting
+ * thousands of partitions in one turn would hold up every write for many milliseconds.
+ *
+ * @param stretch how many items are visited in one turn
+ */
+public record SlicedWalk(Environment env, int stretch) {
+  /** Well under a millisecond, even if each item misses the processor's cache several times. */
+  public static final int USUAL_STRETCH = 512;
+
+  private static final long REST_NANOS = 500_000;
+
+  public SlicedWalk(Environment env) {
+    this(env, USUAL_STRETCH);
+  }
+
+  /** Begins now. The list may grow at its end between turns, and those items are visited too. */
+  public <T> void through(List<T> items, Consumer<T> visit, Runnable done) {
+    from(0, items, visit, done);
+  }
+
+  private <T> void from(int first, List<T> items, Consumer<T> visit, Runnable done) {
+    int end = Math.min(items.size(), first + stretch);
+    for (int i = first; i < end; i++) {
+      visit.accept(items.get(i));
+    }
+    if (end == items.size()) {
+      done.run();
+    } else {
+      env.schedule(REST_NANOS, () -> from(end, items, visit, done));
+    }
+  }
+}

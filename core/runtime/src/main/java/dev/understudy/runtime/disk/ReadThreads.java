@@ -1,0 +1,88 @@
+package dev.understudy.runtime.disk;
+
+import dev.understudy.runtime.Worker;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
+
+/**
+ * Threads for reads that wait for the disk. Each starts only when those before it are busy, and the
+ * first takes the reads of any that cannot start.
+ */
+public final class ReadThreads implements Executor {
+  /** Enough to keep a solid-state disk busy. */
+  private static final int COUNT = 16;
+
+  /** If no read ends for so long, a worker has better things to do than wait. */
+  private static final long PATIENCE_MILLIS = 10;
+
+  private final List<Worker> threads;
+  private final AtomicIntegerArray unfinished = new AtomicIntegerArray(COUNT);
+
+  public ReadThreads(String name) {
+    threads = IntStream.range(0, COUNT).mapToObj(number -> new Worker(name + number)).toList();
+  }
+
+  @Override
+  public void execute(Runnable read) {
+    int wanted = leastBusy();
+    int chosen = threads.get(wanted).tryStart() ? wanted : 0;
+    unfinished.incrementAndGet(chosen);
+    threads
+        .get(chosen)
+        .execute(
+            () -> {
+              read.run();
+              unfinished.decrementAndGet(chosen);
+            });
+  }
+
+  /** Returns whether all have ended. A thread takes several, which saves waking others. */
+  public boolean runAll(List<? extends Runnable> reads) {
+    Queue<Runnable> left = new ConcurrentLinkedQueue<>(reads);
+    CountDownLatch open = new CountDownLatch(reads.size());
+    for (int woken = 0; woken < COUNT && 2 * woken < reads.size(); woken++) {
+      execute(
+          () -> {
+            for (Runnable read = left.poll(); read != null; read = left.poll()) {
+              read.run();
+              open.countDown();
+            }
+          });
+    }
+    try {
+      for (long before = Long.MAX_VALUE; open.getCount() < before; ) {
+        before = open.getCount();
+        if (open.await(PATIENCE_MILLIS, TimeUnit.MILLISECONDS)) {
+          return true;
+        }
+      }
+    } catch (InterruptedException ignored) {
+      // A service's method may leave its thread's flag set.
+    }
+    left.clear();
+    return false;
+  }
+
+  private int leastBusy() {
+    int least = 0;
+    for (int other = 1; other < COUNT; other++) {
+      least = unfinished.get(other) < unfinished.get(least) ? other : least;
+    }
+    return least;
+  }
+
+  /** As {@link Worker#diskWaitNanos}. */
+  public long diskWaitNanos(long nowNanos) {
+    return threads.stream().mapToLong(thread -> thread.diskWaitNanos(nowNanos)).max().orElse(0);
+  }
+
+  public void shutdown() {
+    threads.forEach(Worker::shutdown);
+  }
+}

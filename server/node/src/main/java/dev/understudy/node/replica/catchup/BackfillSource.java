@@ -1,0 +1,85 @@
+package dev.understudy.node.replica.catchup;
+
+import dev.understudy.log.PartitionLog;
+import dev.understudy.log.SharedLogRange;
+import dev.understudy.node.link.Link;
+import dev.understudy.node.link.PeerMessage;
+import dev.understudy.node.replica.Replica;
+import dev.understudy.protocol.Entries;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A primary's side of a follower's {@link Backfill}, for one attachment. */
+public final class BackfillSource implements CatchUpPacer.Sender {
+  /** An answer is one message, and this leaves its frame room for the largest entry. */
+  private static final int MOST_ANSWER_BYTES = 4 << 20;
+
+  private final Replica replica;
+  private final PartitionLog log;
+  private final Link link;
+  private long nextIndex;
+  private long throughIndex;
+  private boolean closed;
+
+  public BackfillSource(Replica replica, Link link) {
+    this.replica = replica;
+    this.log = replica.log;
+    this.link = link;
+  }
+
+  public void onLacks(PeerMessage.Lacks question) {
+    nextIndex = log.summary().commonIndex(question.shelf()) + 1;
+    throughIndex = question.throughIndex();
+    if (hasWhatIsLacked()) {
+      replica.node.catchUpPacer.join(this, log.placeOf(nextIndex));
+    } else {
+      answer(List.of());
+    }
+  }
+
+  private boolean hasWhatIsLacked() {
+    return nextIndex > log.baseIndex() && nextIndex <= Math.min(throughIndex, log.lastIndex());
+  }
+
+  @Override
+  public void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange) {
+    if (hasWhatIsLacked()) {
+      log.readRuns(nextIndex, Math.min(maxBytes, MOST_ANSWER_BYTES), sharedLogRange, this::answer);
+    } else {
+      answer(List.of());
+    }
+  }
+
+  private void answer(List<Entries> read) {
+    if (closed) {
+      return;
+    }
+    List<Entries> runs = new ArrayList<>(read.size());
+    for (Entries run : read) {
+      if (run.firstIndex() <= throughIndex) {
+        runs.add(run.through(Math.min(run.lastIndex(), throughIndex)));
+      }
+    }
+    replica.node.catchUpPacer.onRead(this, runs);
+    link.send(new PeerMessage.Missed(replica.partition, runs));
+    if (runs.isEmpty() || runs.get(runs.size() - 1).lastIndex() == throughIndex) {
+      replica.node.catchUpPacer.leave(this);
+    }
+  }
+
+  public void close() {
+    closed = true;
+    replica.node.catchUpPacer.leave(this);
+  }
+
+  @Override
+  public Replica replica() {
+    return replica;
+  }
+
+  @Override
+  public Link link() {
+    return link;
+  }
+}

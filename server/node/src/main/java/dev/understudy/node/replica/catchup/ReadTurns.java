@@ -1,0 +1,264 @@
+package dev.understudy.node.replica.catchup;
+
+import static dev.understudy.log.PartitionLog.NO_PLACE;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.log.PartitionLog;
+import dev.understudy.log.SharedLogRange;
+import dev.understudy.node.replica.Replica;
+import dev.understudy.node.replica.admission.WriteDelay;
+import dev.understudy.node.replica.membership.FailoverBacklog;
+import dev.understudy.protocol.Entries;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes turns among the partitions that read old entries for one consumer: a peer, or this node's
+ * store. A few each read a batch of their own. A crowd's entries lie all mixed in the log, so it
+ * passes over the log once and together, a stretch at a time. A few that writes wait for go first.
+ */
+public final class ReadTurns {
+  public static final int CROWD = 32;
+  static final int BATCH_BYTES = 256 << 10;
+
+  /** What may always be under way, however slow the consumer is. */
+  private static final int LEAST_BYTES = 4 * BATCH_BYTES;
+
+  /** About a millisecond of the loop. */
+  private static final int BYTES_PER_TURN = 384 << 10;
+
+  private static final int AWAITED_BYTES_PER_TURN = 6 << 20;
+
+  /** A stretch is so long that the consumer is done about this long after it has been read. */
+  private static final long STRETCH_NANOS = 250_000_000L;
+
+  /** After this, a crowd goes on without those that have not finished their stretch. */
+  private static final long STRAGGLING_NANOS = 2_000_000_000L;
+
+  /** Arrears that last longer are an overload, which must not keep old writes on one disk. */
+  private static final long FAILOVER_NANOS = 2_000_000_000L;
+
+  /** One partition's reading. It has its turn until it leaves or joins again. */
+  public interface Reader {
+    Replica replica();
+
+    /** See {@link PartitionLog#readRuns}. */
+    void readBatch(int maxBytes, @Nullable SharedLogRange sharedLogRange);
+  }
+
+  private final Environment env;
+  private final int leastBatches;
+  private final int mostBytes;
+  private final LongSupplier unsentBytes;
+
+  /** Each with the place of its next entry. */
+  private final Map<Reader, Long> waiting = new LinkedHashMap<>();
+
+  private final Set<Reader> awaited = new LinkedHashSet<>();
+  private final Set<Reader> reading = new HashSet<>();
+  private boolean grantDue;
+  private long gathersUntilNanos;
+  private boolean gathering;
+
+  /** A large batch counts at once, and is forgotten gradually. */
+  private long usualBytes = BATCH_BYTES;
+
+  private long stretchBytes = LEAST_BYTES;
+  private long stretchEnd;
+  private long restsUntilPlace;
+  private boolean inStretch;
+  private long lastReadNanos;
+  private long readInStretch;
+
+  /** Set while a stretch is under way. */
+  private @Nullable Timer straggling;
+
+  /**
+   * Starts with no readers.
+   *
+   * @param leastBatches so many of a few may read at once, unless their batches exceed a stretch
+   * @param mostBytes the longest stretch. No further one begins while as much has yet to leave for
+   *     the consumer.
+   */
+  public ReadTurns(Environment env, int leastBatches, int mostBytes, LongSupplier unsentBytes) {
+    this.mostBytes = mostBytes;
+    this.unsentBytes = unsentBytes;
+    this.env = env;
+    this.leastBatches = leastBatches;
+  }
+
+  boolean isCrowded() {
+    return waiting.size() + reading.size() >= CROWD;
+  }
+
+  /** Whether one batch has lately taken all the room, as a long entry does. */
+  public boolean hasLongBatches() {
+    return usualBytes > mostBytes;
+  }
+
+  boolean isIdle() {
+    return waiting.isEmpty() && reading.isEmpty();
+  }
+
+  /** More are on their way, so a crowd that nothing waits for does not set out yet. */
+  void gatherUntil(long nanos) {
+    gathersUntilNanos = nanos;
+  }
+
+  public void join(Reader reader, long place) {
+    reading.remove(reader);
+    waiting.put(reader, place);
+    grantSoon();
+  }
+
+  /** Moves it ahead if it waits, since writes wait for it. */
+  public void hurry(Reader reader) {
+    if (waiting.containsKey(reader) && awaited.add(reader)) {
+      grantSoon();
+    }
+  }
+
+  public void onRead(List<Entries> runs) {
+    long bytes = 0;
+    for (Entries run : runs) {
+      bytes += run.weightBytes();
+    }
+    usualBytes = Math.max(bytes, usualBytes - usualBytes / 8);
+    readInStretch += bytes;
+    lastReadNanos = env.nanos();
+  }
+
+  /** Ends its turn, or its wait for one. */
+  public void leave(Reader reader) {
+    awaited.remove(reader);
+    if (reading.remove(reader) || waiting.remove(reader) != null) {
+      grantSoon();
+    }
+  }
+
+  private void grantSoon() {
+    if (!grantDue) {
+      grantDue = true;
+      env.atEndOfTurn(this::grant);
+    }
+  }
+
+  private void grant() {
+    grantDue = false;
+    if (straggling != null) {
+      if (!reading.isEmpty()) {
+        return;
+      }
+      straggling.cancel();
+      straggling = null;
+      fitStretch();
+    }
+    if (waiting.size() < CROWD || (!awaited.isEmpty() && awaited.size() < CROWD)) {
+      grantBatches();
+    } else if (!awaited.isEmpty() || (env.nanos() >= gathersUntilNanos && !mayRest())) {
+      grantStretch();
+    } else if (!gathering) {
+      gathering = true;
+      env.schedule(
+          Math.max(WriteDelay.LONG_NANOS / 2, gathersUntilNanos - env.nanos()), this::onGathered);
+    }
+  }
+
+  /** It gives way to a failure's changes and to writes that are behind, but only for a while. */
+  private boolean mayRest() {
+    Replica any = waiting.keySet().iterator().next().replica();
+    FailoverBacklog failoverBacklog = any.node.failoverBacklog;
+    boolean isChanging =
+        failoverBacklog.isEmpty()
+            ? !any.node.pushedConfigs.isEmpty()
+            : failoverBacklog.ageNanos() < FAILOVER_NANOS;
+    return isChanging
+        || (any.node.writeDelay.isLong()
+            && env.nanos() - lastReadNanos < 2 * STRETCH_NANOS
+            && any.log.endPlace() < restsUntilPlace);
+  }
+
+  private void onGathered() {
+    gathering = false;
+    grantSoon();
+  }
+
+  private void grantBatches() {
+    long batches =
+        Math.min(1 + mostBytes / usualBytes, Math.max(leastBatches, LEAST_BYTES / usualBytes));
+    Set<Reader> others = waiting.size() < CROWD ? waiting.keySet() : Set.of();
+    while (reading.size() < batches && !(awaited.isEmpty() && others.isEmpty())) {
+      start((awaited.isEmpty() ? others : awaited).iterator().next(), BATCH_BYTES, null);
+    }
+    if (waiting.size() >= CROWD) {
+      awaitAll();
+    }
+  }
+
+  private void grantStretch() {
+    long first =
+        waiting.values().stream().filter(place -> place != NO_PLACE).min(Long::compare).orElse(0L);
+    if (Math.abs(first - stretchEnd) > stretchBytes) {
+      // The crowd's entries may lie far closer together there.
+      stretchBytes = Math.min(stretchBytes, 4 * LEAST_BYTES);
+    }
+    long end = first + stretchBytes;
+    stretchEnd = end;
+    // However busy the node stays, the crowd must gain on the log's end.
+    restsUntilPlace =
+        waiting.keySet().iterator().next().replica().log.endPlace() + stretchBytes * 2 / 3;
+    List<Reader> within = new ArrayList<>();
+    waiting.forEach(
+        (reader, place) -> {
+          if (place < end) {
+            within.add(reader);
+          }
+        });
+    SharedLogRange sharedLogRange =
+        new SharedLogRange(end, awaited.isEmpty() ? BYTES_PER_TURN : AWAITED_BYTES_PER_TURN);
+    inStretch = true;
+    awaitAll();
+    within.forEach(reader -> start(reader, mostBytes, sharedLogRange));
+  }
+
+  /** Nobody else gets a turn until those who have one are done. */
+  private void awaitAll() {
+    readInStretch = 0;
+    straggling = env.schedule(STRAGGLING_NANOS, this::onStraggling);
+  }
+
+  private void onStraggling() {
+    if (unsentBytes.getAsLong() >= mostBytes) {
+      straggling = env.schedule(STRAGGLING_NANOS, this::onStraggling);
+    } else {
+      reading.clear();
+      grantSoon();
+    }
+  }
+
+  private void fitStretch() {
+    if (inStretch && readInStretch > 0) {
+      long fitting =
+          readInStretch * STRETCH_NANOS / Math.max(1_000_000, env.nanos() - lastReadNanos);
+      long wanted = Math.max(LEAST_BYTES, fitting);
+      long next = Math.min(2 * stretchBytes, stretchBytes * wanted / readInStretch);
+      stretchBytes = Math.max(LEAST_BYTES, Math.min(mostBytes, next));
+    }
+    inStretch = false;
+  }
+
+  private void start(Reader reader, int maxBytes, @Nullable SharedLogRange sharedLogRange) {
+    awaited.remove(reader);
+    waiting.remove(reader);
+    reading.add(reader);
+    reader.readBatch(maxBytes, sharedLogRange);
+  }
+}

@@ -1,0 +1,129 @@
+package dev.understudy.node.replica.due;
+
+import dev.understudy.node.replica.Primary;
+import dev.understudy.node.replica.ReadRight;
+import dev.understudy.node.replica.Replica;
+import dev.understudy.protocol.NodeIds;
+import dev.understudy.state.PartitionState;
+import dev.understudy.state.machine.SystemCommand;
+import java.util.List;
+
+/** One term of a partition on its primary, as {@link SystemWork} may use it. */
+public final class PrimaryTerm {
+  private final Primary primary;
+  private final Replica replica;
+
+  /** How many commands it has logged or read in its latest turn. */
+  private int calls;
+
+  public PrimaryTerm(Primary primary) {
+    this.primary = primary;
+    replica = primary.replica;
+  }
+
+  public int partition() {
+    return replica.partition;
+  }
+
+  public long commitIndex() {
+    return replica.commitIndex();
+  }
+
+  /** Whether the term has committed, so that a read sees all that earlier ones did. */
+  public boolean isServing() {
+    return primary.isServing();
+  }
+
+  /** Whether it is known that no successor had answered a write by that time. */
+  public boolean wasSolePrimaryAt(long nanos, long nowNanos) {
+    return primary.isServing()
+        && primary.readRight.groundFor(nanos, nowNanos) != ReadRight.Ground.NONE;
+  }
+
+  /** Whether a command may be logged now. Reads would wait behind one that cannot be committed. */
+  public boolean canRun() {
+    return primary.isServing()
+        && primary.isAllowedToCommit()
+        && primary.canTakeWrites()
+        && replica.state.exists()
+        && !replica.state.isBusy()
+        && primary.writes.canRun()
+        && !replica.node.parts.clock().cluster.isTentative(false);
+  }
+
+  /** Those of the partition's members. */
+  public List<Integer> machines() {
+    return replica.config().members().stream()
+        .map(member -> NodeIds.machine(member.node()))
+        .toList();
+  }
+
+  /** A message counts as a waiting write, whether or not it can be logged. */
+  public void onMessageOffered() {
+    primary.commitWait.noteUnloggedCall();
+  }
+
+  /** Runs work that no caller waits for, now or in its turn. By then the term may be over. */
+  public void inTurn(Runnable work) {
+    replica.node.dueTurns.add(this, work);
+  }
+
+  /** The same for the rest of a turn, which goes ahead of those that have not begun. */
+  void resumeTurn(Runnable work) {
+    replica.node.dueTurns.addFirst(this, work);
+  }
+
+  /** Whether a turn that has logged so many commands may log another. */
+  public boolean mayLogAfter(int commands) {
+    return commands < DueTurns.LEAST_COMMANDS
+        || hasRoom()
+        || nanosFor(commands) < DueTurns.SHORT_QUEUE_NANOS;
+  }
+
+  /** Runs a turn, and returns how much work that has given the worker. */
+  long nanosOf(Runnable turn) {
+    long before = queueNanos();
+    calls = 0;
+    turn.run();
+    return Math.min(queueNanos() - before, nanosFor(calls));
+  }
+
+  private long nanosFor(int commands) {
+    return commands * replica.state.laterCallNanos();
+  }
+
+  boolean hasRoom() {
+    return queueNanos() < DueTurns.SHORT_QUEUE_NANOS;
+  }
+
+  /** Whether more calls would only hold up the partition's own callers. */
+  public boolean hasOwnQueue() {
+    return replica.state.ownQueueNanos() >= DueTurns.SHORT_QUEUE_NANOS;
+  }
+
+  private long queueNanos() {
+    return replica.state.queueNanos();
+  }
+
+  /** Logs an encoded system command, if it {@link #canRun}, and returns its index. */
+  public long log(byte[] command) {
+    replica.node.gauge().onLaterCall();
+    calls++;
+    return primary.writes.runSystem(command);
+  }
+
+  /** Runs one as a read, if it {@link #canRun}. The answer waits until all it saw is committed. */
+  public void read(SystemCommand command, PartitionState.Answer answer) {
+    calls++;
+    replica.state.read(command.encode(), answer);
+  }
+
+  /** Takes room for so many bytes from what the node keeps for requests, if there is any. */
+  public boolean tryHold(int bytes) {
+    return primary.allowance.tryTake(bytes);
+  }
+
+  public void release(int bytes) {
+    primary.allowance.giveBack(bytes);
+  }
+}

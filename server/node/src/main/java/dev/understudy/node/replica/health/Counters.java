@@ -1,0 +1,106 @@
+package dev.understudy.node.replica.health;
+
+import dev.understudy.node.NodeStats;
+import dev.understudy.node.replica.Primary;
+import dev.understudy.node.replica.Replica;
+import dev.understudy.node.replica.Replicas;
+import dev.understudy.node.session.Managers;
+import dev.understudy.protocol.PartitionLoad;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Counts what a node's replicas do, for the managers and for monitoring. */
+public final class Counters {
+  private static final int BUSIEST_REPORTED = 8;
+
+  public long writes;
+  public long reads;
+
+  private final Replicas node;
+  private final List<Primary> recentlyCalled = new ArrayList<>();
+  private long refused;
+  private long loadSinceNanos;
+
+  public Counters(Replicas node) {
+    this.node = node;
+    loadSinceNanos = node.parts.env().nanos();
+  }
+
+  public void onRequest(Primary primary) {
+    if (primary.recentRequests++ == 0) {
+      recentlyCalled.add(primary);
+    }
+  }
+
+  public void onRefused() {
+    refused++;
+  }
+
+  /** What the managers want to know, which starts a new period of load counting. */
+  public Managers.Vitals vitals() {
+    long now = node.parts.env().nanos();
+    long periodNanos = Math.max(1, now - loadSinceNanos);
+    loadSinceNanos = now;
+    List<PartitionLoad> busiest =
+        busiestOfRecentlyCalled().stream()
+            .map(
+                primary ->
+                    new PartitionLoad(
+                        primary.replica.partition,
+                        primary.recentRequests * 1_000_000_000L / periodNanos))
+            .toList();
+    recentlyCalled.forEach(primary -> primary.recentRequests = 0);
+    recentlyCalled.clear();
+    return new Managers.Vitals(
+        node.links.isDiskHung(),
+        node.links.strain(),
+        node.waiting.notServing(),
+        writes + reads,
+        busiest,
+        node.divergences.partitions(),
+        node.stoppedReplicas.report());
+  }
+
+  /** Sorting thousands would stop the loop for milliseconds. */
+  private List<Primary> busiestOfRecentlyCalled() {
+    List<Primary> busiest = new ArrayList<>();
+    for (Primary primary : recentlyCalled) {
+      int place = busiest.size();
+      while (place > 0 && busiest.get(place - 1).recentRequests < primary.recentRequests) {
+        place--;
+      }
+      if (place < BUSIEST_REPORTED && primary.isServing()) {
+        busiest.add(place, primary);
+        busiest.subList(Math.min(busiest.size(), BUSIEST_REPORTED), busiest.size()).clear();
+      }
+    }
+    return busiest;
+  }
+
+  /** False while its disk has stopped, it hears no peer, or it serves none of what it leads. */
+  public boolean isServing() {
+    NodeStats now = stats();
+    return !node.links.isDiskHung()
+        && !node.links.hearsNoPeer()
+        && (now.primaries() == 0 || now.serving() > 0);
+  }
+
+  public NodeStats stats() {
+    int primaries = 0;
+    for (Replica replica : node.assignments.replicas()) {
+      primaries += replica.primary() == null ? 0 : 1;
+    }
+    return new NodeStats(
+        node.assignments.replicas().size(),
+        primaries,
+        primaries - node.waiting.notServing().size(),
+        node.links.size(),
+        writes,
+        reads,
+        refused,
+        node.admission.heldBytes(),
+        node.parts.log().sizeBytes(),
+        node.parts.log().syncNanos(),
+        node.parts.state().copies().size());
+  }
+}

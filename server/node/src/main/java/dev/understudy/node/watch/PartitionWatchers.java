@@ -1,0 +1,209 @@
+package dev.understudy.node.watch;
+
+import dev.understudy.api.Cursor;
+import dev.understudy.node.replica.due.PrimaryTerm;
+import dev.understudy.node.replica.due.SystemWork;
+import dev.understudy.protocol.Entry;
+import dev.understudy.service.events.EventRows;
+import dev.understudy.service.events.StoredEvent;
+import dev.understudy.service.events.WatchMessage;
+import dev.understudy.service.rows.SystemGroups;
+import dev.understudy.state.machine.SystemCommand;
+import dev.understudy.state.machine.Transition;
+import dev.understudy.state.rows.Changes;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.agrona.collections.Long2ObjectHashMap;
+
+/**
+ * Those who watch one partition in one term, by topic. They hear of the writes that run after they
+ * have come, and a read that they begin then sees all the others.
+ */
+final class PartitionWatchers implements SystemWork {
+  /** More would be copied for every watcher, whether it can keep up or not. */
+  private static final int MOST_PUSHED_BYTES = 16 << 10;
+
+  final int partition;
+  private final Set<Watcher> members = new LinkedHashSet<>();
+
+  private final Watchers all;
+  private final PrimaryTerm primaryTerm;
+  private final ArrayDeque<Entry> uncommitted = new ArrayDeque<>(0);
+
+  /** Most topics have one watcher, for which no list is made. */
+  private final Long2ObjectHashMap<Watcher> firsts = new Long2ObjectHashMap<>();
+
+  private final Long2ObjectHashMap<List<Watcher>> others = new Long2ObjectHashMap<>();
+  private int watches;
+
+  /** The partition's, as of the last pulse. */
+  private List<Integer> machines = List.of();
+
+  /** A key's events that have committed together. */
+  private record Run(Cursor previous, List<StoredEvent> events) {}
+
+  PartitionWatchers(Watchers all, PrimaryTerm primaryTerm) {
+    this.all = all;
+    this.primaryTerm = primaryTerm;
+    partition = primaryTerm.partition();
+  }
+
+  /** Until then it may commit entries of earlier terms, which it has not run. */
+  boolean takesWatches() {
+    return primaryTerm.isServing();
+  }
+
+  void join(Watcher watcher) {
+    machines = members.isEmpty() ? primaryTerm.machines() : machines;
+    all.freeBytes -= members.add(watcher) ? Watchers.BYTES_A_MEMBER : 0;
+  }
+
+  void leave(Watcher watcher) {
+    all.freeBytes += members.remove(watcher) ? Watchers.BYTES_A_MEMBER : 0;
+  }
+
+  void add(long topic, Watcher watcher) {
+    count(1);
+    if (firsts.putIfAbsent(topic, watcher) != null) {
+      others.computeIfAbsent(topic, (long absent) -> new ArrayList<>(1)).add(watcher);
+    }
+  }
+
+  void remove(long topic, Watcher watcher) {
+    count(-1);
+    shrink(firsts);
+    shrink(others);
+    List<Watcher> more = others.get(topic);
+    if (more == null) {
+      firsts.remove(topic);
+      return;
+    }
+    if (!more.remove(watcher)) {
+      firsts.put(topic, more.remove(more.size() - 1));
+    }
+    if (more.isEmpty()) {
+      others.remove(topic);
+    }
+  }
+
+  /** A table would otherwise keep the room that is counted as free. */
+  private static void shrink(Long2ObjectHashMap<?> table) {
+    if (table.capacity() / 8 > table.size() + 8) {
+      table.compact();
+    }
+  }
+
+  private void count(int change) {
+    watches += change;
+    all.freeBytes -= (long) change * Watchers.BYTES_A_WATCH;
+  }
+
+  /** Has its watchers check their route, if it may have a successor or has a new backup. */
+  void beforePulse(long lastNanos, long nowNanos) {
+    if (members.isEmpty()) {
+      return;
+    }
+    List<Integer> former = machines;
+    machines = primaryTerm.machines();
+    if (!primaryTerm.wasSolePrimaryAt(lastNanos, nowNanos) || !former.containsAll(machines)) {
+      members.forEach(watcher -> watcher.doubt(partition));
+    }
+  }
+
+  @Override
+  public void onRan(Entry entry) {
+    if (watches > 0 && entry.effect() != null) {
+      uncommitted.add(entry);
+    }
+    // A seal has a caller, unlike the primary's own entries.
+    if (entry.write() != null) {
+      onSystemOutcome(entry, entry.index());
+    }
+  }
+
+  @Override
+  public void onSystemOutcome(Entry own, long index) {
+    // Only a read tells a watcher where a partition has moved.
+    if (SystemCommand.isIn(Objects.requireNonNull(own.write()), Transition.Seal.class)) {
+      dropAll();
+    }
+  }
+
+  private boolean hasCommitted(long index) {
+    return !uncommitted.isEmpty() && uncommitted.element().index() <= index;
+  }
+
+  @Override
+  public void onApplied(long index) {
+    if (!hasCommitted(index)) {
+      return;
+    }
+    Map<String, Run> runs = new LinkedHashMap<>();
+    Cursor[] latest = {Cursor.OLDEST};
+    Changes.RowWatcher collect =
+        (group, name, row) -> {
+          SystemGroups.OfKey owner =
+              row != null && EventRows.isEvent(name) ? SystemGroups.parse(group) : null;
+          if (row == null || owner == null || owner.space() != SystemGroups.Space.EVENTS) {
+            return;
+          }
+          latest[0] = EventRows.cursorIn(name);
+          if (firsts.containsKey(WatchMessage.topicOf(owner.key()))) {
+            EventRows.Linked next = EventRows.eventIn(owner.key(), name, row.toBytes());
+            runs.computeIfAbsent(owner.key(), first -> new Run(next.previous(), new ArrayList<>(1)))
+                .events
+                .add(next.event());
+          }
+        };
+    while (hasCommitted(index)) {
+      Changes.forEachRow(uncommitted.remove(), collect);
+    }
+    runs.forEach(this::push);
+    if (!latest[0].equals(Cursor.OLDEST)) {
+      send(new WatchMessage.Pushed(partition, null, Cursor.OLDEST, latest[0], List.of()), 0);
+    }
+  }
+
+  private void push(String key, Run run) {
+    long bytes = 0;
+    for (StoredEvent event : run.events) {
+      bytes += event.weightBytes();
+    }
+    boolean fits = bytes <= MOST_PUSHED_BYTES;
+    Cursor latest = run.events.get(run.events.size() - 1).cursor();
+    send(
+        new WatchMessage.Pushed(
+            partition, key, run.previous, latest, fits ? run.events : List.of()),
+        fits ? (int) bytes : key.length());
+  }
+
+  private void send(WatchMessage.Pushed message, int eventBytes) {
+    long topic = WatchMessage.topicOf(message.key());
+    Watcher first = firsts.get(topic);
+    if (first != null) {
+      first.send(message, eventBytes);
+      others.getOrDefault(topic, List.of()).forEach(each -> each.send(message, eventBytes));
+    }
+  }
+
+  @Override
+  public void abandon() {
+    all.audiences.remove(partition, this);
+    dropAll();
+  }
+
+  private void dropAll() {
+    count(-watches);
+    uncommitted.clear();
+    members.forEach(watcher -> watcher.onTermEnded(this));
+    List.copyOf(members).forEach(this::leave);
+    firsts.clear();
+    others.clear();
+  }
+}

@@ -1,0 +1,63 @@
+package dev.understudy.state.mail;
+
+import dev.understudy.protocol.wire.Checksums;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * The keys to which a loop sends nothing new for now, since their messages end up in a jam: a full
+ * backlog that stands still, on a disk that is short of space. Only the loop changes it.
+ */
+public final class BlockedKeys {
+  private final long limitBytes;
+  private final BooleanSupplier isShortOfSpace;
+
+  /** Workers read it, so a change replaces it. */
+  private volatile SortedMap<Long, Long> untilNanos = new TreeMap<>();
+
+  public BlockedKeys(long limitBytes, BooleanSupplier isShortOfSpace) {
+    this.limitBytes = limitBytes;
+    this.isShortOfSpace = isShortOfSpace;
+  }
+
+  public static int hashOf(byte[] key) {
+    return Checksums.of(key, 0, key.length);
+  }
+
+  public boolean mayFormHere() {
+    return isShortOfSpace.getAsBoolean();
+  }
+
+  public boolean isJam(Backlog own, long wallMillis) {
+    return mayFormHere() && own.bytes() >= limitBytes && own.isStuckAt(wallMillis);
+  }
+
+  public boolean holdsAny() {
+    return !untilNanos.isEmpty();
+  }
+
+  public void hold(int partition, List<Integer> keyHashes, long nanos) {
+    SortedMap<Long, Long> next = new TreeMap<>(untilNanos);
+    keyHashes.forEach(keyHash -> next.put(idOf(partition, keyHash), nanos));
+    untilNanos = next;
+  }
+
+  /** 0 unless the key is held. */
+  public long heldUntilNanos(int partition, int keyHash) {
+    return untilNanos.getOrDefault(idOf(partition, keyHash), 0L);
+  }
+
+  public void expire(long nowNanos) {
+    if (untilNanos.values().stream().anyMatch(nanos -> nanos <= nowNanos)) {
+      SortedMap<Long, Long> next = new TreeMap<>(untilNanos);
+      next.values().removeIf(nanos -> nanos <= nowNanos);
+      untilNanos = next;
+    }
+  }
+
+  private static long idOf(int partition, int keyHash) {
+    return (long) partition << Integer.SIZE | Integer.toUnsignedLong(keyHash);
+  }
+}

@@ -1,0 +1,49 @@
+package dev.understudy.state.runs.block;
+
+import dev.understudy.service.rows.SystemGroups;
+import java.util.Arrays;
+
+/** Turns a group's name into a key that sorts as snapshots list groups, and back. */
+public final class GroupKeys {
+  private static final int LONG_NAME = 0xFE;
+  private static final int OF_KEY = 0xFF;
+  private static final int HASH_BYTES = Integer.BYTES;
+  private static final int HASH_AT = SystemGroups.THROUGH_HASH_BYTES - HASH_BYTES;
+  private static final byte[] START_OF_KEYS =
+      Arrays.copyOf(SystemGroups.keyState(new byte[0]), HASH_AT);
+
+  private GroupKeys() {}
+
+  public static byte[] of(byte[] name) {
+    boolean isOfKey = SystemGroups.isOfKey(name, 0, name.length);
+    int skipped = isOfKey ? SystemGroups.THROUGH_HASH_BYTES : 0;
+    int rest = name.length - skipped;
+    int lengthAt = isOfKey ? 1 + HASH_BYTES : 0;
+    byte[] key = new byte[lengthAt + (rest < LONG_NAME ? 1 : 3) + rest];
+    if (isOfKey) {
+      key[0] = (byte) OF_KEY;
+      System.arraycopy(name, HASH_AT, key, 1, HASH_BYTES);
+    }
+    key[lengthAt] = (byte) Math.min(rest, LONG_NAME);
+    if (rest >= LONG_NAME) {
+      key[lengthAt + 1] = (byte) (rest >>> 8);
+      key[lengthAt + 2] = (byte) rest;
+    }
+    System.arraycopy(name, skipped, key, key.length - rest, rest);
+    return key;
+  }
+
+  public static byte[] nameOf(byte[] key) {
+    boolean isOfKey = key[0] == (byte) OF_KEY;
+    int lengthAt = isOfKey ? 1 + HASH_BYTES : 0;
+    int restAt = lengthAt + (key[lengthAt] == (byte) LONG_NAME ? 3 : 1);
+    int skipped = isOfKey ? SystemGroups.THROUGH_HASH_BYTES : 0;
+    byte[] name = new byte[skipped + key.length - restAt];
+    if (isOfKey) {
+      System.arraycopy(START_OF_KEYS, 0, name, 0, HASH_AT);
+      System.arraycopy(key, 1, name, HASH_AT, HASH_BYTES);
+    }
+    System.arraycopy(key, restAt, name, skipped, key.length - restAt);
+    return name;
+  }
+}

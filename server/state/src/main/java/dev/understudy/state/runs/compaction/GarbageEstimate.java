@@ -1,0 +1,119 @@
+package dev.understudy.state.runs.compaction;
+
+import dev.understudy.env.BlockingReads;
+import dev.understudy.state.runs.block.Block;
+import dev.understudy.state.runs.block.BlockSource;
+import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.block.KeyBound;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.repair.BadRead;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out how much of each of a partition's runs the newer ones hide. It looks at the rows that
+ * lie at evenly spaced bytes, so a row counts by its size. It is not for the loop.
+ */
+public final class GarbageEstimate implements BlockSource {
+  static final int SAMPLES = 32;
+
+  /**
+   * A directory's block is written only after the rows of the first group that has no room in it.
+   */
+  private static final int NEIGHBOURS = 2;
+
+  final List<Run> runs;
+  final long[] deadBytes;
+  @Nullable BadRead failure;
+  private final BlockingReads reads;
+
+  private record Row(KeyBound group, KeyBound key) {}
+
+  GarbageEstimate(List<Run> runs, BlockingReads reads) {
+    this.runs = runs;
+    this.reads = reads;
+    deadBytes = new long[runs.size()];
+  }
+
+  GarbageEstimate make() {
+    long stride = Run.bytesOf(runs) / SAMPLES;
+    long at = stride / 2;
+    try {
+      for (int i = 1; i < runs.size(); i++) {
+        Run run = runs.get(i);
+        for (; at < run.treeBytes; at += stride) {
+          Row row = rowUnder(run, run.root(this), null, run.start + at);
+          if (row != null && runs.subList(0, i).stream().anyMatch(newer -> hides(newer, row))) {
+            deadBytes[i] += stride;
+          }
+        }
+        at -= run.treeBytes;
+      }
+    } catch (BadRead bad) {
+      failure = bad;
+    }
+    return this;
+  }
+
+  /** Without a group, the block is of the directory. */
+  private @Nullable Row rowUnder(Run run, Block block, @Nullable KeyBound group, long offset) {
+    Row found = null;
+    for (int i = 0, tried = 0; i < block.count() && found == null && tried < NEIGHBOURS; i++) {
+      Item item = itemOf(block, i);
+      if (item.kind == Item.CHILD && endsAfter(item, offset)) {
+        tried++;
+        Block child = read(run, item.childOffset, item.childLength);
+        found =
+            offset >= item.childOffset
+                ? rowIn(child, group, (int) (offset - item.childOffset))
+                : rowUnder(run, child, group, offset);
+      } else if (item.kind == Item.ROW && group == null && reaches(Block.inside(item), offset)) {
+        tried++;
+        found = rowUnder(run, Block.inside(item), item.low, offset);
+      }
+    }
+    return found;
+  }
+
+  private static boolean reaches(Block root, long offset) {
+    return IntStream.range(0, root.count())
+        .mapToObj(i -> itemOf(root, i))
+        .anyMatch(item -> item.kind == Item.CHILD && endsAfter(item, offset));
+  }
+
+  private static boolean endsAfter(Item child, long offset) {
+    return child.childOffset + child.childLength > offset;
+  }
+
+  private static @Nullable Row rowIn(Block block, @Nullable KeyBound group, int at) {
+    int index = 0;
+    while (index + 1 < block.count() && block.startOf(index + 1, block.count()) <= at) {
+      index++;
+    }
+    Item item = itemOf(block, index);
+    if (item.kind != Item.ROW) {
+      return null;
+    }
+    return group == null ? rowIn(Block.inside(item), item.low, at) : new Row(group, item.low);
+  }
+
+  private static Item itemOf(Block block, int index) {
+    Item item = new Item();
+    item.read(block.bytes(), block.startOf(index, block.count()));
+    return item;
+  }
+
+  private boolean hides(Run newer, Row row) {
+    Item group = new Item();
+    return newer.find(newer.root(this), row.group, this, group)
+        && newer.find(Block.inside(group), row.key, this, new Item());
+  }
+
+  @Override
+  public Block read(Run run, long offset, int length) {
+    byte[] bytes = new byte[length];
+    run.fill(reads, offset, bytes, 0, length);
+    return run.checked(offset, bytes, 0, length);
+  }
+}

@@ -1,0 +1,104 @@
+package dev.understudy.state.runs.compaction;
+
+import dev.understudy.env.BlockingReads;
+import dev.understudy.env.Completion;
+import dev.understudy.env.Disk.Lane;
+import dev.understudy.env.Environment;
+import dev.understudy.protocol.wire.Encoder;
+import dev.understudy.state.runs.file.Catalog;
+import dev.understudy.state.runs.file.RunOutput;
+import java.io.IOException;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the runs of many {@link Rewrite}s into one file, one file at a time. It works in short
+ * steps on the bulk worker, so that flushes, merges and copies take turns.
+ */
+public final class RewriteWriter {
+  private static final int STEP_BYTES = 1 << 20;
+
+  /** A step that took longer was mostly waiting, and the work may become urgent in a long rest. */
+  private static final long LONGEST_BUSY_NANOS = 10_000_000;
+
+  private final Environment env;
+  private final Catalog catalog;
+  private final Lane lane;
+  private final BlockingReads reads;
+  private final BooleanSupplier mayRest;
+  private Encoder buffer = Encoder.sharing(0);
+  private boolean busy;
+
+  /**
+   * While it may rest, it takes about a quarter of a core, and syncs in pieces too small to hold up
+   * the log.
+   */
+  public RewriteWriter(Environment env, Catalog catalog, Lane lane, BooleanSupplier mayRest) {
+    this.env = env;
+    this.catalog = catalog;
+    this.lane = lane;
+    this.mayRest = mayRest;
+    reads = env.disk().blockingReads();
+  }
+
+  boolean isBusy() {
+    return busy;
+  }
+
+  /** After a success the runs are synced. Those that the completion does not list are deleted. */
+  public void write(List<Rewrite> rewrites, Completion done) {
+    busy = true;
+    new Job(rewrites, done).step();
+  }
+
+  private final class Job {
+    private final RunOutput output = new RunOutput(env, catalog, lane, buffer);
+    private final int stepBytes = env.rarely("the store writes in tiny steps") ? 512 : STEP_BYTES;
+    private final List<Rewrite> rewrites;
+    private final Completion done;
+    private int ended;
+
+    Job(List<Rewrite> rewrites, Completion done) {
+      this.rewrites = rewrites;
+      this.done = done;
+    }
+
+    void step() {
+      if (rewrites.get(rewrites.size() - 1).state.isClosed() && ended == rewrites.size() - 1) {
+        // All that is left is of no use, and may be very large.
+        output.builder.abandonRun();
+        ended++;
+      }
+      long startNanos = env.nanos();
+      env.offloadBulk(
+          this::fill,
+          isLast ->
+              output.write(
+                  isLast || (mayRest.getAsBoolean() && output.unsyncedBytes() >= STEP_BYTES),
+                  failure -> onWritten(isLast, startNanos, failure)));
+    }
+
+    private boolean fill() {
+      while (ended < rewrites.size()
+          && rewrites.get(ended).step(output.builder, stepBytes, reads)) {
+        ended++;
+      }
+      return ended == rewrites.size();
+    }
+
+    private void onWritten(boolean isLast, long startNanos, @Nullable IOException failure) {
+      if (isLast || failure != null) {
+        busy = false;
+        buffer = buffer.array().length > 3 * STEP_BYTES ? Encoder.sharing(0) : buffer;
+        done.onComplete(failure);
+        output.close();
+      } else if (mayRest.getAsBoolean()) {
+        long tookNanos = env.nanos() - startNanos;
+        env.schedule(tookNanos + 2 * Math.min(tookNanos, LONGEST_BUSY_NANOS), this::step);
+      } else {
+        step();
+      }
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package dev.understudy.state.runs.compaction;
+
+import dev.understudy.env.Environment;
+import dev.understudy.env.SlicedWalk;
+import dev.understudy.env.Space;
+import dev.understudy.state.runs.RunEngine;
+import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunFile;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives space back. A shared file goes only with its last run, so this dooms those that hold too
+ * little, and their runs are then merged into other files. It is for the loop.
+ */
+public final class SpaceReclaimer {
+  private static final long PERIOD_NANOS = 10_000_000_000L;
+
+  /** Under load, most such files lose their last run by themselves within this time. */
+  private static final long PATIENCE_NANOS = 25_000_000_000L;
+
+  /** An erased byte counts as so many dead ones, since no merge is on its way to free it. */
+  private static final int ERASED_WEIGHT = 4;
+
+  // A file is sparse once more than this share of it is dead.
+  private static final double USUAL_SHARE = 1 / 2.0;
+  private static final double HURRIED_SHARE = 1 / 3.0;
+
+  /** The disk is short of space with less than this share of the store free, as a divisor. */
+  private static final int SHORT_SHARE = 5;
+
+  /** Then no partition is rewritten for less than this share of it, however little is free. */
+  private static final double LEAST_SPARE_SHARE = 0.02;
+
+  /** A merge that writes no more than this share of what is free always may, as a divisor. */
+  private static final int LAST_ROOM_SHARE = 16;
+
+  /** Each reading of the space has the directory measured anew. */
+  private static final long SPACE_NANOS = 200_000_000;
+
+  private static final long HURRY_GAP_NANOS = 3_000_000_000L;
+  private static final long SMALL_FILE_BYTES = 1 << 20;
+  private static final int MOST_SMALL_FILES = 64;
+
+  private final RunEngine engine;
+  private final Environment env;
+  private long nextHurryNanos;
+  private long hurriedUntilNanos;
+  private long nextTidyingNanos;
+  private long staleHours = MergeRule.staleHours(Long.MAX_VALUE);
+  private long storeBytes;
+  private boolean wasTight;
+  private @Nullable Space space;
+  private long nextSpaceNanos;
+
+  /** What has been written since the space was read. */
+  private long unseenBytes;
+
+  private long reviewedHour = Long.MIN_VALUE;
+
+  public SpaceReclaimer(RunEngine engine) {
+    this.engine = engine;
+    env = engine.host.env();
+  }
+
+  public void start() {
+    env.schedule(
+        PERIOD_NANOS,
+        () -> {
+          sweep(PATIENCE_NANOS, USUAL_SHARE);
+          start();
+        });
+  }
+
+  /** Space is wanted now. */
+  public void hurry() {
+    hurriedUntilNanos = env.nanos() + HURRY_GAP_NANOS;
+    if (env.nanos() >= nextHurryNanos) {
+      nextHurryNanos = env.nanos() + HURRY_GAP_NANOS;
+      engine.flushDeletions();
+      sweep(0, HURRIED_SHARE);
+    }
+  }
+
+  /** On a disk that is short of space, the files that a merge has thinned out go first. */
+  void onMerged() {
+    if (conditions().isShortOfSpace() && env.nanos() >= nextTidyingNanos) {
+      nextTidyingNanos = env.nanos() + SPACE_NANOS;
+      sweep(0, HURRIED_SHARE);
+    }
+  }
+
+  public long storeBytes() {
+    return storeBytes;
+  }
+
+  public long freeBytes() {
+    if (env.nanos() >= nextSpaceNanos) {
+      nextSpaceNanos = env.nanos() + SPACE_NANOS;
+      space = env.disk().space();
+      unseenBytes = 0;
+    }
+    return space == null ? Long.MAX_VALUE : Math.max(0, space.freeBytes() - unseenBytes);
+  }
+
+  public void onWritten(long bytes) {
+    unseenBytes += bytes;
+  }
+
+  public MergeRule.Conditions conditions() {
+    long freeBytes = freeBytes();
+    boolean isShort = freeBytes < storeBytes / SHORT_SHARE || env.nanos() < hurriedUntilNanos;
+    double spareShare =
+        isShort
+            ? Math.max(LEAST_SPARE_SHARE, freeBytes / 2.0 / Math.max(1, storeBytes))
+            : Double.POSITIVE_INFINITY;
+    long leftBytes = freeBytes - engine.merger.promisedBytes();
+    // Both the active and the frozen memtables have yet to be written.
+    long besideFlushes = leftBytes - 2 * engine.mostUnwrittenBytes();
+    long roomBytes = Math.min(leftBytes / 2, Math.max(leftBytes / LAST_ROOM_SHARE, besideFlushes));
+    return new MergeRule.Conditions(engine.hour(), staleHours, roomBytes, spareShare);
+  }
+
+  private void sweep(long patienceNanos, double mostDeadShare) {
+    Collection<RunFile> files = engine.catalog.files();
+    storeBytes = files.stream().mapToLong(file -> file.liveBytes).sum();
+    staleHours = MergeRule.staleHours(storeBytes);
+    double deadShare = Math.min(mostDeadShare, conditions().spareShare());
+    boolean tooManySmall =
+        files.stream().filter(SpaceReclaimer::isSmall).count() > MOST_SMALL_FILES;
+    boolean doomed = false;
+    long now = env.nanos();
+    for (RunFile file : files) {
+      long deadBytes = file.length - file.liveBytes + (ERASED_WEIGHT - 1) * file.erasedBytes;
+      boolean sparse = deadBytes > file.length * deadShare || (tooManySmall && isSmall(file));
+      if (file.liveBytes == 0 || !sparse) {
+        file.sparseSinceNanos = 0;
+        continue;
+      }
+      file.sparseSinceNanos = file.sparseSinceNanos == 0 ? now : file.sparseSinceNanos;
+      if (now - file.sparseSinceNanos >= patienceNanos && !file.isDoomed) {
+        env.reached("a sparse file of runs is emptied");
+        file.isDoomed = true;
+        doomed = true;
+      }
+    }
+    // A merge that did not fit may do so now.
+    boolean isTight = conditions().roomBytes() < storeBytes;
+    boolean mayFit = isTight || wasTight;
+    wasTight = isTight;
+    if (doomed || mayFit || reviewedHour != engine.hour()) {
+      reviewedHour = engine.hour();
+      List<RunState> states = engine.states();
+      SlicedWalk slicedWalk = new SlicedWalk(env);
+      slicedWalk.through(
+          states,
+          state -> state.stored().runs().forEach(this::doomIfOld),
+          () -> slicedWalk.through(states, engine.merger::consider, () -> {}));
+    }
+  }
+
+  private void doomIfOld(Run run) {
+    boolean isOld = Math.abs(reviewedHour - run.tally.sinceHour()) >= staleHours;
+    run.file.isDoomed |= isOld && run.file.liveBytes < run.file.length;
+  }
+
+  private static boolean isSmall(RunFile file) {
+    return file.liveBytes > 0 && file.length < SMALL_FILE_BYTES;
+  }
+}

@@ -1,0 +1,290 @@
+package dev.understudy.state.runs.file;
+
+import static dev.understudy.env.Completion.orFail;
+
+import dev.understudy.env.Completion;
+import dev.understudy.env.Disk;
+import dev.understudy.env.Disk.Lane;
+import dev.understudy.env.DiskFile;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.state.engine.Host;
+import dev.understudy.state.runs.compaction.WriteFailures;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which states the store has, on the loop. It makes that durable by replacing the {@link
+ * StoreManifest}, and deletes a file once nothing can lead to it, not even after a crash.
+ */
+public final class Catalog {
+  public static final String DRAFT = StoreManifest.NAME + ".new";
+  private static final long RETRY_NANOS = 1_000_000_000;
+  private static final long LONGEST_GAP_NANOS = 1_000_000_000;
+
+  /** Manifests that nobody waits for take about a megabyte a second. */
+  private static final long GAP_NANOS_PER_BYTE = 1000;
+
+  private final Host host;
+  private final Environment env;
+  private final WriteFailures writeFailures;
+
+  /** By whoever lists it. A partition has two while a copy takes the place of its state. */
+  private final Map<Object, StoredRuns> listed = new LinkedHashMap<>();
+
+  private final TreeMap<Long, RunFile> files = new TreeMap<>();
+  private long nextFile = 1;
+  private boolean exists;
+
+  // These are for the next manifest.
+  private List<Runnable> onceDurable = new ArrayList<>();
+  private List<Completion> waiting = new ArrayList<>();
+  private boolean changed;
+
+  /** Counts the states that are gone, and that a crash would still bring back. */
+  private int unsavedErasures;
+
+  private boolean saving;
+  private long restUntilNanos;
+  private @Nullable Timer rest;
+
+  public Catalog(Host host, WriteFailures writeFailures) {
+    this.host = host;
+    this.writeFailures = writeFailures;
+    env = host.env();
+  }
+
+  /** A file that the opening has found, or that its manifest names. */
+  RunFile found(long number) {
+    nextFile = Math.max(nextFile, number + 1);
+    return files.computeIfAbsent(number, RunFile::new);
+  }
+
+  /** Takes a state of the manifest that was found. */
+  public void adopt(Object lister, StoredRuns stored) {
+    listed.put(lister, stored);
+    count(stored, 1);
+    hold(stored.runs());
+  }
+
+  /** Comes after the last {@link #adopt}, and deletes the files that no state uses. */
+  public void onOpened(StoreManifest manifest) {
+    exists = true;
+    nextFile = Math.max(nextFile, manifest.nextFile());
+    if (manifest.states().size() > listed.size()) {
+      // The states that lost to a later one stay until no manifest lists them.
+      manifest.states().forEach(state -> hold(state.runs()));
+      onceDurable.add(() -> manifest.states().forEach(state -> release(state.runs())));
+      onErased();
+    }
+    List.copyOf(files.values()).forEach(this::deleteIfUnused);
+  }
+
+  /** The files that were found are no longer the store's. */
+  void disownFiles() {
+    files.clear();
+  }
+
+  public Collection<RunFile> files() {
+    return files.values();
+  }
+
+  /** The caller holds it. */
+  RunFile newFile() {
+    RunFile file = found(nextFile);
+    file.holds = 1;
+    return file;
+  }
+
+  /** Files of runs without a manifest count as damage, so the first has to wait for one. */
+  void whenItExists(Completion done) {
+    if (exists) {
+      done.onComplete(null);
+    } else {
+      changed = true;
+      sync(done);
+    }
+  }
+
+  /** Replaces what the lister has listed. Its runs must be synced. */
+  public void list(Object lister, StoredRuns stored, Runnable whenDurable) {
+    count(stored, 1);
+    hold(stored.runs());
+    retire(listed.put(lister, stored));
+    onceDurable.add(whenDurable);
+    onChanged();
+  }
+
+  public void unlist(Object lister) {
+    StoredRuns old = listed.remove(lister);
+    if (old != null) {
+      old.runs().forEach(run -> run.file.erasedBytes += run.bytes());
+      retire(old);
+      onErased();
+    }
+  }
+
+  private void onErased() {
+    unsavedErasures++;
+    onceDurable.add(() -> unsavedErasures--);
+    onChanged();
+  }
+
+  /** A manifest takes three syncs, so nobody waits for one that only has flushes and merges. */
+  public void syncErasures(Completion done) {
+    if (unsavedErasures > 0) {
+      sync(done);
+    } else {
+      done.onComplete(null);
+    }
+  }
+
+  /** Writes a manifest of this state alone, and has its files renamed when they are to go. */
+  public void setAside(StoredRuns stored) {
+    stored.runs().forEach(run -> run.file.isKept = true);
+    String name =
+        "%s%s-%d-%d"
+            .formatted(
+                StoreOpening.SET_ASIDE,
+                StoreManifest.NAME,
+                stored.partition(),
+                stored.position().index());
+    byte[] bytes = new StoreManifest(host.events().owner(), nextFile, List.of(stored)).encode();
+    DiskFile list = env.disk().open(name, Lane.MANIFEST);
+    list.writeAndSync(0, bytes, bytes.length, unused -> {});
+    list.close();
+    env.log(
+        Environment.Level.WARN,
+        "The damaged state of partition %d is kept as %s*."
+            .formatted(stored.partition(), StoreOpening.SET_ASIDE));
+  }
+
+  /** Passes a listed state on, which no manifest needs to know. */
+  public void transfer(Object from, Object to) {
+    listed.put(to, listed.remove(from));
+  }
+
+  private void retire(@Nullable StoredRuns old) {
+    if (old != null) {
+      count(old, -1);
+      onceDurable.add(() -> release(old.runs()));
+    }
+  }
+
+  private static void count(StoredRuns stored, int sign) {
+    stored.runs().forEach(run -> run.file.liveBytes += sign * run.bytes());
+  }
+
+  public void hold(List<Run> runs) {
+    for (Run run : runs) {
+      if (run.file.holds++ == 0 && !files.containsKey(run.file.number)) {
+        throw new IllegalStateException(run.file.name + " is held after its deletion");
+      }
+    }
+  }
+
+  public void release(List<Run> runs) {
+    runs.forEach(run -> release(run.file));
+  }
+
+  void release(RunFile file) {
+    if (--file.holds < 0) {
+      throw new IllegalStateException(file.name + " is released more often than it was held");
+    }
+    deleteIfUnused(file);
+  }
+
+  /** If that fails or is undone by a crash, the next start deletes it. */
+  private void deleteIfUnused(RunFile file) {
+    if (file.holds == 0) {
+      if (file.liveBytes != 0) {
+        throw new IllegalStateException(file.name + " is held by nobody, but still listed");
+      }
+      files.remove(file.number);
+      for (String name : List.of(file.name, file.parityName())) {
+        if (file.isKept) {
+          env.disk().rename(name, StoreOpening.SET_ASIDE + name, Lane.BULK, unused -> {});
+        } else {
+          env.disk().delete(name, Lane.BULK, unused -> {});
+        }
+      }
+    }
+  }
+
+  /** Makes every change so far durable, without delay. */
+  public void sync(Completion done) {
+    if (changed || saving) {
+      waiting.add(done);
+      onChanged();
+    } else {
+      done.onComplete(null);
+    }
+  }
+
+  private void onChanged() {
+    changed = true;
+    if (!saving && (rest == null || !waiting.isEmpty())) {
+      if (rest != null) {
+        rest.cancel();
+      }
+      long delayNanos = waiting.isEmpty() ? Math.max(0, restUntilNanos - env.nanos()) : 0;
+      rest = env.schedule(delayNanos, this::save);
+    }
+  }
+
+  private void save() {
+    rest = null;
+    saving = true;
+    changed = false;
+    List<Runnable> durable = onceDurable;
+    List<Completion> served = waiting;
+    onceDurable = new ArrayList<>();
+    waiting = new ArrayList<>();
+    StoreManifest manifest =
+        new StoreManifest(host.events().owner(), nextFile, List.copyOf(listed.values()));
+    env.offloadBulk(
+        manifest::encode,
+        bytes -> replace(bytes, failure -> onSaved(durable, served, bytes.length, failure)));
+  }
+
+  /** The first sync of the directory is for new files of runs, whose names must not come later. */
+  private void replace(byte[] bytes, Completion done) {
+    Disk disk = env.disk();
+    Runnable syncName = () -> disk.syncDirectory(Lane.MANIFEST, done);
+    Runnable rename =
+        () -> disk.rename(DRAFT, StoreManifest.NAME, Lane.MANIFEST, orFail(syncName, done));
+    Runnable syncOthers = () -> disk.syncDirectory(Lane.MANIFEST, orFail(rename, done));
+    Runnable write =
+        () -> {
+          DiskFile draft = disk.open(DRAFT, Lane.MANIFEST);
+          draft.writeAndSync(0, bytes, bytes.length, orFail(syncOthers, done));
+          draft.close();
+        };
+    disk.delete(DRAFT, Lane.MANIFEST, orFail(write, done));
+  }
+
+  private void onSaved(
+      List<Runnable> durable, List<Completion> served, int bytes, @Nullable IOException failure) {
+    saving = false;
+    writeFailures.onWritten(this, failure);
+    long gapNanos = Math.min(LONGEST_GAP_NANOS, GAP_NANOS_PER_BYTE * bytes);
+    restUntilNanos = env.nanos() + (failure == null ? gapNanos : RETRY_NANOS);
+    if (failure == null) {
+      exists = true;
+      durable.forEach(Runnable::run);
+    } else {
+      onceDurable.addAll(0, durable);
+      changed = true;
+    }
+    served.forEach(done -> done.onComplete(failure));
+    if (changed) {
+      onChanged();
+    }
+  }
+}

@@ -1,0 +1,89 @@
+package dev.understudy.state.runs.repair;
+
+import dev.understudy.env.BlockingReads;
+import dev.understudy.state.runs.block.Block;
+import dev.understudy.state.runs.block.BlockSource;
+import dev.understudy.state.runs.block.Item;
+import dev.understudy.state.runs.block.StreamReader;
+import dev.understudy.state.runs.block.TreeCursor;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.repair.Holes.Hole;
+import dev.understudy.state.runs.repair.Holes.Span;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads every block of some runs, a step at a time, to list the bad ones. Not for the loop. */
+final class HoleSearch {
+  private static final int STEP_BYTES = 1 << 20;
+
+  /** Each row is compared with each, and their keys go into one message. */
+  private static final int MOST_HOLES = 256;
+
+  private final BlockingReads reads;
+  private final ArrayDeque<Run> runs;
+  private final ArrayDeque<Child> unread = new ArrayDeque<>();
+  private final List<Hole> found = new ArrayList<>();
+  private boolean isHopeless;
+
+  private record Child(Run run, BlockSource source, long offset, int length, Hole keys) {}
+
+  HoleSearch(List<Run> runs, BlockingReads reads) {
+    this.runs = new ArrayDeque<>(runs);
+    this.reads = reads;
+  }
+
+  /** Returns whether it has ended. */
+  boolean step() {
+    for (int left = STEP_BYTES; left > 0 && !isHopeless; ) {
+      if (!unread.isEmpty()) {
+        left -= unread.element().length;
+        read(unread.pop());
+      } else if (!runs.isEmpty()) {
+        readRoot(runs.remove());
+      } else {
+        return true;
+      }
+    }
+    return isHopeless;
+  }
+
+  /** Null if there are too many, or a root is lost, which may have had any key. */
+  @Nullable Holes result() {
+    return isHopeless ? null : new Holes(found);
+  }
+
+  private void readRoot(Run run) {
+    BlockSource source = new StreamReader(reads);
+    try {
+      listChildren(run, source, run.root(source), null);
+    } catch (BadRead lost) {
+      isHopeless = true;
+    }
+  }
+
+  private void read(Child child) {
+    try {
+      listChildren(
+          child.run,
+          child.source,
+          child.source.read(child.run, child.offset, child.length),
+          child.keys.rows() == null ? null : child.keys.groups());
+    } catch (BadRead lost) {
+      found.add(child.keys);
+      isHopeless = found.size() > MOST_HOLES;
+    }
+  }
+
+  private void listChildren(Run run, BlockSource source, Block block, @Nullable Span group) {
+    for (TreeCursor at = new TreeCursor(run, source, block, false, null); at.valid; at.advance()) {
+      if (at.kind == Item.CHILD) {
+        Hole keys = group == null ? new Hole(Span.of(at), null) : new Hole(group, Span.of(at));
+        unread.push(new Child(run, source, at.childOffset, at.childLength, keys));
+      } else if (group == null) {
+        listChildren(run, source, Block.inside(at), Span.of(at));
+      }
+    }
+  }
+}

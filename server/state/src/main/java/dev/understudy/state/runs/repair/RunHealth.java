@@ -1,0 +1,192 @@
+package dev.understudy.state.runs.repair;
+
+import dev.understudy.env.BlockingReads;
+import dev.understudy.env.Environment;
+import dev.understudy.env.Timer;
+import dev.understudy.state.DiskStore;
+import dev.understudy.state.Stop;
+import dev.understudy.state.runs.RunEngine;
+import dev.understudy.state.runs.RunState;
+import dev.understudy.state.runs.file.Parity;
+import dev.understudy.state.runs.file.Run;
+import dev.understudy.state.runs.file.RunFile;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes every failed read of one partition's runs, whoever made it, and tries each bad place again
+ * until it reads, its file's {@link Parity} has restored it, or its run is gone. It is for the
+ * loop.
+ */
+public final class RunHealth {
+  private static final long PAUSE_NANOS = 1_000_000_000L;
+
+  /** An error that has lasted for so many tries is worth a copy. */
+  private static final int PATIENT_TRIES = 5;
+
+  /** Calls wait for so many, in which a sound replica may restart. */
+  private static final int QUICK_TRIES = 10;
+
+  private static final int TRIES_IN_A_MINUTE = QUICK_TRIES + 5;
+  private static final long LONG_PAUSE_NANOS = 10 * PAUSE_NANOS;
+
+  /** A replica that has just appeared says within this time whether it is whole. */
+  private static final long PEER_NANOS = 3 * PAUSE_NANOS;
+
+  private final RunEngine engine;
+  private final RunState state;
+  private final List<Flaw> flaws = new ArrayList<>(0);
+  private @Nullable Stop stop;
+
+  /** Of any one place. */
+  private volatile int mostTries;
+
+  /** Null unless a peer is awaited. */
+  private volatile @Nullable Timer peerWait;
+
+  private record Attempt(boolean persists, List<Parity.Sector> restored) {}
+
+  private static final class Flaw {
+    final BadRead read;
+    final String reason;
+    int tries;
+
+    Flaw(BadRead read, String reason) {
+      this.read = read;
+      this.reason = reason;
+    }
+
+    Stop stop() {
+      Stop.Extent unread =
+          tries < PATIENT_TRIES ? Stop.Extent.PART_FOR_NOW : Stop.Extent.PART_UNREAD;
+      return new Stop(reason, read.isDamage() ? Stop.Extent.PART : unread, true);
+    }
+  }
+
+  public RunHealth(RunEngine engine, RunState state) {
+    this.engine = engine;
+    this.state = state;
+  }
+
+  public @Nullable Stop stop() {
+    return stop;
+  }
+
+  /**
+   * Whether a call that needs a bad place is to fail, and not to be sent again. Any thread may ask.
+   */
+  public boolean failsCalls() {
+    return mostTries >= QUICK_TRIES && peerWait == null;
+  }
+
+  /** See {@link dev.understudy.state.PartitionState#awaitPeer}. */
+  public void awaitPeer() {
+    if (stop != null) {
+      if (peerWait != null) {
+        peerWait.cancel();
+      }
+      peerWait = engine.host.env().schedule(PEER_NANOS, () -> peerWait = null);
+    }
+  }
+
+  /** Whether work that cannot fail has waited long enough for that place. */
+  public boolean isHopeless(BadRead read) {
+    return failsCalls() && (read.isDamage() || mostTries >= TRIES_IN_A_MINUTE);
+  }
+
+  /** Takes who read, as in "a merge". */
+  public void onFailed(String reader, DiskStore.Failure failure) {
+    String reason = "a read for " + reader + " failed: " + failure.getMessage();
+    if (!(failure instanceof BadRead read)) {
+      state.onDamaged(reason);
+    } else if (!state.uses(read.run)) {
+      read.run.isBeyondMending = true;
+    } else if (!read.run.isFlawed) {
+      read.run.isFlawed = true;
+      Flaw flaw = new Flaw(read, reason);
+      flaws.add(flaw);
+      engine.host.env().schedule(PAUSE_NANOS, () -> tryAgain(flaw));
+      review();
+    }
+  }
+
+  private void tryAgain(Flaw flaw) {
+    if (!state.needs(flaw.read)) {
+      forget(flaw);
+      return;
+    }
+    Environment env = engine.host.env();
+    BlockingReads reads = env.disk().blockingReads();
+    List<Run> held = List.of(flaw.read.run);
+    engine.catalog.hold(held);
+    boolean mends = flaw.stop().lasts();
+    env.offloadRead(
+        () -> {
+          boolean persists = flaw.read.persists(reads);
+          return new Attempt(persists, persists && mends ? flaw.read.restore(reads) : List.of());
+        },
+        attempt -> {
+          engine.catalog.release(held);
+          if (takesAny(flaw.read.run.file, attempt.restored)) {
+            tryAgain(flaw);
+          } else if (attempt.persists) {
+            // The first may have raced with another partition's, which restored the same sector.
+            flaw.read.run.isBeyondMending = mends && flaw.tries > 0;
+            flaw.tries++;
+
+            env.schedule(
+                flaw.tries >= QUICK_TRIES ? LONG_PAUSE_NANOS : PAUSE_NANOS, () -> tryAgain(flaw));
+            review();
+          } else {
+            forget(flaw);
+          }
+        });
+  }
+
+  private boolean takesAny(RunFile file, List<Parity.Sector> restored) {
+    boolean took = false;
+    for (Parity.Sector sector : restored) {
+      if (file.restore(sector)) {
+        took = true;
+        engine
+            .host
+            .env()
+            .log(
+                Environment.Level.WARN,
+                "The sector at byte %d of %s is restored from its parity. The file will be rewritten."
+                    .formatted(sector.offset(), file.name));
+      }
+    }
+    if (took) {
+      file.isDoomed = true;
+      engine.states().forEach(engine.merger::consider);
+    }
+    return took;
+  }
+
+  void onRunsReplaced() {
+    List.copyOf(flaws).stream().filter(flaw -> !state.needs(flaw.read)).forEach(this::forget);
+  }
+
+  private void forget(Flaw flaw) {
+    flaw.read.run.isBeyondMending = false;
+    flaw.read.run.isFlawed = false;
+    flaws.remove(flaw);
+    state.endPause();
+
+    review();
+  }
+
+  private void review() {
+    mostTries = flaws.stream().mapToInt(flaw -> flaw.tries).max().orElse(0);
+    Stop worst =
+        flaws.stream().map(Flaw::stop).max(Comparator.comparing(Stop::extent)).orElse(null);
+    if (!Objects.equals(worst, stop) && !state.isClosed()) {
+      stop = worst;
+      state.onHealthChanged();
+    }
+  }
+}

@@ -1,8 +1,0 @@
-package dev.understudy.state.work;
-
-/**
- * Harm that a call has done to the process, and that only a restart mends.
- *
- * @param fatal whether the node should hand over its roles and exit
- */
-public record Ailment(String reason, boolean fatal) {}
