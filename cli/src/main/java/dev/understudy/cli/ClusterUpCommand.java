@@ -11,6 +11,7 @@ import dev.understudy.cli.options.OutputOptions;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.cli.support.Operations;
 import dev.understudy.process.FixedSettings;
+import dev.understudy.process.options.StoreKind;
 import dev.understudy.process.support.Hosts;
 import dev.understudy.process.support.Json;
 import dev.understudy.process.support.Ranges;
@@ -111,6 +112,10 @@ final class ClusterUpCommand implements Callable<Integer> {
     Settings given = launch.tuning.settings();
     Tuning.timing(given);
     boolean existed = ClusterFile.existsIn(directory);
+    if (!existed && launch.service.hasOnlyClasspath()) {
+      throw new IllegalArgumentException(
+          "--classpath has no effect without --service, and the cluster would host the inbox");
+    }
     try (LocalCluster cluster = new LocalCluster(directory, false, this::plan);
         Operations operations = cluster.operations()) {
       if (existed && cluster.shouldAnswer() && cluster.changesService()) {
@@ -215,6 +220,9 @@ final class ClusterUpCommand implements Callable<Integer> {
     requireSame("--manager-hosts", managerHosts, shape.managerHosts());
     requireSame("--index", index, shape.index());
     requireSame("--store", launch.store, file.launch().store());
+    if (launch.store == null && launch.tuning.settings().values().containsKey("store")) {
+      requireSame("--store", StoreKind.of(launch.tuning.settings()), file.launch().store());
+    }
     if (nodes != null && nodes < shape.nodes()) {
       throw new IllegalArgumentException(
           "the cluster in "

@@ -1,5 +1,7 @@
 package dev.understudy.cli;
 
+import dev.understudy.cli.options.IdleOptions;
+import dev.understudy.cli.options.LocalPath;
 import dev.understudy.cli.support.Failure;
 import dev.understudy.process.ManagerCommand;
 import dev.understudy.process.NodeCommand;
@@ -17,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,7 +103,8 @@ public final class Main {
       commands.keySet().retainAll(List.of(arguments[0]));
     }
     commands.forEach(line::addSubcommand);
-    line.setExpandAtFiles(false)
+    line.registerConverter(Path.class, LocalPath::parse)
+        .setExpandAtFiles(false)
         // Or "-hello" would ask for help.
         .setPosixClusteredShortOptionsAllowed(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
@@ -117,6 +121,10 @@ public final class Main {
     if (command != null && List.of("call", "for-each").contains(command.commandSpec().name())) {
       CallCommand.refuseHelpAmongArguments(command);
     }
+    List<CommandLine> commands = parsed.asCommandLineList();
+    IdleOptions.check(
+        commands.get(commands.size() - 1),
+        command != null && SERVERS.contains(command.commandSpec().name()));
     return new CommandLine.RunLast().execute(parsed);
   }
 

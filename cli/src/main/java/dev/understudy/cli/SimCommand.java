@@ -88,6 +88,9 @@ final class SimCommand implements Callable<Integer> {
     if (scenario != null && scenario.origin().isReal()) {
       service.defaultTo(scenario.origin().service());
     }
+    if (service.hasOnlyClasspath() && workload == null) {
+      throw new IllegalArgumentException("--classpath has no effect without --service");
+    }
     Subject subject = subject();
     if (threads != null) {
       Ranges.require("--threads", threads, 1, 1024);

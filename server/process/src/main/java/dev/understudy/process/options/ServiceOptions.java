@@ -55,6 +55,10 @@ public final class ServiceOptions {
     return className == null || className.equals(StoredInbox.class.getName());
   }
 
+  public boolean hasOnlyClasspath() {
+    return className == null && !classpath.isEmpty();
+  }
+
   /** Names the class, unless an option has. */
   public void defaultTo(String name) {
     className = Objects.requireNonNullElse(className, name);

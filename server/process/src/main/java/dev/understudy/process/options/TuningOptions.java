@@ -12,6 +12,8 @@ import picocli.CommandLine.Option;
 
 /** The options that change timing, sizes and policies: the keys of a scenario's settings table. */
 public final class TuningOptions {
+  public static final String SETTINGS_TABLE = "settings.";
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -24,21 +26,47 @@ public final class TuningOptions {
       description = "One key of that table, such as lease=400ms.")
   private Map<String, String> changes = new TreeMap<>();
 
+  private @Nullable Settings ofFile;
+
   public Settings settings() {
     // Most processes run on defaults, and are spared the memory of a TOML parser.
     if (file == null && changes.isEmpty()) {
       return new Settings(Map.of());
     }
-    return applyTo(file == null ? Scenario.parse("") : Scenario.read(file)).settings();
+    return applyTo(Scenario.parse("")).settings();
   }
 
+  /** The file's settings outrank the scenario's, and {@code --set} outranks both. */
   public Scenario applyTo(Scenario scenario) {
-    Scenario changed = scenario;
+    Map<String, Object> merged = new TreeMap<>(scenario.settings().values());
+    merged.putAll(settingsOfFile().values());
+    Scenario changed = scenario.withSettings(new Settings(merged));
     for (Map.Entry<String, String> change : changes.entrySet()) {
-      String key = change.getKey();
-      changed = changed.with(key.contains(".") ? key : "settings." + key, typed(change.getValue()));
+      changed = changed.with(withTable(change.getKey()), typed(change.getValue()));
     }
     return changed;
+  }
+
+  /** Those of {@code --set}, each with its table. */
+  public List<String> keysSet() {
+    return changes.keySet().stream().map(TuningOptions::withTable).toList();
+  }
+
+  /** Those of {@code --config}, each with its table. */
+  public List<String> keysInFile() {
+    return settingsOfFile().values().keySet().stream().map(TuningOptions::withTable).toList();
+  }
+
+  private static String withTable(String key) {
+    return key.contains(".") ? key : SETTINGS_TABLE + key;
+  }
+
+  /** It is read once, since it may be a pipe, and exploration asks for every seed. */
+  private synchronized Settings settingsOfFile() {
+    if (ofFile == null) {
+      ofFile = file == null ? new Settings(Map.of()) : Scenario.read(file).settings();
+    }
+    return ofFile;
   }
 
   /** A value as a scenario would hold it. */

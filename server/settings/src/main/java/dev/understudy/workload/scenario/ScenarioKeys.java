@@ -146,56 +146,60 @@ final class ScenarioKeys {
           PPM,
           BY);
 
-  /** The keys of {@code [settings]}. Their defaults stay with the code that they configure. */
-  static final Map<String, Form<?>> SETTINGS =
-      withPrices(
-          Map.ofEntries(
-              Map.entry("heartbeat", time(MILLISECOND)),
-              Map.entry("lease", TIME),
-              Map.entry("grace", TIME),
-              Map.entry("suspicion", time(MILLISECOND)),
-              Map.entry("disk_stall", time(MILLISECOND)),
-              Map.entry("store", choice("store", new String[] {"memory", "disk"})),
-              Map.entry("workers", whole(1, 32)),
-              Map.entry("min_copies", whole(1, 2)),
-              Map.entry("copysets", whole(0, 1000)),
-              Map.entry("id_window", time(MILLISECOND)),
-              Map.entry("segment_bytes", size(1, 1L << 30)),
-              Map.entry("log_bytes", SIZE),
-              Map.entry("log_age", time(SECOND)),
-              Map.entry("checkpoint_bytes", SIZE),
-              Map.entry("copy_delay", TIME),
-              Map.entry("turn_gap", TIME),
-              Map.entry("pacing", FLAG),
-              Map.entry("mixed_settings", FLAG),
-              Map.entry("misbehaving", FLAG),
-              Map.entry("companions", FLAG),
-              Map.entry("store_cache", size(1, 1L << 30)),
-              Map.entry("slow_call", TIME),
-              Map.entry("inbox_messages", FLAG),
-              Map.entry("outbox_backlog", size(1, 1L << 40)),
-              Map.entry("inbox_timers", FLAG),
-              Map.entry("inbox_events", FLAG),
-              Map.entry(
-                  "inbox_state",
-                  choice("inbox_state", new String[] {"store", "own", "key", "heap"})),
-              Map.entry("call_time", time(100 * MILLISECOND)),
-              Map.entry("call_memory", size(32 << 20, 1L << 40)),
-              Map.entry("logged_by", Form.TEXT),
-              Map.entry("recover", FLAG),
-              Map.entry("backup", FLAG),
-              Map.entry("compare_rows", FLAG),
-              Map.entry("max_events", whole(1, 1L << 50)),
-              Map.entry(
-                  "disk_faults", choice("rule", new String[] {"any", "spare_one", "noticeable"})),
-              Map.entry("rare_branches", real(0, 1)),
-              Map.entry("cpu_percent", whole(0, 100_000)),
-              Map.entry("message_cpu", TIME)));
+  /** The settings that real servers take. Their defaults stay with the code that they configure. */
+  static final Map<String, Form<?>> SERVER_SETTINGS =
+      Map.ofEntries(
+          Map.entry("heartbeat", time(MILLISECOND)),
+          Map.entry("lease", TIME),
+          Map.entry("grace", TIME),
+          Map.entry("suspicion", time(MILLISECOND)),
+          Map.entry("disk_stall", time(MILLISECOND)),
+          Map.entry("store", choice("store", new String[] {"memory", "disk"})),
+          Map.entry("workers", whole(1, 32)),
+          Map.entry("min_copies", whole(1, 2)),
+          Map.entry("copysets", whole(0, 1000)),
+          Map.entry("id_window", time(MILLISECOND)),
+          Map.entry("segment_bytes", size(1, 1L << 30)),
+          Map.entry("log_bytes", SIZE),
+          Map.entry("log_age", time(SECOND)),
+          Map.entry("checkpoint_bytes", SIZE),
+          Map.entry("copy_delay", TIME),
+          Map.entry("turn_gap", TIME),
+          Map.entry("pacing", FLAG),
+          Map.entry("outbox_backlog", size(1, 1L << 40)),
+          Map.entry("call_time", time(100 * MILLISECOND)),
+          Map.entry("call_memory", size(32 << 20, 1L << 40)),
+          Map.entry("logged_by", Form.TEXT));
+
+  private static final Map<String, Form<?>> EMULATOR_SETTINGS =
+      Map.ofEntries(
+          Map.entry("mixed_settings", FLAG),
+          Map.entry("misbehaving", FLAG),
+          Map.entry("companions", FLAG),
+          Map.entry("store_cache", size(1, 1L << 30)),
+          Map.entry("slow_call", TIME),
+          Map.entry("inbox_messages", FLAG),
+          Map.entry("inbox_timers", FLAG),
+          Map.entry("inbox_events", FLAG),
+          Map.entry(
+              "inbox_state", choice("inbox_state", new String[] {"store", "own", "key", "heap"})),
+          Map.entry("recover", FLAG),
+          Map.entry("backup", FLAG),
+          Map.entry("compare_rows", FLAG),
+          Map.entry("max_events", whole(1, 1L << 50)),
+          Map.entry("disk_faults", choice("rule", new String[] {"any", "spare_one", "noticeable"})),
+          Map.entry("rare_branches", real(0, 1)),
+          Map.entry("cpu_percent", whole(0, 100_000)),
+          Map.entry("message_cpu", TIME));
+
+  /** The keys of {@code [settings]}. */
+  static final Map<String, Form<?>> SETTINGS = allSettings();
 
   private ScenarioKeys() {}
 
-  private static Map<String, Form<?>> withPrices(Map<String, Form<?>> others) {
-    Map<String, Form<?>> all = new TreeMap<>(others);
+  private static Map<String, Form<?>> allSettings() {
+    Map<String, Form<?>> all = new TreeMap<>(SERVER_SETTINGS);
+    all.putAll(EMULATOR_SETTINGS);
     for (Work work : Work.values()) {
       all.put(work.setting(), TIME);
     }

@@ -7,6 +7,15 @@ import java.util.Map;
  * with the code that uses them, so each getter takes one. Times are in nanoseconds, sizes in bytes.
  */
 public record Settings(Map<String, Object> values) {
+  public static boolean exists(String key) {
+    return ScenarioKeys.SETTINGS.containsKey(key);
+  }
+
+  /** Whether real servers take that setting. The others steer the emulator. */
+  public static boolean isForServers(String key) {
+    return ScenarioKeys.SERVER_SETTINGS.containsKey(key);
+  }
+
   public long number(String key, long otherwise) {
     return (Long) values.getOrDefault(key, otherwise);
   }
