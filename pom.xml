@@ -22,6 +22,7 @@
     <module>client/remote</module>
     <module>server/log</module>
     <module>server/state</module>
+    <module>server/conversion</module>
     <module>server/rocks</module>
     <module>server/raft</module>
     <module>server/manager</module>
@@ -62,6 +63,7 @@
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-inbox</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-log</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-state</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>dev.understudy</groupId><artifactId>understudy-conversion</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-rocks</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-raft</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>dev.understudy</groupId><artifactId>understudy-manager</artifactId><version>${project.version}</version></dependency>

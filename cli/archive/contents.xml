@@ -7,6 +7,7 @@
     <file><source>../../examples/install</source><outputDirectory>examples</outputDirectory><fileMode>0755</fileMode></file>
     <file><source>../../examples/run</source><outputDirectory>examples</outputDirectory><fileMode>0755</fileMode></file>
     <file><source>../../pom.xml</source><outputDirectory>lib</outputDirectory><destName>parent.pom</destName></file>
+    <file><source>${project.build.directory}/rocksdbjni-linux.jar</source><outputDirectory>lib</outputDirectory></file>
   </files>
   <fileSets>
     <fileSet>
@@ -29,6 +30,7 @@
     <dependencySet>
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
+      <excludes><exclude>org.rocksdb:rocksdbjni</exclude></excludes>
     </dependencySet>
   </dependencySets>
 </assembly>

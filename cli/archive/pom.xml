@@ -22,13 +22,28 @@
         <artifactId>maven-assembly-plugin</artifactId>
         <version>3.7.1</version>
         <configuration>
-          <descriptors><descriptor>contents.xml</descriptor></descriptors>
           <appendAssemblyId>false</appendAssemblyId>
           <attach>false</attach>
           <tarLongFileMode>posix</tarLongFileMode>
         </configuration>
         <executions>
-          <execution><phase>package</phase><goals><goal>single</goal></goals></execution>
+          <execution>
+            <id>rocksdb</id>
+            <phase>package</phase>
+            <goals><goal>single</goal></goals>
+            <configuration>
+              <descriptors><descriptor>rocksdb.xml</descriptor></descriptors>
+              <finalName>rocksdbjni-linux</finalName>
+            </configuration>
+          </execution>
+          <execution>
+            <id>contents</id>
+            <phase>package</phase>
+            <goals><goal>single</goal></goals>
+            <configuration>
+              <descriptors><descriptor>contents.xml</descriptor></descriptors>
+            </configuration>
+          </execution>
         </executions>
       </plugin>
     </plugins>

@@ -145,6 +145,7 @@ class ReplayRulesTest {
         "inbox",
         "log",
         "state",
+        "conversion",
         "raft",
         "manager",
         "node",

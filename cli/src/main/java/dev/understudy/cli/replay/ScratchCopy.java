@@ -2,8 +2,8 @@ package dev.understudy.cli.replay;
 
 import dev.understudy.cli.cluster.Linux;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.state.memory.CheckpointName;
 import dev.understudy.state.memory.Pack;
-import dev.understudy.state.released.CheckpointName;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;

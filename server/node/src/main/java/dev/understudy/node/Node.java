@@ -1,5 +1,6 @@
 package dev.understudy.node;
 
+import dev.understudy.conversion.Converter;
 import dev.understudy.env.Environment;
 import dev.understudy.log.NodeLog;
 import dev.understudy.log.SharedLog;
@@ -110,6 +111,7 @@ public final class Node {
               service,
               options.state(),
               diskStore,
+              Converter::new,
               observer,
               state -> running = new Running(switchboard, log, state));
         });

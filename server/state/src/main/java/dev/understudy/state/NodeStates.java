@@ -15,13 +15,13 @@ import dev.understudy.service.schema.Schema;
 import dev.understudy.state.copy.Copies;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
+import dev.understudy.state.engine.HeapConverter;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.engine.Owner;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.memory.MemoryEngine;
-import dev.understudy.state.released.Converter;
 import dev.understudy.state.runs.RunEngine;
 import dev.understudy.state.work.ProcessDamage;
 import java.util.ArrayList;
@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -48,7 +49,7 @@ public final class NodeStates implements NodeState {
   final SpaceGauge space;
   final Environment env;
   final boolean usesStore;
-  final Converter converter;
+  final HeapConverter converter;
   final long ownVersion;
   private final int idWindowMillis;
   private final long mostIdBytes;
@@ -87,10 +88,12 @@ public final class NodeStates implements NodeState {
       Service service,
       StateSettings settings,
       @Nullable DiskStore store,
+      BiFunction<Host, Engine, HeapConverter> converters,
       Observer observer,
       Consumer<NodeState> ready) {
 
-    NodeStates states = new NodeStates(env, switchboard, log, service, settings, store, observer);
+    NodeStates states =
+        new NodeStates(env, switchboard, log, service, settings, store, converters, observer);
     Consumer<TreeMap<Integer, Position>> opened =
         found -> {
           Runnable goOn =
@@ -117,6 +120,7 @@ public final class NodeStates implements NodeState {
       Service service,
       StateSettings settings,
       @Nullable DiskStore store,
+      BiFunction<Host, Engine, HeapConverter> converters,
       Observer observer) {
     this.env = env;
     this.log = log;
@@ -132,7 +136,7 @@ public final class NodeStates implements NodeState {
     ReplicaSizes census =
         new ReplicaSizes(new SlicedWalk(env), partitions, settings.ballastBytes());
     space = new SpaceGauge(env, log, engine, () -> census.sizes(copies()));
-    converter = new Converter(host, engine);
+    converter = converters.apply(host, engine);
     blockedKeys = new BlockedKeys(settings.calls().backlogBytes(), space::isShort);
     fetcher = into -> Copies.ofParts(env, switchboard, into, settings.copy());
     copies =

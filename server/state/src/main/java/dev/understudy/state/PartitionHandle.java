@@ -8,9 +8,10 @@ import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.PartitionState.Completed;
 import dev.understudy.state.copy.Snapshots;
 import dev.understudy.state.engine.Engine;
+import dev.understudy.state.engine.HeapConverter;
+import dev.understudy.state.engine.HeapConverter.Converting;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.machine.Position;
-import dev.understudy.state.released.Unconverted;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition's state across its lives: it exists, is dropped or shelved, and comes back by a copy.
  */
-final class PartitionHandle implements PartitionState, Unconverted.Owner {
+final class PartitionHandle implements PartitionState, HeapConverter.Owner {
   private static final long RETRY_NANOS = 1_000_000_000;
 
   private final NodeStates node;
@@ -119,7 +120,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
         return;
       }
       lastCallIndex = entry.index();
-    } else if (!node.usesStore && Unconverted.isNeededFor(entry)) {
+    } else if (!node.usesStore && HeapConverter.isNeededFor(entry)) {
       live = unconverted(live());
     }
     live().apply(entry, answer);
@@ -135,7 +136,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
 
   @Override
   public @Nullable Entry convert(Entry draft) {
-    return exists() && live() instanceof Unconverted old ? old.convert(draft) : null;
+    return exists() && live() instanceof Converting old ? old.convert(draft) : null;
   }
 
   @Override
@@ -151,13 +152,11 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
   }
 
   private LiveState unconverted(LiveState state) {
-    return state instanceof Unconverted
-        ? state
-        : new Unconverted(node.converter, partition, state, this);
+    return state instanceof Converting ? state : node.converter.takeOver(partition, state, this);
   }
 
   private void giveWayToCopy() {
-    if (live instanceof Unconverted old) {
+    if (live instanceof Converting old) {
       old.giveWayToCopy();
     }
   }
@@ -307,7 +306,7 @@ final class PartitionHandle implements PartitionState, Unconverted.Owner {
         || recoverableEnd() == null
         || shelf.unreadIndex() != 0
         || currentLog.unreadIndex() != 0
-        || live instanceof Unconverted
+        || live instanceof Converting
         || node.copies.isReceiving(partition)) {
       return -1;
     }

@@ -3,8 +3,8 @@ package dev.understudy.state;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
+import dev.understudy.state.memory.CheckpointName;
 import dev.understudy.state.memory.Pack;
-import dev.understudy.state.released.CheckpointName;
 import java.util.Set;
 
 /**

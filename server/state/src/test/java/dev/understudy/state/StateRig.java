@@ -69,6 +69,10 @@ final class StateRig implements NodeState.Listener, NodeLog.Listener {
         service,
         settings,
         kind == Kind.DISK ? new DiskStore(1) : null,
+        (host, engine) ->
+            (partition, stored, owner) -> {
+              throw new AssertionError("this rig has no heap data to convert");
+            },
         Observer.NONE,
         found -> {
           states = found;

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.conversion.Converter;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.log.LogSettings;
@@ -226,6 +227,7 @@ class ReplicaTest {
                     idle(Service.class),
                     StateSettings.DEFAULTS,
                     null,
+                    Converter::new,
                     Observer.NONE,
                     ready));
     NodeParts parts =

@@ -3,7 +3,6 @@ package dev.understudy.state.memory;
 import dev.understudy.env.Disk.Lane;
 import dev.understudy.env.DiskFile;
 import dev.understudy.env.Environment;
-import dev.understudy.state.released.CheckpointName;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

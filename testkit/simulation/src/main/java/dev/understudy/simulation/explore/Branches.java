@@ -1,6 +1,7 @@
 package dev.understudy.simulation.explore;
 
 import dev.understudy.client.Client;
+import dev.understudy.conversion.Converter;
 import dev.understudy.log.SharedLog;
 import dev.understudy.manager.Manager;
 import dev.understudy.node.Node;
@@ -26,7 +27,13 @@ import java.util.stream.Stream;
 final class Branches {
   private static final List<Class<?>> ONE_OF_EACH_MODULE =
       List.of(
-          Node.class, Manager.class, Raft.class, SharedLog.class, NodeStates.class, Client.class);
+          Node.class,
+          Manager.class,
+          Raft.class,
+          SharedLog.class,
+          NodeStates.class,
+          Converter.class,
+          Client.class);
   private static final Set<String> MARKERS = Set.of("reached", "rarely");
 
   private static final int UTF8 = 1;

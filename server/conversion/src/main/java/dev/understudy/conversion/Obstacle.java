@@ -1,4 +1,4 @@
-package dev.understudy.state.released;
+package dev.understudy.conversion;
 
 /** Why this replica must not convert its partition. Another may be able to. */
 final class Obstacle extends RuntimeException {

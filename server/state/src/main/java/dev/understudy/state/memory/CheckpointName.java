@@ -1,4 +1,4 @@
-package dev.understudy.state.released;
+package dev.understudy.state.memory;
 
 import dev.understudy.state.machine.Position;
 import java.util.regex.Matcher;

@@ -5,12 +5,9 @@
  * <p>Only a primary runs those calls again, and it must get what the log says that callers got. It
  * then logs the resulting snapshot of rows and request ids, which each replica installs as it would
  * a full copy. Nothing old is given up before that is durable, so an interruption only means
- * starting over. {@link dev.understudy.state.released.Unconverted} is the place to start reading.
- *
- * <p>{@link dev.understudy.state.released.CheckpointName} finds the checkpoints of the first
- * format.
+ * starting over. {@link dev.understudy.conversion.Unconverted} is the place to start reading.
  */
 @NullMarked
-package dev.understudy.state.released;
+package dev.understudy.conversion;
 
 import org.jspecify.annotations.NullMarked;

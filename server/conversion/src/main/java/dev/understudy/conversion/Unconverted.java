@@ -1,6 +1,5 @@
-package dev.understudy.state.released;
+package dev.understudy.conversion;
 
-import dev.understudy.log.PartitionLog;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Entries;
 import dev.understudy.protocol.Entry;
@@ -8,6 +7,8 @@ import dev.understudy.protocol.IdRules;
 import dev.understudy.state.PartitionState.Answer;
 import dev.understudy.state.Stop;
 import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.engine.HeapConverter;
+import dev.understudy.state.engine.HeapConverter.Owner;
 import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.ids.RequestIds;
 import dev.understudy.state.machine.Position;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * A partition's state from its first released checkpoint or entry until its conversion is
  * installed. It runs no entry, and is neither read, copied nor checkpointed, so the log keeps all.
  */
-public final class Unconverted implements LiveState {
+final class Unconverted implements HeapConverter.Converting {
   final Converter converter;
   final int partition;
   final Owner owner;
@@ -38,27 +39,12 @@ public final class Unconverted implements LiveState {
   private @Nullable Installation installation;
   private @Nullable IdRules idRules;
 
-  /** The partition that this is the state of. */
-  public interface Owner {
-    PartitionLog log();
-
-    /** False while a full copy may take the state's place instead. */
-    boolean mayInstall();
-
-    void install(LiveState converted, Position position);
-  }
-
-  public Unconverted(Converter converter, int partition, LiveState stored, Owner owner) {
+  Unconverted(Converter converter, int partition, LiveState stored, Owner owner) {
     this.converter = converter;
     this.partition = partition;
     this.stored = stored;
     this.owner = owner;
     appliedIndex = stored.appliedIndex();
-  }
-
-  /** Whether that entry of a heap service is a released one, or part of a conversion. */
-  public static boolean isNeededFor(Entry entry) {
-    return entry.note().length > 0 || (entry.write() != null && entry.effect() == null);
   }
 
   @Override
@@ -129,10 +115,7 @@ public final class Unconverted implements LiveState {
     installation.startSoon();
   }
 
-  /**
-   * For a primary that has applied its opening: gives the entry that it would log next a part of
-   * the converted state. It is null if none is due now, and the owner hears when one is.
-   */
+  @Override
   public @Nullable Entry convert(Entry draft) {
     if (installation != null || obstacle != null) {
       return null;
@@ -169,7 +152,7 @@ public final class Unconverted implements LiveState {
     return true;
   }
 
-  /** A full copy is about to be fetched, and the engine builds only one state at a time. */
+  @Override
   public void giveWayToCopy() {
     if (installation != null) {
       installation.interrupt();

@@ -1,12 +1,14 @@
-package dev.understudy.state.released;
+package dev.understudy.conversion;
 
 import dev.understudy.state.engine.Engine;
+import dev.understudy.state.engine.HeapConverter;
 import dev.understudy.state.engine.Host;
+import dev.understudy.state.engine.LiveState;
 import dev.understudy.state.work.Turns;
 import dev.understudy.state.work.WorkQueue;
 
 /** What the conversions of a loop's partitions share. */
-public final class Converter {
+public final class Converter implements HeapConverter {
   final Host host;
   final Engine engine;
   final WorkQueue queue;
@@ -20,5 +22,10 @@ public final class Converter {
     this.host = host;
     this.engine = engine;
     queue = new WorkQueue(host.env(), host.settings().calls().timeNanos(), () -> () -> {});
+  }
+
+  @Override
+  public Converting takeOver(int partition, LiveState stored, Owner owner) {
+    return new Unconverted(this, partition, stored, owner);
   }
 }

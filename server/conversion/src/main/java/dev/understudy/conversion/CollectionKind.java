@@ -1,4 +1,4 @@
-package dev.understudy.state.released;
+package dev.understudy.conversion;
 
 import java.math.BigDecimal;
 import java.util.Collection;

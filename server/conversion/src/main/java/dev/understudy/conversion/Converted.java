@@ -1,4 +1,4 @@
-package dev.understudy.state.released;
+package dev.understudy.conversion;
 
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.rows.RowSource;

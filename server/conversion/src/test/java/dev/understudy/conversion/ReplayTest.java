@@ -1,4 +1,4 @@
-package dev.understudy.state.released;
+package dev.understudy.conversion;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;

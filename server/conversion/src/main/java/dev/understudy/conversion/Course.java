@@ -1,7 +1,8 @@
-package dev.understudy.state.released;
+package dev.understudy.conversion;
 
 import dev.understudy.protocol.Entry;
 import dev.understudy.service.Versions;
+import dev.understudy.state.engine.HeapConverter;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +22,7 @@ final class Course {
   private boolean acceptsLossyLoad;
 
   void add(Entry entry, @Nullable Note note) {
-    isEmpty &= !Unconverted.isNeededFor(entry);
+    isEmpty &= !HeapConverter.isNeededFor(entry);
     if (note == null && entry.write() != null) {
       lastUnheldIndex = entry.index();
     } else if (note instanceof Note.Check check) {

@@ -1,4 +1,4 @@
-package dev.understudy.state.released;
+package dev.understudy.conversion;
 
 import dev.understudy.protocol.wire.Codec;
 import dev.understudy.protocol.wire.Decoder;

@@ -1,4 +1,4 @@
-package dev.understudy.state.released;
+package dev.understudy.conversion;
 
 import dev.understudy.env.Completion;
 import dev.understudy.env.Environment;

@@ -1,0 +1,16 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.understudy</groupId>
+    <artifactId>understudy-parent</artifactId>
+    <version>0.1.0</version>
+    <relativePath>../../pom.xml</relativePath>
+  </parent>
+  <artifactId>understudy-conversion</artifactId>
+  <description>Converts what heap services stored in earlier releases.</description>
+
+  <dependencies>
+    <dependency><groupId>dev.understudy</groupId><artifactId>understudy-state</artifactId></dependency>
+  </dependencies>
+</project>
