@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Scanner;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.HdrHistogram.Histogram;
@@ -87,6 +88,7 @@ public final class Driver {
                     size > 0 ? size : usualInFlight(),
                     flags.number("warmup"),
                     flags.number("seconds"));
+            case "rounds" -> rounds();
             case "check" -> check();
             case "failover" -> failover();
             case "kill", "pause" ->
@@ -223,6 +225,22 @@ public final class Driver {
     return figures;
   }
 
+  /**
+   * Names the servers, which the caller may stop and continue, and then runs a round for each line
+   * of standard input: a rate, seconds that are not measured, and seconds that are.
+   */
+  private Map<String, Object> rounds() throws InterruptedException {
+    List<Long> pids = cluster.servers.stream().map(ServerProcess::pid).toList();
+    System.err.println("servers " + json(figures("pids", pids)));
+    int rounds = 0;
+    for (Scanner orders = new Scanner(System.in); orders.hasNextInt(); rounds++) {
+      int rate = orders.nextInt();
+      load.openLoop(rate, orders.nextInt(), false);
+      System.err.println("round " + json(openLoop(rate, orders.nextInt(), false)));
+    }
+    return figures("rounds", rounds);
+  }
+
   private Map<String, Object> check() throws InterruptedException {
     Thread.sleep(1000); // followers learn of the last commits from a heartbeat
     Map<String, Object> figures =
@@ -320,6 +338,8 @@ public final class Driver {
           latency.getValueAtPercentile(50) / 1e3,
           "p99Ms",
           latency.getValueAtPercentile(99) / 1e3,
+          "p999Ms",
+          latency.getValueAtPercentile(99.9) / 1e3,
           "maxMs",
           latency.getMaxValue() / 1e3,
           "cpuUsPerWrite",

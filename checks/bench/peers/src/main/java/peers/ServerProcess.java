@@ -32,6 +32,10 @@ final class ServerProcess {
     new Thread(() -> started.inputReader().lines().forEach(onLine)).start();
   }
 
+  long pid() {
+    return process.pid();
+  }
+
   void tell(String command) {
     commands.println(command);
   }

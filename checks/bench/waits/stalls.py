@@ -1,8 +1,9 @@
-"""Says what a drill's processes did in the moments after a fault, for `failovers --trace`."""
+"""Says what the processes did in the moments after a fault, for `run --trace`."""
 import collections
-import json
 import pathlib
 import re
+import sys
+import threading
 import time
 
 STEP_S = 0.1
@@ -40,12 +41,9 @@ def thread_times(pid):
 class Window:
     """Takes `STEPS` times `STEP_S` to make, from the moment of a fault."""
 
-    def __init__(self, cluster, load_pid, clients, victim, health):
-        self.health = health
+    def __init__(self, pids, clients):
         self.start_ms = time.time() * 1000
-        processes = json.loads((cluster / "cluster.json").read_text())["processes"]
-        self.pids = {each["name"]: each["pid"] for each in processes if each["name"] != victim}
-        self.pids["load"] = load_pid
+        self.pids = pids
         self.ran, self.waited = collections.Counter(), collections.Counter()
         self.units = {"node": sum(name.startswith("node") for name in self.pids), "manager": 1, "load": clients}
         before = self.sample()
@@ -89,3 +87,14 @@ class Window:
                 if length >= LEAST_PAUSE_MS and -length < start < until_ms:
                     found.append((start, f"{name[0]}{name.partition(':')[2]}@{start}+{length}"))
         return " ".join(word for _, word in sorted(found)[:12])
+
+
+def trace(system, victims, directory):
+    """Watches the survivors from now on, and prints what it saw."""
+
+    def watch():
+        pids = {name: pid for name, pid in system.pids.items() if name not in victims}
+        window = Window(dict(pids, load=system.main.process.pid), system.fleet.workload()["clients"])
+        print(" ", window.threads(), "pauses:", window.pauses(directory, STEPS * STEP_S * 1000), file=sys.stderr)
+
+    threading.Thread(target=watch, daemon=True).start()
