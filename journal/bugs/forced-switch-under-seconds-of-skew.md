@@ -12,4 +12,4 @@
 
 **Tests.** `StandbyClaimsTest.aForcedSwitchWaitsUntilTheTimeThatTheSourceHasTold` and `statusWarnsOfAnySkewThatWouldBarAPlannedSwitch`.
 
-**Fix to try**, designed but never written. Each partition stores the difference with its steps. A forced promotion that is ahead pauses the timers until `resume-timers`. One that is behind gives the feed's head an earliest date, in place of the wait.
+What was left is in [the next note](forced-switch-fires-timers-early.md).

@@ -78,7 +78,8 @@ final class LaterCallCommands {
 
   @Command(
       name = "resume-timers",
-      description = "Lets the timers fire that `restore --at` has paused. Overdue ones do at once.")
+      description =
+          "Lets the timers fire that `restore --at` or `promote --force` has paused. Overdue ones do at once.")
   static final class ResumeTimers extends BackupCommands.OnPartitions {
     @Override
     public Integer call() {

@@ -4,6 +4,7 @@ import dev.understudy.cli.backup.Partitions;
 import dev.understudy.cli.backup.StandbyOperations;
 import dev.understudy.process.support.Json;
 import dev.understudy.protocol.Standby;
+import dev.understudy.protocol.wire.Levels;
 import dev.understudy.state.standby.PromotionStakes;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -174,15 +175,17 @@ final class StandbyCommands {
       String through = loses ? Instant.ofEpochMilli(stakes.throughMillis()).toString() : null;
       PrintStream words = json ? System.err : System.out;
       words.println(describe(stakes, through, hasOutbox, cluster.count));
-      long aheadMillis = force ? standbyOperations.standing().aheadMillis() : 0;
-      if (aheadMillis != 0) {
-        words.println("WARNING: " + Standby.describeSkew(aheadMillis) + ".");
-      }
+      boolean pausesTimers =
+          force
+              && stakes.closed() > 0
+              && warnOfClocks(standbyOperations.standing(), cluster, words);
       List<Integer> unusable = force ? stakes.unusable() : List.of();
       if (stakes.closed() > 0 && yes) {
         if (force) {
           unusable =
-              Stream.concat(unusable.stream(), standbyOperations.force(stakes).unusable().stream())
+              Stream.concat(
+                      unusable.stream(),
+                      standbyOperations.force(stakes, pausesTimers).unusable().stream())
                   .distinct()
                   .sorted()
                   .toList();
@@ -209,6 +212,23 @@ final class StandbyCommands {
                     force && hasOutbox && stakes.losesMessages())));
       }
       return yes && !unusable.isEmpty() ? 1 : 0;
+    }
+
+    /** Returns whether timers must be paused. Nobody can know whose time was the right one. */
+    private static boolean warnOfClocks(Standby standing, Partitions cluster, PrintStream words) {
+      if (standing.aheadMillis() != 0) {
+        words.println("WARNING: " + Standby.describeSkew(standing.aheadMillis()) + ".");
+      }
+      if (standing.isKnownInStep() || !cluster.schema.hasTimers()) {
+        return false;
+      }
+      boolean canPause = cluster.featureLevel >= Levels.THIRD;
+      words.println(
+          "This cluster's time is not known to be within a second of the source's, so "
+              + (canPause
+                  ? "no timer fires after the switch until you check its clocks and run `resume-timers`."
+                  : "timers may fire early. Pausing them needs feature level 3: check its clocks first."));
+      return canPause;
     }
 
     private String describe(

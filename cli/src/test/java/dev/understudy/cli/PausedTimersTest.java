@@ -13,7 +13,7 @@ import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What a restore to an earlier time does to timers, on real processes. */
+/** What a restore to an earlier time or a forced switch does to timers, on real processes. */
 class PausedTimersTest {
   /** A fuse sets itself again every 200 ms, so one is always about to fall due. */
   private static final String SOURCE =
@@ -121,6 +121,32 @@ class PausedTimersTest {
     } finally {
       source.down();
       target.down();
+    }
+  }
+
+  @Test
+  void aForcedSwitchPausesThemUnlessItKnowsTheSourcesTime() throws Exception {
+    Path classes = Run.compile(scratch, SOURCE);
+    OneNode source = new OneNode(scratch, "source");
+    OneNode standby = new OneNode(scratch, "standby");
+    try {
+      source.up("--service=Impl", "--classpath", classes).run("call", "burn", "lit").exits(0);
+      standby.up("--service=Impl", "--classpath", classes);
+      standby.run("standby", "--of", source.address()).exits(0);
+      await(() -> !standby.run("promote", "--force").exits(0).contains("resume-timers"));
+      source.down();
+      standby.down();
+
+      standby.up().run("promote", "--force", "--yes").refuses(0, "resume-timers");
+      String atTheSwitch = burnt(standby, "lit");
+      awaitPaused(standby, 2);
+      assertEquals(atTheSwitch, burnt(standby, "lit"));
+
+      standby.run("resume-timers").exits(0);
+      await(() -> !burnt(standby, "lit").equals(atTheSwitch));
+    } finally {
+      source.down();
+      standby.down();
     }
   }
 }

@@ -49,7 +49,7 @@ public final class Partitions implements AutoCloseable {
   public final int count;
   public final int nodes;
   final int replicas;
-  final int featureLevel;
+  public final int featureLevel;
   public final Schema schema;
   final Security security;
   final List<Address> managers;

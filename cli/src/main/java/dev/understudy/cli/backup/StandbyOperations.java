@@ -157,13 +157,14 @@ public final class StandbyOperations {
   }
 
   /** Returns what stays closed. */
-  public PromotionStakes force(PromotionStakes stakes) {
+  public PromotionStakes force(PromotionStakes stakes, boolean pausesTimers) {
     requireNoLiveRival();
     stakes.schemas().forEach(cluster::inherit);
     return PromotionStakes.of(
         cluster.await(
             (then, failed) ->
-                Switchover.force(stationPoll, cluster.address, stakes.unusable(), then, failed)));
+                Switchover.force(
+                    stationPoll, cluster.address, stakes.unusable(), pausesTimers, then, failed)));
   }
 
   /** What the nodes have reported. Without a leader, that is nothing. */

@@ -9,7 +9,7 @@ import java.util.List;
  * @param waitingMessages those that have been sent, and are not known to have arrived
  * @param putOff timers and messages that wait for a version of the service which can run them
  * @param failed those whose call has failed, and which wait for an operator
- * @param pausedPartitions those whose timers a restore has paused
+ * @param pausedPartitions those whose timers a restore or a forced switch has paused
  */
 public record LaterCalls(long waitingMessages, long putOff, long failed, int pausedPartitions) {
   public static final LaterCalls NONE = new LaterCalls(0, 0, 0, 0);
@@ -28,7 +28,7 @@ public record LaterCalls(long waitingMessages, long putOff, long failed, int pau
     }
     if (pausedPartitions > 0) {
       warnings.add(
-          "a restore has paused the timers of %d partitions. `resume-timers` lets them fire"
+          "a restore or a forced switch has paused the timers of %d partitions. `resume-timers` lets them fire"
               .formatted(pausedPartitions));
     }
     return warnings;

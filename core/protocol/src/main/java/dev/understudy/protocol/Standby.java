@@ -15,6 +15,7 @@ import java.util.List;
  * @param rival the address of another cluster to which the source has handed over, or empty
  * @param aheadMillis the least by which their time was ahead of their source's when they last heard
  *     it. It is negative if they were behind, and 0 within {@link #MOST_SKEW_MILLIS}.
+ * @param inStep those of a standby whose time is known to be within that of their source's
  */
 public record Standby(
     int following,
@@ -24,8 +25,9 @@ public record Standby(
     int sealed,
     int succeeding,
     String rival,
-    long aheadMillis) {
-  public static final Standby NONE = new Standby(0, 0, 0, 0, 0, 0, "", 0);
+    long aheadMillis,
+    int inStep) {
+  public static final Standby NONE = new Standby(0, 0, 0, 0, 0, 0, "", 0, 0);
 
   /** A cluster follows a step of its own clocks of so much. */
   public static final long MOST_SKEW_MILLIS = 1000;
@@ -47,12 +49,18 @@ public record Standby(
         sealed + other.sealed,
         succeeding + other.succeeding,
         rival.isEmpty() ? other.rival : rival,
-        Math.abs(aheadMillis) < Math.abs(other.aheadMillis) ? other.aheadMillis : aheadMillis);
+        Math.abs(aheadMillis) < Math.abs(other.aheadMillis) ? other.aheadMillis : aheadMillis,
+        inStep + other.inStep);
+  }
+
+  /** Otherwise its timers could fire early after a forced switch. */
+  public boolean isKnownInStep() {
+    return following > 0 && inStep == following;
   }
 
   /** What is still known of them that much later. */
   public Standby after(long millis) {
-    return following == 0 ? this : plus(new Standby(0, lagMillis + millis, 0, 0, 0, 0, "", 0));
+    return following == 0 ? this : plus(new Standby(0, lagMillis + millis, 0, 0, 0, 0, "", 0, 0));
   }
 
   /** What an operator should know. The successor is empty unless a cluster has taken over. */

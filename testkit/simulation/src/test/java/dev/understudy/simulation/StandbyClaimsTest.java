@@ -3,6 +3,7 @@ package dev.understudy.simulation;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.HeapState;
@@ -14,7 +15,6 @@ import dev.understudy.client.Outcome;
 import dev.understudy.emulator.Machine;
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.manager.Operator;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Partitioning;
 import dev.understudy.protocol.operations.OperatorMessage;
@@ -26,6 +26,7 @@ import dev.understudy.simulation.inboxes.PartitionInbox;
 import dev.understudy.state.machine.AskStation;
 import dev.understudy.state.machine.Mirrored;
 import dev.understudy.state.machine.RestoreStep;
+import dev.understudy.state.machine.ResumeTimers;
 import dev.understudy.state.machine.Station;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition.Promote;
@@ -33,6 +34,7 @@ import dev.understudy.state.machine.Transition.Seal;
 import dev.understudy.state.machine.Visit;
 import dev.understudy.state.reach.Primaries;
 import dev.understudy.state.standby.PromotionStakes;
+import dev.understudy.state.standby.Switchover;
 import dev.understudy.workload.scenario.Scenario;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -457,18 +459,70 @@ class StandbyClaimsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "the difference of the times is not stored", with = "no warning")
-  void theSkewIsKnownAfterARestartWithoutTheSource() {
+  void aStandbyIsKnownInStepOnlyWithinASecondOfItsSource() {
+    for (int seconds : List.of(-3, 0, 3)) {
+      try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+        setClocks(regions, regions.standby, ofSeconds(seconds));
+        regions.finish(regions.enlist(false));
+        regions.cutRegions();
+        regions.run(ofSeconds(20));
+
+        assertEquals(seconds == 0, regions.standby.status().standby().isKnownInStep());
+      }
+    }
+  }
+
+  @Test
+  void itIsNotOnceItsOwnTimeHasSteppedWithoutTheSource() {
     try (TwoRegions regions = new TwoRegions(1, 1, 1)) {
+      regions.finish(regions.enlist(false));
+      regions.cutRegions();
+      setClocks(regions, regions.standby, ofSeconds(60));
+
+      assertFalse(regions.standby.status().standby().isKnownInStep());
+      assertEquals(60_000, (double) regions.standby.status().standby().aheadMillis(), 1000);
+    }
+  }
+
+  @Test
+  void norAfterARestartWithoutTheSourceAndItsTimersThenWaitForTheOperator() {
+    try (TwoRegions regions = new TwoRegions(1, 2, 1)) {
       setClocks(regions, regions.standby, ofSeconds(60));
       regions.finish(regions.enlist(false));
+      int key = keyIn(0);
+      call(regions, regions.clientOf(regions.source), "add", key, 8L, "");
+      regions.run(ofSeconds(1));
       regions.cutRegions();
       for (Host node : regions.standby.cluster.nodes) {
         node.hold(Machine::kill);
         node.release();
         regions.run(ofSeconds(10));
       }
-      assertTrue(regions.standby.status().standby().aheadMillis() > 0, "no warning");
+      assertFalse(regions.standby.status().standby().isKnownInStep());
+
+      regions.finish(
+          (env, done, failed) ->
+              Switchover.force(
+                  regions.standby.canvass(env),
+                  regions.standby.address,
+                  List.of(),
+                  true,
+                  unused -> done.run(),
+                  failed));
+      Client client = regions.clientOf(regions.standby);
+      call(regions, client, "send", key, keyIn(1), 7L);
+      regions.run(ofSeconds(10));
+      assertEquals(List.of(), call(regions, client, "list", key, "timed"));
+      assertEquals(List.of(7L), call(regions, client, "list", keyIn(1), "sent"));
+
+      regions.finish(
+          (env, done, failed) ->
+              regions
+                  .standby
+                  .primaries(env)
+                  .write(0, new ResumeTimers(), unused -> done.run(), failed));
+      regions.run(ofSeconds(2));
+      assertEquals(List.of(8L), call(regions, client, "list", key, "timed"));
     }
   }
 

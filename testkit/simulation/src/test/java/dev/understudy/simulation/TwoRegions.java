@@ -306,7 +306,8 @@ final class TwoRegions implements Monitor, AutoCloseable {
 
   static Command force(Region to) {
     return (env, done, failed) ->
-        Switchover.force(to.canvass(env), to.address, List.of(), unused -> done.run(), failed);
+        Switchover.force(
+            to.canvass(env), to.address, List.of(), false, unused -> done.run(), failed);
   }
 
   Command giveUp() {

@@ -65,7 +65,8 @@ final class MailSender implements OutboxTable.Watcher {
     Write write = entry.write();
     if (write != null
         && (SystemCommand.isIn(write, RestoreStep.class)
-            || SystemCommand.isIn(write, Transition.Promote.class))) {
+            || SystemCommand.isIn(write, Transition.Promote.class)
+            || SystemCommand.isIn(write, Transition.PromotePaused.class))) {
       // Its rows come in parts or out of order, and must wait until the partition opens.
 
       survey = new Survey();

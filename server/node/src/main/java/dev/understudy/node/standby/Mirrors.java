@@ -33,8 +33,8 @@ public final class Mirrors {
   private long heldBytes;
   private long roleVersion;
 
-  /** As {@link Standby#aheadMillis}. */
-  private long aheadMillis;
+  /** Null until this process has heard the source's time. */
+  private @Nullable ClockSkew lastSkew;
 
   /** Why a partition is not following the log. */
   enum Trouble {
@@ -138,12 +138,13 @@ public final class Mirrors {
   private Standby reportOf(@Nullable Led one, Mode mode) {
     if (mode != Mode.STANDBY) {
       return new Standby(
-          0, 0, 0, 0, mode == Mode.SEALED ? 1 : 0, mode == Mode.SUCCEEDING ? 1 : 0, "", 0);
+          0, 0, 0, 0, mode == Mode.SEALED ? 1 : 0, mode == Mode.SUCCEEDING ? 1 : 0, "", 0, 0);
     }
     long sinceMillis =
         one == null ? 0 : one.reachedMillis == 0 ? one.enlistedMillis : one.reachedMillis;
     long lagMillis = sinceMillis == 0 ? 0 : Math.max(0, parts.clock().wallMillis() - sinceMillis);
     Trouble trouble = one == null ? null : one.trouble;
+    ClockSkew skew = lastSkew == null ? null : lastSkew.at(originMillis());
     return new Standby(
         1,
         lagMillis,
@@ -152,7 +153,8 @@ public final class Mirrors {
         0,
         0,
         one == null ? "" : one.rival,
-        aheadMillis);
+        skew == null ? 0 : skew.provenMillis(),
+        skew != null && skew.isSmall() ? 1 : 0);
   }
 
   Source sourceAt(String address) {
@@ -165,13 +167,18 @@ public final class Mirrors {
     if (time.clusterMillis() == 0) {
       return;
     }
-    long leastMillis = time.ownMillis() - time.clusterMillis();
-    long mostMillis = parts.clock().wallMillis() - time.clusterMillis();
-    long provenMillis = leastMillis > 0 ? leastMillis : Math.min(0, mostMillis);
-    aheadMillis = Math.abs(provenMillis) > Standby.MOST_SKEW_MILLIS ? provenMillis : 0;
-    if (aheadMillis != 0) {
-      alarm(Standby.describeSkew(aheadMillis));
+    lastSkew =
+        new ClockSkew(
+            time.ownMillis() - time.clusterMillis(),
+            parts.clock().wallMillis() - time.clusterMillis(),
+            originMillis());
+    if (lastSkew.provenMillis() != 0) {
+      alarm(Standby.describeSkew(lastSkew.provenMillis()));
     }
+  }
+
+  private long originMillis() {
+    return parts.clock().wallMillis() - parts.env().nanos() / 1_000_000;
   }
 
   /** Where the sources' own nodes say that they are. */

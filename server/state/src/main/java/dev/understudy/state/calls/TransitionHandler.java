@@ -2,6 +2,7 @@ package dev.understudy.state.calls;
 
 import dev.understudy.env.ClusterAddress;
 import dev.understudy.protocol.Effect;
+import dev.understudy.service.rows.OverdueCounts;
 import dev.understudy.service.rows.SystemRows;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.ids.Restoration;
@@ -84,7 +85,10 @@ record TransitionHandler(Transition transition) implements SystemHandler {
               0);
       return enlist(enlist, isEmpty ? fresh : mirrored, rows);
     }
-    Transition.Promote promote = (Transition.Promote) transition;
+    Transition.Promote promote =
+        transition instanceof Transition.PromotePaused paused
+            ? paused.promote()
+            : (Transition.Promote) transition;
     String ownAddress = promote.ownAddress();
     boolean owesNotice = !ownAddress.isEmpty();
     if (mirrored == null || !mirrored.isUsable()) {
@@ -92,6 +96,9 @@ record TransitionHandler(Transition transition) implements SystemHandler {
     }
     mirrored.promotedAs(ownAddress).saveIn(rows);
     StagedCopy.removeFrom(rows);
+    if (transition instanceof Transition.PromotePaused) {
+      rows.system(OverdueCounts.group()).put(OverdueCounts.pauseKey(), new byte[0]);
+    }
     boolean hasOutbox =
         new MirroredOutbox(rows)
             .takeOver(

@@ -39,6 +39,7 @@ final class SystemCodec {
           kind("STG1", ReadStaged.class),
           kind("ENL1", Transition.Enlist.class),
           kind("PRO1", Transition.Promote.class),
+          kind("PRP1", Transition.PromotePaused.class),
           kind("SEA1", Transition.Seal.class));
 
   private record Kind<T extends SystemCommand>(long mark, Class<T> type, Codec<T> codec) {

@@ -34,6 +34,9 @@ public sealed interface Transition extends SystemCommand {
     }
   }
 
+  /** The same, and its timers wait for {@link ResumeTimers}. It needs feature level 3. */
+  record PromotePaused(Promote promote) implements Transition {}
+
   /**
    * Closes a partition for a standby, or opens it again.
    *

@@ -120,6 +120,7 @@ public final class Switchover {
       StationPoll standby,
       String successor,
       List<Integer> leftClosed,
+      boolean pausesTimers,
       Consumer<List<Station>> then,
       Consumer<String> failed) {
     standby.askStandby(
@@ -128,7 +129,8 @@ public final class Switchover {
           // The figure leaves out how long the source's answer was under way.
           long waitMillis = behindMillis > 0 ? behindMillis + Standby.MOST_SKEW_MILLIS / 2 : 0;
           standby.env.schedule(
-              1_000_000 * waitMillis, () -> forceNow(standby, successor, leftClosed, then, failed));
+              1_000_000 * waitMillis,
+              () -> forceNow(standby, successor, leftClosed, pausesTimers, then, failed));
         });
   }
 
@@ -136,6 +138,7 @@ public final class Switchover {
       StationPoll standby,
       String successor,
       List<Integer> leftClosed,
+      boolean pausesTimers,
       Consumer<List<Station>> then,
       Consumer<String> failed) {
     Consumer<List<Station>> opened =
@@ -154,7 +157,9 @@ public final class Switchover {
                     standby.changeRole(
                         new RoleChange(RoleChange.Kind.FORCE, successor, sourceIn(found, before)),
                         EmptyingPermit.unlessGivenUp(
-                            () -> promoteUsable(standby, successor, leftClosed, opened, failed),
+                            () ->
+                                promoteUsable(
+                                    standby, successor, leftClosed, pausesTimers, opened, failed),
                             failed),
                         failed),
                 failed),
@@ -190,9 +195,11 @@ public final class Switchover {
       StationPoll standby,
       String successor,
       List<Integer> leftClosed,
+      boolean pausesTimers,
       Consumer<List<Station>> then,
       Consumer<String> failed) {
-    Transition promote = new Transition.Promote(successor, 0);
+    Transition.Promote plain = new Transition.Promote(successor, 0);
+    Transition promote = pausesTimers ? new Transition.PromotePaused(plain) : plain;
     Set<Integer> left = new TreeSet<>(leftClosed);
     standby.until(
         partition -> left.contains(partition) ? ASK : promote,
