@@ -4,7 +4,7 @@
 
 **Cause.** Any text is a valid path. And `TuningOptions.applyTo` applied `--set` alone, while only `settings()` read the file. No test gave `--config` to a command that takes a scenario.
 
-**What it spoiled.** `checks/bench/scale` passed its fitted prices with `--config`, so every row of docs/scale.md had run at the built-in prices, though the page said otherwise. The rows were run again.
+**What it spoiled.** `checks/bench/scale` passed its fitted prices with `--config`, so every row of docs/scale.md had run at the built-in prices, though the page said otherwise. The page now says so, and gives three rows at the fitted prices too. One of them overloads its emulated clients, which the built-in prices had hidden. The other rows were not run again.
 
 **The search.** Each option of each command was followed to its use. These had no effect either:
 
