@@ -87,9 +87,15 @@ public record Config(
   /** Whether members that are all on one machine may commit. */
   public enum Solo {
     FORBIDDEN,
-    /** No other machine can be used, so the primary may propose it once a write has waited. */
+    /**
+     * No other node can be used. Once a write has waited, the primary may propose a log keeper, or
+     * below the third level to go on alone.
+     */
     OFFERED,
-    /** They may, until a second machine has joined. */
+    /**
+     * They may, until a second machine has joined. From the third level on, only a cluster that is
+     * created on one machine comes to this.
+     */
     TAKEN,
     /** The cluster has one replica of each partition. */
     PLANNED
@@ -158,6 +164,12 @@ public record Config(
    */
   public boolean savesOneCopy() {
     return alone() || (completeMembers() < members.size() && !areTwoCopies(members, filling));
+  }
+
+  /** Whether a manager's machine is a member, for want of a second node. */
+  public boolean hasLogKeeper() {
+    // The members are in order of node, and log keepers come last.
+    return !members.isEmpty() && members.get(members.size() - 1).isLogKeeper();
   }
 
   /** Whether those of the lives that have the whole state are on two machines. */
@@ -340,7 +352,7 @@ public record Config(
   public Route route() {
     List<Integer> replicas = new ArrayList<>(members.size());
     for (int i = 0; i < members.size(); i++) {
-      if (members.get(i).node() != primary.node()) {
+      if (members.get(i).node() != primary.node() && !members.get(i).isLogKeeper()) {
         replicas.add(members.get(i).node());
       }
     }

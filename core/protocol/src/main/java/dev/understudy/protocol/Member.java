@@ -39,6 +39,10 @@ public record Member(int node, long disk, long boot) {
     return false;
   }
 
+  public boolean isLogKeeper() {
+    return NodeIds.isLogKeeper(node);
+  }
+
   public boolean isLost() {
     return boot == LOST;
   }

@@ -42,7 +42,9 @@ public record Proposal(
      * The primary lacks state or entries that nobody could give it. The subjects are the holders
      * that it did not hear.
      */
-    YIELD
+    YIELD,
+    /** A write waits, and no node can stand in, so a log keeper should be named. Third level. */
+    LOG_KEEPER
   }
 
   /**

@@ -82,6 +82,7 @@ final class Leadership implements NodeLinks.Listener {
             state, agenda, fleet, raft.cluster(), raft.term(), this::charter, env::wallMillis);
     planner = new Planner(state, agenda, judges, raft::propose, options.policy(), pusher);
     planner.expectCommitsToTake(raft.syncNanos());
+    planner.logKeepers().spare(options.id());
     departures = new Departures(state, agenda, fleet);
     Builds builds = new Builds(state, fleet, raft, options.id(), env.buildLevel());
     planner.layOutAt(builds::levelOfNewCluster);
@@ -335,7 +336,7 @@ final class Leadership implements NodeLinks.Listener {
 
   private void onReport(NodeLink link, NodeView view, ReportMessage.Report report) {
     judges.vitals().onReport(view, report);
-    if (state.isLaidOut()) {
+    if (state.isLaidOut() && !view.life().isLogKeeper()) {
       planner.onDisk(view, report.disk());
     }
     pusher.onReport(view, report.syncedVersion());

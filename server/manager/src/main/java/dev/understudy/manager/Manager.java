@@ -1,6 +1,7 @@
 package dev.understudy.manager;
 
 import dev.understudy.env.Environment;
+import dev.understudy.manager.decide.LogKeepers;
 import dev.understudy.manager.group.Coordinator;
 import dev.understudy.manager.group.LeaderReachability;
 import dev.understudy.manager.group.ManagerWriteOffs;
@@ -81,6 +82,8 @@ public final class Manager {
 
   private @Nullable Leadership leadership;
   private long messages;
+  private boolean needsLogKeeper;
+  private Runnable startLogKeeper = () -> needsLogKeeper = true;
 
   private Manager(Environment env, ManagerOptions options, Observer observer) {
     this.env = env;
@@ -150,6 +153,14 @@ public final class Manager {
   private void rehearse(int times, byte[] schema) {
     if (times > 0) {
       new FailoverWarmUp(env, schema).run(times % 2 == 0, () -> rehearse(times - 1, schema));
+    }
+  }
+
+  /** Sets what starts this machine's log keeper, unless that is running. It is often asked to. */
+  public void whenLogKeeperIsNeeded(Runnable start) {
+    startLogKeeper = start;
+    if (needsLogKeeper) {
+      start.run();
     }
   }
 
@@ -280,7 +291,7 @@ public final class Manager {
   }
 
   private void onGroupMessage(NodeLink link, ReportMessage.ForGroup message) {
-    if (message instanceof ReportMessage.Reach reach) {
+    if (message instanceof ReportMessage.Reach reach && !link.life().isLogKeeper()) {
       leaderReachability.onReach(link.life().node(), reach);
     } else if (message instanceof RebuildMessage rebuilding) {
       rebuilds.onMessage(link, rebuilding);
@@ -387,6 +398,10 @@ public final class Manager {
       if (before != null && !before.life().equals(entry.record().life())) {
         links.drop(before.life());
       }
+      if (entry.record().node() == NodeIds.logKeeperOf(options.id())) {
+        // Even with an empty disk, which the leader must hear of.
+        startLogKeeper.run();
+      }
       if (leadership != null) {
         leadership.onNode(entry, before);
       }
@@ -396,6 +411,9 @@ public final class Manager {
     public void onConfig(Config config, @Nullable Config before) {
       observer.onConfigured(config);
       routes.onChanged(config.partition());
+      if (LogKeepers.maySoonBeNeeded(config, state)) {
+        startLogKeeper.run();
+      }
       if (leadership != null) {
         leadership.onConfig(config, before);
       }

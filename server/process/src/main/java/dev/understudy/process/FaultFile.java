@@ -1,5 +1,6 @@
 package dev.understudy.process;
 
+import dev.understudy.env.Environment;
 import dev.understudy.process.support.Json;
 import dev.understudy.process.support.Waiting;
 import dev.understudy.runtime.Halt;
@@ -23,13 +24,13 @@ public final class FaultFile {
   private final Path file;
   private final List<FaultyEnvironment> loops = new ArrayList<>();
   private String seenVersion;
-  private final Conditions first;
+  private Conditions current;
 
   FaultFile(Path file) throws IOException {
     this.file = file;
     seenVersion = version();
-    first = read();
-    if (first.powerOff()) {
+    current = read();
+    if (current.powerOff()) {
       throw new IllegalArgumentException(file + " says that the power is off");
     }
     Files.deleteIfExists(powerOffMark(file));
@@ -39,8 +40,8 @@ public final class FaultFile {
     return file.resolveSibling(file.getFileName() + ".off");
   }
 
-  FaultyEnvironment start(RuntimeOptions options) {
-    FaultyEnvironment loop = FaultyEnvironment.start(options, first);
+  synchronized FaultyEnvironment start(RuntimeOptions options) {
+    FaultyEnvironment loop = FaultyEnvironment.start(options, current);
     loops.add(loop);
     return loop;
   }
@@ -66,7 +67,7 @@ public final class FaultFile {
       seenVersion = version;
       try {
         Conditions next = read();
-        loops.forEach(loop -> loop.apply(next));
+        apply(next);
         if (next.powerOff()) {
           return Files.createFile(powerOffMark(file));
         }
@@ -74,6 +75,16 @@ public final class FaultFile {
         System.err.println("ignored: " + halfWritten.getMessage());
       }
     }
+  }
+
+  private synchronized void apply(Conditions next) {
+    current = next;
+    loops.forEach(loop -> loop.apply(next));
+  }
+
+  /** For a loop that has stopped. */
+  synchronized void forget(Environment loop) {
+    loops.removeIf(loop::equals);
   }
 
   private String version() throws IOException {

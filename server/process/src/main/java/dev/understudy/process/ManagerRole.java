@@ -24,6 +24,11 @@ public final class ManagerRole implements ProcessRole, Observer {
   }
 
   @Override
+  public void whenLogKeeperIsNeeded(Runnable start) {
+    manager.whenLogKeeperIsNeeded(start);
+  }
+
+  @Override
   public boolean hasJoined() {
     return manager.knowsLeader();
   }
@@ -62,7 +67,10 @@ public final class ManagerRole implements ProcessRole, Observer {
               "Partitions that lack a replica.",
               status.underReplicated())
           .gauge("partitions_unavailable", "Partitions with no live primary.", status.unavailable())
-          .gauge("partitions_alone", "Partitions that take writes on one disk.", status.alone())
+          .gauge(
+              "partitions_alone",
+              "Partitions that go on with their state on one disk.",
+              status.alone())
           .gauge("feature_level", "The feature level that is enabled.", status.featureLevel())
           .gauge("nodes", "Registered nodes.", status.nodes())
           .gauge("nodes_up", "Nodes that are up.", status.nodesUp())

@@ -73,7 +73,7 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    int id = Ranges.require("--id", server.id(), 0, NodeIds.machine(-1));
+    int id = Ranges.require("--id", server.id(), 0, NodeIds.MAX_MACHINE);
     Ranges.require("--rack", rack, 0, Rack.MAX_NUMBER);
     Ranges.require("--loops", loops, 1, NodeIds.MAX_LOOPS);
     Ranges.require("--sharers", sharers, 1, Integer.MAX_VALUE);

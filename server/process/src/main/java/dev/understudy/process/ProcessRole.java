@@ -26,6 +26,9 @@ public interface ProcessRole {
     return FixedSettings.NONE;
   }
 
+  /** See {@link dev.understudy.manager.Manager#whenLogKeeperIsNeeded}. */
+  default void whenLogKeeperIsNeeded(Runnable start) {}
+
   /** Hands over what it leads, and calls back. */
   void leave(Runnable mayStop);
 

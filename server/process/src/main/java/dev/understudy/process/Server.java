@@ -4,6 +4,7 @@ import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Identity;
 import dev.understudy.env.Rights;
+import dev.understudy.node.keeper.LogKeeper;
 import dev.understudy.process.recording.Program;
 import dev.understudy.process.recording.Recorder;
 import dev.understudy.process.support.Hosts;
@@ -55,6 +56,7 @@ public final class Server implements Endpoints.Roles {
   private final List<Hosted> hosted = new ArrayList<>();
   private final @Nullable FaultFile faults;
   private @Nullable ObituaryProcess obituaryProcess;
+  private @Nullable LogKeeperLoop logKeeper;
   private volatile boolean leaving;
   private BiConsumer<Environment, ProcessRole> onReady = (loop, role) -> {};
 
@@ -83,6 +85,13 @@ public final class Server implements Endpoints.Roles {
   /** Sets what runs on each loop once all have joined the cluster. It is not recorded. */
   Server whenReady(BiConsumer<Environment, ProcessRole> task) {
     onReady = task;
+    return this;
+  }
+
+  /** Gives a manager's process its log keeper, which runs only once it has been needed. */
+  Server withLogKeeper(LogKeeper.Options keeper) {
+    Path directory = options.directory.resolve(LogKeeper.DIRECTORY);
+    logKeeper = new LogKeeperLoop(name, directory, security, faults, keeper);
     return this;
   }
 
@@ -129,6 +138,9 @@ public final class Server implements Endpoints.Roles {
           starter);
       List<Hosted> started = List.copyOf(hosted);
       Termination.before(() -> handOver(started));
+    }
+    if (logKeeper != null) {
+      logKeeper.runBeside(hosted.get(0).loop(), hosted.get(0).role());
     }
     if (faults != null) {
       faults.follow();
@@ -208,7 +220,12 @@ public final class Server implements Endpoints.Roles {
   /** Everything acknowledged is on disk already, so nothing but the handover is left to do. */
   private void handOver(List<Hosted> started) {
     leaving = true;
-    CountDownLatch left = new CountDownLatch(started.size());
+    CountDownLatch left = new CountDownLatch(started.size() + 1);
+    if (logKeeper == null) {
+      left.countDown();
+    } else {
+      logKeeper.stop(left::countDown);
+    }
     started.forEach(each -> each.loop().execute(() -> leave(each.role(), left)));
     try {
       boolean inTime = left.await(HANDOVER_SECONDS, TimeUnit.SECONDS);

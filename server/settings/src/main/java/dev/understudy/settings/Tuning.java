@@ -4,6 +4,7 @@ import dev.understudy.log.LogSettings;
 import dev.understudy.manager.ClusterPlan;
 import dev.understudy.manager.Policy;
 import dev.understudy.node.Timing;
+import dev.understudy.node.keeper.LogKeeper;
 import dev.understudy.state.StateSettings;
 import dev.understudy.state.calls.CallLimits;
 import dev.understudy.state.copy.CopySettings;
@@ -62,6 +63,10 @@ public final class Tuning {
                 copy.floorBytesPerSecond(),
                 copy.maxBytesPerSecond(),
                 copy.concurrency()));
+  }
+
+  public static long keptLogBytes(Settings settings) {
+    return settings.number("kept_log_bytes", LogKeeper.DEFAULT_LIMIT_BYTES);
   }
 
   public static Policy policy(Settings settings) {

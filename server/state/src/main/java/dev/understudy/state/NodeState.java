@@ -2,6 +2,8 @@ package dev.understudy.state;
 
 import dev.understudy.protocol.CopyProgress;
 import dev.understudy.protocol.Role;
+import dev.understudy.protocol.Room;
+import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.state.ids.Mode;
 import dev.understudy.state.mail.BlockedKeys;
 import dev.understudy.state.work.ProcessDamage;
@@ -65,6 +67,16 @@ public interface NodeState {
   void observeWriteLatency(long nanos);
 
   SpaceGauge space();
+
+  /** What heartbeats say of the disk's space. */
+  default Room room() {
+    return space().room();
+  }
+
+  /** What reports say of it. */
+  default @Nullable DiskUse diskUse() {
+    return space().use();
+  }
 
   Holdbacks holdbacks();
 

@@ -18,14 +18,22 @@ final class EmulatedDisk implements Disk {
   private final EmulatedProcess process;
   private final Machine machine;
   private final Drive drive;
-  private final TreeMap<String, Long> filesAtStart;
+  private final TreeMap<String, Long> filesAtStart = new TreeMap<>();
   private final Map<Lane, DiskLane> lanes = new EnumMap<>(Lane.class);
 
   EmulatedDisk(EmulatedProcess process) {
     this.process = process;
     machine = process.machine;
     drive = machine.drive();
-    filesAtStart = drive.list();
+    drive
+        .list()
+        .forEach(
+            (path, length) -> {
+              String name = path.substring(path.lastIndexOf('/') + 1);
+              if (path.equals(pathOf(name))) {
+                filesAtStart.put(name, length);
+              }
+            });
     for (Lane lane : Lane.values()) {
       lanes.put(lane, new DiskLane(process));
     }
@@ -48,13 +56,17 @@ final class EmulatedDisk implements Disk {
     return openHandle(name, lane);
   }
 
+  private String pathOf(String name) {
+    return process.directory + name;
+  }
+
   private Handle openHandle(String name, Lane lane) {
-    Handle handle = new Handle(name, lane(lane));
+    Handle handle = new Handle(pathOf(name), lane(lane));
     handle.lane.submit(
         new DiskLane.Operation(0, false, failure -> {}) {
           @Override
           void begin() {
-            handle.file = drive.files.open(name);
+            handle.file = drive.files.open(handle.name);
           }
         });
     return handle;
@@ -68,10 +80,10 @@ final class EmulatedDisk implements Disk {
           throws IOException {
         process.workers.delay();
         process.workers.block(machine.blockingReadNanos);
-        if (drive.failsRead(name, position, length)) {
+        if (drive.failsRead(pathOf(name), position, length)) {
           throw new IOException("Input/output error");
         }
-        byte[] bytes = drive.readBlocking(name, position, length);
+        byte[] bytes = drive.readBlocking(pathOf(name), position, length);
         System.arraycopy(bytes, 0, into, offset, bytes.length);
         return bytes.length;
       }
@@ -93,7 +105,7 @@ final class EmulatedDisk implements Disk {
               void begin() throws IOException {
                 if (to.equals(drive.frozenName)) {
                   throw new IOException("Input/output error");
-                } else if (!drive.files.move(from, to)) {
+                } else if (!drive.files.move(pathOf(from), pathOf(to))) {
                   throw new IOException(from + ": no such file");
                 }
               }
@@ -107,7 +119,7 @@ final class EmulatedDisk implements Disk {
             new DiskLane.Operation(0, false, done) {
               @Override
               void begin() {
-                drive.files.move(name, null);
+                drive.files.move(pathOf(name), null);
               }
             });
   }

@@ -14,7 +14,7 @@ final class EmulatedMemory implements BootMemory {
   EmulatedMemory(EmulatedProcess process) {
     this.process = process;
     machine = process.machine;
-    atStart = machine.bootMemory;
+    atStart = machine.bootMemory.getOrDefault(process.directory, new byte[0]);
     lossesAtStart = machine.bootMemoryLosses;
   }
 
@@ -27,7 +27,7 @@ final class EmulatedMemory implements BootMemory {
   public void store(byte[] bytes, int length) {
     Objects.checkIndex(length, MAX_BYTES + 1);
     if (process.alive && machine.bootMemoryLosses == lossesAtStart) {
-      machine.bootMemory = Arrays.copyOf(bytes, length);
+      machine.bootMemory.put(process.directory, Arrays.copyOf(bytes, length));
     }
   }
 }

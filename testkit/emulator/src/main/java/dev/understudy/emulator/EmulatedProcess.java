@@ -36,6 +36,10 @@ final class EmulatedProcess implements Environment {
   private static final int[] RARITIES = {0, 0, 0, 200, 20, 3};
 
   final Machine machine;
+
+  /** What its files' names start with on the drive. It is empty unless this is a side loop. */
+  final String directory;
+
   private final int buildLevel;
   final Sockets sockets;
   final Workers workers = new Workers(this);
@@ -58,7 +62,8 @@ final class EmulatedProcess implements Environment {
   private long busyUntil;
   private long loopNanos;
 
-  EmulatedProcess(Machine machine) {
+  EmulatedProcess(Machine machine, String directory) {
+    this.directory = directory;
     this.machine = machine;
     buildLevel = machine.buildLevel;
     random = new SeededRandom(machine.random.nextLong());
@@ -103,7 +108,14 @@ final class EmulatedProcess implements Environment {
   void end() {
     if (alive) {
       alive = false;
-      machine.process = null;
+      EmulatedProcess sideLoop = machine.sideLoop;
+      machine.sideLoop = null;
+      if (directory.isEmpty()) {
+        machine.process = null;
+        if (sideLoop != null) {
+          sideLoop.end();
+        }
+      }
       ready.clear();
       endOfTurn.clear();
       sockets.resetAll();
@@ -335,9 +347,13 @@ final class EmulatedProcess implements Environment {
   public void halt(String reason) {
     if (alive) {
       long now = machine.shard.now;
-      machine.haltReason = reason;
       end();
-      machine.tell(() -> machine.world.monitor.onHalt(now, machine, reason));
+      if (directory.isEmpty()) {
+        machine.haltReason = reason;
+        machine.tell(() -> machine.world.monitor.onHalt(now, machine, reason));
+      } else {
+        machine.tell(() -> machine.world.monitor.onSideLoopHalt(now, machine, reason));
+      }
     }
     if (inTurn) {
       throw new Halted();

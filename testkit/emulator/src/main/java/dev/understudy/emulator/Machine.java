@@ -38,8 +38,15 @@ public final class Machine {
   final SeededRandom random;
 
   @Nullable EmulatedProcess process;
+
+  /** A loop of that process which has a directory of its own, and no port. */
+  @Nullable EmulatedProcess sideLoop;
+
   @Nullable String haltReason;
-  byte[] bootMemory = new byte[0];
+
+  /** By the directory of the loop that stored it. */
+  final Map<String, byte[]> bootMemory = new HashMap<>();
+
   Identity identity = Identity.any(Rights.ALL);
   int buildLevel = Environment.BUILD_LEVEL;
   boolean powered = true;
@@ -112,8 +119,20 @@ public final class Machine {
     powered = true;
     haltReason = null;
     clock.restartAt(random.nextLong(1_000_000_000L, 1_000_000_000_000_000L));
-    process = new EmulatedProcess(this);
+    process = new EmulatedProcess(this, "");
     return process;
+  }
+
+  /**
+   * Adds a loop to the running process, unless it has one. The loop shares every fault of the
+   * machine, only dials, and may halt by itself. It is for that process to call.
+   */
+  public void startSideLoop(String directory, Consumer<Environment> main) {
+    if (sideLoop == null && process != null) {
+      EmulatedProcess started = new EmulatedProcess(this, directory + "/");
+      sideLoop = started;
+      started.schedule(0, () -> main.accept(started));
+    }
   }
 
   /** Makes others see its connections as they would under TLS with that certificate. */
@@ -169,7 +188,7 @@ public final class Machine {
    * read, as it does when its file is deleted.
    */
   public void loseBootMemory() {
-    bootMemory = new byte[0];
+    bootMemory.clear();
     bootMemoryLosses++;
     world.monitor.onBootMemoryLost(this);
   }
@@ -197,14 +216,19 @@ public final class Machine {
 
   /** Freezes the process while its clock runs on. */
   public void pause() {
-    if (process != null) {
-      process.setPaused(true);
-    }
+    setPaused(true);
   }
 
   public void resume() {
+    setPaused(false);
+  }
+
+  private void setPaused(boolean paused) {
     if (process != null) {
-      process.setPaused(false);
+      process.setPaused(paused);
+    }
+    if (sideLoop != null) {
+      sideLoop.setPaused(paused);
     }
   }
 

@@ -35,6 +35,9 @@ public interface Monitor {
   /** The process stopped itself with {@link Environment#halt}. */
   default void onHalt(long nanos, Machine machine, String reason) {}
 
+  /** See {@link Machine#startSideLoop}. The rest of the process goes on. */
+  default void onSideLoopHalt(long nanos, Machine machine, String reason) {}
+
   /** An exception stopped the process. Unless this is overridden, it also fails the run. */
   default void onCrash(long nanos, Machine machine, Throwable thrown) {
     throw new AssertionError(

@@ -15,8 +15,10 @@ import dev.understudy.manager.ManagerOptions;
 import dev.understudy.node.Node;
 import dev.understudy.node.NodeOptions;
 import dev.understudy.node.Timing;
+import dev.understudy.node.keeper.LogKeeper;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Rack;
 import dev.understudy.protocol.Route;
 import dev.understudy.protocol.operations.Span;
@@ -41,6 +43,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -89,6 +92,7 @@ public final class EmulatedCluster implements Targets.View {
               (loop, machine, env) -> startManager(manager, machine, env)));
       placeInZone(managers.get(id), fleet.zoneOfManager(id));
     }
+    processObserver.checkers.followLevel(this::enabledLevel);
     managerAddresses = managers.stream().map(host -> host.loops.get(0).address()).toList();
     LogSettings log = Tuning.log(scenario.settings());
     for (int index = 0; index < fleet.nodes(); index++) {
@@ -127,6 +131,13 @@ public final class EmulatedCluster implements Targets.View {
     plan =
         Tuning.plan(
             scenario.settings(), fleet.partitions(), fleet.replicas(), firstNodes * fleet.loops());
+  }
+
+  private int enabledLevel() {
+    return managers.stream()
+        .mapToInt(host -> host.manager == null ? 0 : host.manager.level())
+        .max()
+        .orElse(0);
   }
 
   private void placeInZone(Host host, int zone) {
@@ -206,7 +217,32 @@ public final class EmulatedCluster implements Targets.View {
         Manager.start(env, options, processObserver.observer(NodeIds.NONE, machine, env));
     managers.get(id).manager = manager;
     timelines.add(manager.timeline());
-    return manager::leave;
+    LogKeeper.Options keeping =
+        new LogKeeper.Options(
+            id,
+            options.zone(),
+            options.address(),
+            managerAddresses,
+            Tuning.timing(scenario.settings()),
+            Tuning.keptLogBytes(scenario.settings()));
+    AtomicReference<Consumer<Runnable>> stopKeeper = new AtomicReference<>(Runnable::run);
+    Runnable startKeeper =
+        () ->
+            machine.startSideLoop(
+                LogKeeper.DIRECTORY,
+                loop -> {
+                  Observer observer =
+                      processObserver.observer(NodeIds.logKeeperOf(id), machine, loop);
+                  LogKeeper keeper = LogKeeper.start(loop, keeping, observer);
+                  stopKeeper.set(then -> loop.schedule(0, () -> keeper.stop(then)));
+                });
+    if (machine.drive().list().keySet().stream()
+        .anyMatch(file -> file.startsWith(LogKeeper.DIRECTORY))) {
+      startKeeper.run();
+    }
+    manager.whenLogKeeperIsNeeded(startKeeper);
+    managers.get(id).startLogKeeper = startKeeper;
+    return mayStop -> manager.leave(() -> stopKeeper.get().accept(mayStop));
   }
 
   private Consumer<Runnable> startNode(NodeOptions options, Machine machine, Environment env) {
@@ -237,7 +273,9 @@ public final class EmulatedCluster implements Targets.View {
   }
 
   public Host node(int node) {
-    return nodes.get(NodeIds.machine(node));
+    return NodeIds.isLogKeeper(node)
+        ? managers.get(NodeIds.managerOf(node))
+        : nodes.get(NodeIds.machine(node));
   }
 
   public Machine machine(int node) {

@@ -76,6 +76,9 @@ public final class Host {
 
   public @Nullable Manager manager;
 
+  /** What starts the log keeper of that life of a manager. */
+  public Runnable startLogKeeper = () -> {};
+
   private final World world;
   private final Program program;
   private final Consumer<Boolean> onRunning;
@@ -294,6 +297,7 @@ public final class Host {
   private void stop(Consumer<Machine> how) {
     Arrays.fill(nodes, null);
     manager = null;
+    startLogKeeper = () -> {};
     life++;
 
     loops.forEach(how);

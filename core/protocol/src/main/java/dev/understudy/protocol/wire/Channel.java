@@ -85,7 +85,7 @@ public final class Channel<M> {
   Receiver adopt(Connection accepted, Hello hello) {
     connection = accepted;
     fromOutside = hello.purpose().isOpenTo(Rights.OPERATOR);
-    open(accepted.identity(), hello);
+    open(hello.dialerAs(accepted.identity()), hello);
     return new Frames();
   }
 

@@ -78,13 +78,23 @@ public record Hello(
   }
 
   /** Why a dialer with that certificate may not greet so, or empty. */
-  String objectionToDialer(Identity dialer) {
+  String objectionToDialer(Identity certified) {
+    Identity dialer = dialerAs(certified);
     if (!purpose.isOpenTo(dialer.rights())) {
       return "a " + dialer.rights() + " certificate may not be used for " + purpose;
     }
     // Callers give no name, and nor does a manager that looks for others to rebuild with.
     boolean mayBeNameless = purpose.isOpenTo(Rights.CLIENT) || dialer.rights() == Rights.MANAGER;
     return mayBeNameless && sender.equals(Member.NOBODY) ? "" : objectionToName(dialer);
+  }
+
+  /** A manager's certificate also serves its log keeper, which is a node where it follows logs. */
+  Identity dialerAs(Identity certified) {
+    boolean isItsLogKeeper =
+        certified.rights() == Rights.MANAGER
+            && sender.node() == NodeIds.logKeeperOf(certified.id())
+            && (purpose == Purpose.REPLICATION || purpose == Purpose.REPORTS);
+    return isItsLogKeeper ? new Identity(Rights.NODE, sender.node()) : certified;
   }
 
   /** Why a listener with that certificate may not answer a dial for that purpose so, or empty. */

@@ -12,7 +12,6 @@ import java.net.DatagramSocket;
 import java.net.InetSocketAddress;
 import java.net.SocketException;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -49,8 +48,11 @@ public final class UdpObituaries implements Obituaries {
   /** A second kind of channel on the loop would throw away Netty's compiled code at a failover. */
   @Override
   public void listen(LongConsumer onEnded) {
-    InetSocketAddress address =
-        options.security().bindable(Objects.requireNonNull(options.listen()));
+    Address own = options.listen();
+    if (own == null) {
+      return;
+    }
+    InetSocketAddress address = options.security().bindable(own);
     try {
       DatagramSocket bound = new DatagramSocket(address);
       socket = bound;

@@ -108,6 +108,7 @@ public final class CopySlots {
         copies.add(new Copy(draft.partition, draft.primary().node(), member.node()));
       }
     }
+    copies.removeIf(copy -> NodeIds.isLogKeeper(copy.to()));
     if (copies.equals(running.getOrDefault(draft.partition, List.of()))) {
       return;
     }

@@ -66,11 +66,13 @@ final class Dismissals {
         draft.dismissed.contains(node)
             && !draft.hasNewTerm()
             && (StandIns.isNamed(draft)
+                || (member.isLogKeeper() && LogKeepers.isNamed(draft))
                 || (draft.solo == Config.Solo.OFFERED
                     && facts.isOutOfReach(draft, facts.view(member)))
                 || (facts.hasJustFailedToFollow(draft, node)
                     && !facts.hasPassed(facts.mayFollowAtNanos(draft, node), draft)));
     return beingReplaced
+        || facts.isLogKeeperBesidePrimary(node, draft)
         || SiblingLoops.isBesideABetterLoop(node, draft)
         || facts.silentNodes.isGone(facts.view(member), draft.partition, draft.members())
         || (facts.isCutFromPrimary(draft, node)

@@ -135,7 +135,7 @@ final class Draft {
   }
 
   boolean isFilling(int node) {
-    return filling.contains(node);
+    return filling.contains(node) || NodeIds.isLogKeeper(node);
   }
 
   /** Whether the node holds the partition, or is on its way to. */

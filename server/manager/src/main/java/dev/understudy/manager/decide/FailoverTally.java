@@ -62,8 +62,7 @@ final class FailoverTally {
       agenda.note(Event.Kind.RECONFIGURED, NodeIds.NONE, reason);
     }
     if (alone > 0) {
-      String reason =
-          alone + " partitions now save writes on ONE disk: no other node has the state";
+      String reason = alone + " partitions now have their state on ONE disk: no other node has it";
       agenda.note(Event.Kind.ONE_COPY, NodeIds.NONE, reason);
     }
     if (leaderless > 0) {

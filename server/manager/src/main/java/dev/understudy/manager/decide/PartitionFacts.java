@@ -138,7 +138,7 @@ final class PartitionFacts {
   }
 
   boolean mayLead(Draft draft, int node) {
-    return hasPassed(failedTakeovers.untilNanos(draft, node), draft);
+    return !NodeIds.isLogKeeper(node) && hasPassed(failedTakeovers.untilNanos(draft, node), draft);
   }
 
   /** False if the node has said that it has no code which can load the partition's state. */
@@ -209,6 +209,19 @@ final class PartitionFacts {
 
   boolean isOutOfReach(Draft draft, NodeView view) {
     return surveyed(draft, view) == Surveys.Result.OUT_OF_REACH;
+  }
+
+  /**
+   * Whether it is a log keeper on the primary's host, and so no second disk. Where all nodes share
+   * that host, as in a trial, processes stand for machines.
+   */
+  boolean isLogKeeperBesidePrimary(int node, Draft draft) {
+    if (!NodeIds.isLogKeeper(node)) {
+      return false;
+    }
+    String host = view(draft.primary()).record().address().host();
+    Predicate<NodeView> isThere = view -> view.record().address().host().equals(host);
+    return isThere.test(fleet.view(node)) && !fleet.views().stream().allMatch(isThere);
   }
 
   /** Whether any machine is alive besides that node's and the primary's. */

@@ -47,6 +47,7 @@ public final class Planner {
   private final PartitionFacts facts;
   private final Registrar registrar;
   private final Proposals proposals;
+  private final LogKeepers logKeepers;
   private final InheritedWaits waits;
   private final StartingMachines startingMachines;
   private final PartitionHolds holds;
@@ -91,17 +92,26 @@ public final class Planner {
     registrar = new Registrar(facts, massRestart, holds, replies);
     leftoverCopies = new LeftoverCopies(facts, holds, this::submit);
     orders = new OperatorOrders(facts, holds, registrar, this::submit);
-    proposals = new Proposals(facts);
+    logKeepers = new LogKeepers(facts);
+    proposals = new Proposals(facts, logKeepers);
     waits = new InheritedWaits(facts);
     startingMachines = new StartingMachines(facts);
     reviews =
         new Reviews(
-            facts, massRestart, holds, new StandIns(facts, judges.suspicions(), waits), policy);
+            facts,
+            massRestart,
+            holds,
+            new StandIns(facts, judges.suspicions(), waits, logKeepers),
+            policy);
     batches = new Batches(facts, holds, log, new Contents());
   }
 
   public OperatorOrders orders() {
     return orders;
+  }
+
+  public LogKeepers logKeepers() {
+    return logKeepers;
   }
 
   public CopySlots slots() {

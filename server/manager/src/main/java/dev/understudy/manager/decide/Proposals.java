@@ -4,6 +4,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.operations.Event;
+import dev.understudy.protocol.wire.Levels;
 import java.util.List;
 import java.util.Objects;
 
@@ -11,7 +12,10 @@ import java.util.Objects;
 final class Proposals {
   private final PartitionFacts facts;
 
-  Proposals(PartitionFacts facts) {
+  private final LogKeepers logKeepers;
+
+  Proposals(PartitionFacts facts, LogKeepers logKeepers) {
+    this.logKeepers = logKeepers;
     this.facts = facts;
   }
 
@@ -33,6 +37,7 @@ final class Proposals {
       case MEMBERS ->
           setMembers(draft, proposal.subjects(), Objects.requireNonNull(proposal.basis()));
       case DROP -> proposal.subjects().forEach(subject -> drop(draft, subject));
+      case LOG_KEEPER -> logKeepers.onAsked(draft);
       case RELEASE -> handOver(draft, proposal.subjects());
       case YIELD -> {
         facts.agenda.reached("manager: a primary yields");
@@ -46,7 +51,7 @@ final class Proposals {
     boolean enough =
         facts.state.plan().minCopies() > 1
             ? Config.areTwoCopies(lives, basis.filling())
-            : Member.spanTwoMachines(lives) || draft.solo != Config.Solo.FORBIDDEN;
+            : areEnoughForOneCopy(lives, draft);
     if (enough
         && lives.contains(draft.primary())
         && !PartitionFacts.any(lives, life -> !mayBeNamed(life, draft))) {
@@ -55,6 +60,17 @@ final class Proposals {
     } else {
       facts.agenda.reached("manager: proposed members are refused");
     }
+  }
+
+  private boolean areEnoughForOneCopy(List<Member> lives, Draft draft) {
+    boolean isOffered = draft.solo == Config.Solo.OFFERED;
+    if (PartitionFacts.any(lives, Member::isLogKeeper)) {
+      return (isOffered || draft.base.hasLogKeeper())
+          && !PartitionFacts.any(lives, each -> facts.isLogKeeperBesidePrimary(each.node(), draft));
+    }
+    return Member.spanTwoMachines(lives)
+        || draft.base.alone()
+        || (isOffered && facts.state.level() < Levels.LOG_KEEPERS);
   }
 
   /** What a boot has synced says nothing of the disk once that boot has ended. */

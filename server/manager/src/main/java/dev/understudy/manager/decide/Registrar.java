@@ -119,7 +119,7 @@ final class Registrar {
     String objection =
         link.levels().built() < level
             ? Levels.tooOld("it", link.levels().built(), level)
-            : objectionTo(form.schema(), round);
+            : link.life().isLogKeeper() ? null : objectionTo(form.schema(), round);
     if (objection == null && view != null && mayStillRun(view)) {
       if (!fleet.wasHeardSince(view, application.sinceNanos() + LAST_WORDS_NANOS)) {
         fleet.probe(view);
@@ -190,9 +190,8 @@ final class Registrar {
 
   private void register(
       @Nullable NodeView view, Member life, ReportMessage.Register form, Round round) {
-    noteIfUpgradeBegins(form.schema(), round);
-    byte[] former = view == null ? new byte[0] : knownSchemas(round).get(view.record().schema());
-    int schema = schemaNumber(form.schema(), round);
+    // A log keeper runs no service.
+    int schema = life.isLogKeeper() ? 0 : admitSchema(view, form.schema(), round);
     boolean draining = view != null && view.record().draining();
     NodeRecord record =
         new NodeRecord(
@@ -208,7 +207,7 @@ final class Registrar {
     if (view == null) {
       round.batch.nodes.add(record);
       round.batch.marks.add(mark);
-      if (state.isLaidOut()) {
+      if (state.isLaidOut() && !life.isLogKeeper()) {
         String name = NodeIds.processName(life.node());
         facts.agenda.note(Event.Kind.NODE_JOINED, life.node(), name + " has joined");
       }
@@ -229,13 +228,20 @@ final class Registrar {
       fleet.witness(mark);
       massRestart.onReturn(view, round);
     }
+  }
 
+  /** Returns the number of the schema with which that node has started. */
+  private int admitSchema(@Nullable NodeView view, byte[] schema, Round round) {
+    noteIfUpgradeBegins(schema, round);
+    byte[] former = view == null ? new byte[0] : knownSchemas(round).get(view.record().schema());
+    int number = schemaNumber(schema, round);
     if (enabledSchema(round).length == 0) {
-      round.batch.enabledSchema = form.schema();
-    } else if (!Arrays.equals(enabledSchema(round), form.schema())) {
+      round.batch.enabledSchema = schema;
+    } else if (!Arrays.equals(enabledSchema(round), schema)) {
       round.afterCommit.add(this::reconsiderSchemaSoon);
     }
-    enable(UpgradeRules.notingChange(withAllAdmitted(round), former, form.schema()), round);
+    enable(UpgradeRules.notingChange(withAllAdmitted(round), former, schema), round);
+    return number;
   }
 
   /**

@@ -212,6 +212,7 @@ final class Repairs {
     for (Member former : List.copyOf(draft.formers())) {
       NodeView view = facts.view(former);
       if (draft.isHolder(view.node())
+          || former.isLogKeeper()
           || view.record().draining()
           || (view.health() == Health.SLOW
               && facts.hasPassed(fleet.overloadedMachines().replacedAtNanos(view), draft))
@@ -374,6 +375,7 @@ final class Repairs {
     return draft.completeMembers().size() == draft.members().size()
         ? all
         : Arrays.stream(all)
+            .filter(node -> !NodeIds.isLogKeeper(node))
             .filter(node -> !facts.stuckCopies.isFillingInVain(draft, node))
             .toArray();
   }

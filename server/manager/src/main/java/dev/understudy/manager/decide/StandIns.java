@@ -7,6 +7,7 @@ import dev.understudy.manager.health.Suspicions;
 import dev.understudy.manager.state.Health;
 import dev.understudy.protocol.AloneWait;
 import dev.understudy.protocol.Config;
+import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Comparator;
@@ -35,18 +36,21 @@ final class StandIns {
   private final InheritedWaits waits;
   private final Fleet fleet;
 
-  StandIns(PartitionFacts facts, Suspicions suspicions, InheritedWaits waits) {
+  private final LogKeepers logKeepers;
+
+  StandIns(
+      PartitionFacts facts, Suspicions suspicions, InheritedWaits waits, LogKeepers logKeepers) {
+    this.logKeepers = logKeepers;
     this.facts = facts;
     this.suspicions = suspicions;
     this.waits = waits;
     this.fleet = facts.fleet;
   }
 
-  /** Whether the partition lacks a second machine, so that any learner there is needed. */
+  /** Whether the partition lacks a second node's machine, so that any learner there is needed. */
   static boolean isNeeded(Draft draft) {
-    int machine = NodeIds.machine(draft.primary().node());
     return draft.solo != Config.Solo.PLANNED
-        && !PartitionFacts.any(draft.staying(), each -> NodeIds.machine(each.node()) != machine);
+        && !PartitionFacts.any(draft.staying(), each -> isElsewhere(each.node(), draft));
   }
 
   /** Whether some learner is on another machine than the primary. */
@@ -62,7 +66,10 @@ final class StandIns {
     if (wanted) {
       facts.surveys.need(facts.view(draft.primary()), draft.partition);
       draft.learners.removeIf(
-          learner -> learner.node() != draft.primary().node() && !isUsable(learner, draft));
+          learner ->
+              learner.node() != draft.primary().node()
+                  && !NodeIds.isLogKeeper(learner.node())
+                  && !isUsable(learner, draft));
       if (!isNamed(draft)) {
         name(draft);
       } else if (areAllNamed(draft, view -> hasFailed(view.node(), draft))) {
@@ -79,12 +86,16 @@ final class StandIns {
       }
     }
     if (draft.solo == Config.Solo.FORBIDDEN || draft.solo == Config.Solo.OFFERED) {
-      boolean mayGoAlone = wanted && facts.state.plan().minCopies() == 1;
+      boolean mayGoAlone =
+          wanted
+              && facts.state.plan().minCopies() == 1
+              && !PartitionFacts.any(draft.staying(), Member::isLogKeeper);
       draft.solo = mayGoAlone && isLastMachine(draft) ? Config.Solo.OFFERED : Config.Solo.FORBIDDEN;
       if (mayGoAlone) {
         waits.passOn(draft);
       }
     }
+    logKeepers.review(draft);
   }
 
   /** A node that asks to register may be the second machine. The review offers again if not. */
@@ -144,7 +155,8 @@ final class StandIns {
   }
 
   private static boolean isElsewhere(int node, Draft draft) {
-    return NodeIds.machine(node) != NodeIds.machine(draft.primary().node());
+    return NodeIds.machine(node) != NodeIds.machine(draft.primary().node())
+        && !NodeIds.isLogKeeper(node);
   }
 
   /** Any second disk will do if there is no other, or if the primary is leaving too. */
@@ -160,7 +172,10 @@ final class StandIns {
       chosen = retry(draft, chosen);
     }
     // Such a try would take the offer to go on alone away from a write that waits for it.
-    if (chosen == null && (draft.solo == Config.Solo.TAKEN || facts.state.plan().minCopies() > 1)) {
+    if (chosen == null
+        && (draft.solo == Config.Solo.TAKEN
+            || draft.base.hasLogKeeper()
+            || facts.state.plan().minCopies() > 1)) {
       chosen = retryOutOfReach(draft);
     }
     if (chosen == null) {

@@ -40,7 +40,9 @@ final class StartingMachines {
     Config config = facts.state.config(proposal.partition());
     if (config.solo() != Config.Solo.OFFERED
         || proposal.kind() != Proposal.Kind.MEMBERS
-        || Member.spanTwoMachines(proposal.subjects())
+        || config.hasLogKeeper()
+        || Member.spanTwoMachines(
+            PartitionFacts.those(proposal.subjects(), each -> !each.isLogKeeper()))
         || !isAnyBeside(config.primary().node())) {
       return false;
     }

@@ -209,7 +209,10 @@ final class Succession {
     List<Member> cutOff =
         PartitionFacts.those(
             draft.members(),
-            each -> !isGone(each, draft) && facts.isCutFromPrimary(draft, each.node()));
+            each ->
+                !each.isLogKeeper()
+                    && !isGone(each, draft)
+                    && facts.isCutFromPrimary(draft, each.node()));
     return !cutOff.isEmpty()
         && (cutOff.size() > 1
             || (isWithoutStandIn(draft) && mayDoBetter(facts.view(cutOff.get(0)), draft))

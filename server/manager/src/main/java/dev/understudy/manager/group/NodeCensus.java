@@ -256,7 +256,7 @@ final class NodeCensus {
   }
 
   List<Integer> answeredNodes() {
-    return List.copyOf(answers.keySet());
+    return answers.keySet().stream().filter(node -> !NodeIds.isLogKeeper(node)).toList();
   }
 
   /** Whether a manager is left that remembers the cluster. */
@@ -266,7 +266,7 @@ final class NodeCensus {
 
   /** False until a node that stores the charter has answered, or this manager remembers it. */
   boolean knowsTheCluster() {
-    return plan != null && !answers.isEmpty();
+    return plan != null && !answeredNodes().isEmpty();
   }
 
   boolean knowsTheSchema() {
@@ -312,10 +312,7 @@ final class NodeCensus {
    * serves without any manager, so that a rebuild brings no history back.
    */
   private Predicate<Config> knowsEveryRecovery() {
-    boolean haveAllAnswered =
-        isRemembered()
-            && everyone().stream()
-                .allMatch(node -> answers.containsKey(node) || removed.contains(node));
+    boolean haveAllAnswered = isRemembered() && everyone().stream().noneMatch(this::owesAnAnswer);
     boolean knowsEveryNode = managerPoll.meetsEveryMajority(cluster);
     return last -> haveAllAnswered && (knowsEveryNode || servesAnyway(last));
   }
@@ -398,7 +395,8 @@ final class NodeCensus {
       runs = answer.inventory.schema();
     }
     // A node that will be refused must have no say in what is enabled next.
-    boolean fits = UpgradeRules.objection(runs, batch.enabledSchema) == null;
+    boolean fits =
+        !NodeIds.isLogKeeper(node) && UpgradeRules.objection(runs, batch.enabledSchema) == null;
     int number = numberOf(fits ? runs : batch.enabledSchema, batch.newSchemas);
     Member life = new Member(node, answer == null ? 0 : answer.life.disk(), Member.LOST);
     boolean draining = entry != null && entry.record().draining();
@@ -428,9 +426,17 @@ final class NodeCensus {
     return nodes;
   }
 
+  /**
+   * A log keeper may have gone with its manager's disk. It is never the only one to know of a
+   * recovery, and a partition that names it as a witness waits for an operator without its answer.
+   */
+  private boolean owesAnAnswer(int node) {
+    return !answers.containsKey(node) && !removed.contains(node) && !NodeIds.isLogKeeper(node);
+  }
+
   private List<Integer> awaitedOf(Set<Integer> nodes) {
     return nodes.stream()
-        .filter(node -> !answers.containsKey(node) && !removed.contains(node))
+        .filter(this::owesAnAnswer)
         .map(NodeIds::machine)
         .filter(machine -> !isWrittenOff(machine))
         .distinct()

@@ -30,8 +30,10 @@ final class SchemaMemory {
 
   /** A node without data may never have been admitted. */
   private static List<byte[]> ofHolders(Collection<Inventory> answers) {
-    boolean anyHolds = answers.stream().anyMatch(each -> !each.held().isEmpty());
-    return answers.stream()
+    // A log keeper has none.
+    List<Inventory> ofNodes = answers.stream().filter(each -> each.schema().length > 0).toList();
+    boolean anyHolds = ofNodes.stream().anyMatch(each -> !each.held().isEmpty());
+    return ofNodes.stream()
         .filter(each -> !anyHolds || !each.held().isEmpty())
         .map(Inventory::schema)
         .toList();

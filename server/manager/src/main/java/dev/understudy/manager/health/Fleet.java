@@ -14,6 +14,7 @@ import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Mark;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.operations.Event;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's beliefs about all nodes, and its ways of checking them. */
@@ -52,6 +54,7 @@ public final class Fleet {
   private final long raftTerm;
   private final long electedNanos;
   private final NodeMap<NodeView> views = new NodeMap<>();
+  private final NodeMap<NodeView> logKeepers = new NodeMap<>();
   private final Set<NodeView> changed = new LinkedHashSet<>();
   private final Set<NodeView> marked = new LinkedHashSet<>();
   private final Set<Integer> starved = new TreeSet<>();
@@ -78,7 +81,13 @@ public final class Fleet {
     overloadedMachines = new OverloadedMachines(this);
     closedPorts = new ClosedPorts(this);
     probation = new Backoff(agenda, SECOND_NANOS * 5 / 4, 60 * SECOND_NANOS);
-    state.entries().forEach(entry -> views.add(entry.record().node(), new NodeView(entry)));
+    for (NodeEntry entry : state.entriesWithLogKeepers()) {
+      mapOf(entry.record().node()).add(entry.record().node(), new NodeView(entry));
+    }
+  }
+
+  private NodeMap<NodeView> mapOf(int node) {
+    return NodeIds.isLogKeeper(node) ? logKeepers : views;
   }
 
   /** Takes in a node whose first registration has been committed. */
@@ -86,7 +95,7 @@ public final class Fleet {
     NodeView view = new NodeView(entry);
     view.registeredHere = true;
     view.changedNanos = agenda.now();
-    views.add(view.node(), view);
+    mapOf(view.node()).add(view.node(), view);
     zoneOutages.onChanged();
     reviewStarved();
   }
@@ -111,15 +120,24 @@ public final class Fleet {
   }
 
   public @Nullable NodeView find(int node) {
-    return views.get(node);
+    return mapOf(node).get(node);
   }
 
   public NodeView view(int node) {
-    return Objects.requireNonNull(views.get(node));
+    return Objects.requireNonNull(find(node));
   }
 
+  /** The nodes, without the log keepers. */
   public Collection<NodeView> views() {
     return views.values();
+  }
+
+  public List<NodeView> logKeepers() {
+    return logKeepers.values();
+  }
+
+  public List<NodeView> viewsWithLogKeepers() {
+    return Stream.concat(views().stream(), logKeepers().stream()).toList();
   }
 
   /** The link of its committed life. */
@@ -140,7 +158,7 @@ public final class Fleet {
     view.changedNanos = agenda.now();
     changed.add(view);
     zoneOutages.onChanged();
-    if (state.isLaidOut()) {
+    if (state.isLaidOut() && !view.life().isLogKeeper()) {
       state.placement().setNode(view.node(), record.rack(), record.use());
     }
     if (takesLeave) {
@@ -190,7 +208,7 @@ public final class Fleet {
 
   /** Raises a node's mark, if this is one of its registered boot. */
   public void witness(Mark mark) {
-    NodeView view = views.get(mark.member().node());
+    NodeView view = find(mark.member().node());
     if (view != null && view.life().equals(mark.member()) && mark.position() > view.markPosition) {
       view.markPosition = mark.position();
       marked.add(view);
@@ -410,7 +428,7 @@ public final class Fleet {
     starved.clear();
   }
 
-  /** The nodes with which it exchanges heartbeats: those that hold a partition with it. */
+  /** The nodes that would complain of it: those that hold a partition with it. */
   public Set<Integer> peersOf(NodeView view) {
     Set<Integer> peers = new TreeSet<>();
     Config last = null;
@@ -424,7 +442,7 @@ public final class Fleet {
         }
       }
     }
-    peers.remove(view.node());
+    peers.removeIf(peer -> peer == view.node() || NodeIds.isLogKeeper(peer));
     return peers;
   }
 }

@@ -132,6 +132,9 @@ public final class NodeView {
 
   /** Its name in messages to the operator. */
   public String name() {
+    if (life().isLogKeeper()) {
+      return NodeIds.processName(node()) + " (as a log keeper)";
+    }
     int loop = NodeIds.loop(node());
     return NodeIds.processName(node()) + (loop == 0 ? "" : " loop " + loop);
   }

@@ -53,7 +53,7 @@ public final class SelfReportedHealth {
       if (health != Health.LEAVING) {
         fleet.judge(view, Health.LEAVING, Event.Kind.NODE_LEAVING, "is about to stop");
       }
-    } else {
+    } else if (!view.life().isLogKeeper()) {
       fleet.overloadedMachines().onReport(view, before);
     }
   }

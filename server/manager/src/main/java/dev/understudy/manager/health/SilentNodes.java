@@ -74,7 +74,7 @@ public final class SilentNodes {
     long overdueNanos = now - fleet.reportIntervalNanos() - Fleet.MUTE_NANOS;
     boolean mayJudge = startNanos < overdueNanos - UNHEARD_NANOS;
     int checks = 0;
-    for (NodeView view : fleet.views()) {
+    for (NodeView view : fleet.viewsWithLogKeepers()) {
       if (Math.max(view.heardNanos, startNanos) < overdueNanos) {
         fleet.probe(view);
       }

@@ -75,7 +75,7 @@ public final class ConfigPusher implements Planner.Replies {
     this.fleet = fleet;
     this.cluster = cluster;
     this.raftTerm = raftTerm;
-    for (NodeEntry entry : state.entries()) {
+    for (NodeEntry entry : state.entriesWithLogKeepers()) {
       outbox(entry.record().node()).sentVersion = entry.lastChange();
     }
   }

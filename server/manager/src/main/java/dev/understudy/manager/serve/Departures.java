@@ -67,7 +67,7 @@ public final class Departures {
         // With nobody staying to take the role, as when a whole cluster stops, waiting is useless.
         if (config.solo() != Config.Solo.OFFERED
             && config.members().stream()
-                .anyMatch(m -> fleet.view(m.node()).health() == Health.UP)) {
+                .anyMatch(m -> !m.isLogKeeper() && fleet.view(m.node()).health() == Health.UP)) {
           return true;
         }
       } else if (primary != null

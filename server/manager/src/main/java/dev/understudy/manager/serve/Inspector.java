@@ -58,7 +58,9 @@ final class Inspector {
   void inspect(Collection<Integer> partitions, Consumer<List<Inspection>> then) {
     Map<Integer, Inspection> found = new TreeMap<>();
     Map<Integer, Interview> interviews = new TreeMap<>();
-    fleet.views().forEach(view -> interviews.put(view.node(), new Interview(view.node(), found)));
+    fleet
+        .viewsWithLogKeepers()
+        .forEach(view -> interviews.put(view.node(), new Interview(view.node(), found)));
     new Slices(agenda)
         .forEach(
             partitions.stream().sorted().distinct().toList(),

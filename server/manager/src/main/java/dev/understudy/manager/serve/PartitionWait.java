@@ -5,6 +5,7 @@ import dev.understudy.manager.state.ClusterState;
 import dev.understudy.manager.state.RebuiltState;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -71,9 +72,18 @@ record PartitionWait(Cause cause, List<Integer> absent) {
     boolean stateIsHere =
         config.members().stream()
             .anyMatch(each -> config.isComplete(each.node()) && !absent.contains(each.node()));
+    if (config.nodes().stream()
+        .allMatch(node -> NodeIds.isLogKeeper(node) || hasNoState(node, config))) {
+      return new PartitionWait(Cause.ALL_GAVE_UP, List.of());
+    }
     return stateIsHere || holders.isEmpty()
         ? new PartitionWait(Cause.NO_PRIMARY, List.of())
         : new PartitionWait(Cause.STATE_ABSENT, holders);
+  }
+
+  private static boolean hasNoState(int node, Config config) {
+    Member former = config.former(node);
+    return config.hasLogKeeper() && former != null && former.isLost() && !config.isHolder(node);
   }
 
   /** The displaced members that still have another disk, if their return would help. */

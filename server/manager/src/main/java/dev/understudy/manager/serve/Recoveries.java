@@ -412,7 +412,7 @@ final class Recoveries {
   private Member hostOf(Inspection found) {
     return found
         .source()
-        .or(() -> found.holdings.keySet().stream().findFirst())
+        .or(() -> found.holdings.keySet().stream().filter(life -> !life.isLogKeeper()).findFirst())
         .or(
             () ->
                 fleet.views().stream()

@@ -2,6 +2,7 @@ package dev.understudy.manager.serve;
 
 import dev.understudy.manager.decide.AwaitedWitnesses;
 import dev.understudy.manager.decide.CopySlots;
+import dev.understudy.manager.decide.LogKeepers;
 import dev.understudy.manager.decide.Planner;
 import dev.understudy.manager.health.Fleet;
 import dev.understudy.manager.health.NodeView;
@@ -42,6 +43,8 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,6 +52,10 @@ import org.jspecify.annotations.Nullable;
 public final class StatusView {
   public static final String IN_A_FAILOVER = "no node has taken over yet";
   public static final String ON_ONE_DISK = "writes are saved on one disk";
+  public static final String STATE_ON_ONE_DISK =
+      "its state is on one disk, and a stand-in logs its writes";
+  public static final String KEPT_LOG_IS_FULL =
+      "the log that a manager keeps in place of a second node is full";
   public static final String REPLICAS_MISSING = " of its replicas missing";
 
   private static final String MANAGERS_STAND_STILL =
@@ -87,6 +94,9 @@ public final class StatusView {
     unavailable.forEach(config -> inDoubt.add(config.primary().node()));
     List<Config> lackingMachine = unsettled.stream().filter(this::lacksSecondMachine).toList();
     lackingMachine.forEach(config -> inDoubt.add(config.primary().node()));
+    unsettled.stream()
+        .filter(this::hasFullLogKeeper)
+        .forEach(config -> inDoubt.add(config.primary().node()));
     int replicas = state.hasPlan() ? state.plan().replicas() : 0;
     int alone = replicas == 1 ? 0 : (int) unsettled.stream().filter(Config::savesOneCopy).count();
     CopySlots slots = planner == null ? null : planner.slots();
@@ -132,7 +142,7 @@ public final class StatusView {
         copies.stream().limit(SAMPLE).toList(),
         hotPartitions(),
         machinesOf(waits.stream()).limit(OperatorMessage.MAX_PAGE).toList(),
-        warnings(waits, lackingMachine.size(), alone),
+        warnings(waits, lackingMachine.size(), unsettled),
         state.level(),
         laterCalls(),
         disks.total(),
@@ -267,6 +277,36 @@ public final class StatusView {
                 .toList());
   }
 
+  private boolean hasFullLogKeeper(Config config) {
+    return config.hasLogKeeper()
+        && fleet != null
+        && config.members().stream()
+            .anyMatch(each -> each.isLogKeeper() && LogKeepers.isFull(fleet.view(each.node())));
+  }
+
+  private List<String> warningsOfOneCopy(List<Config> unsettled) {
+    List<String> warnings = new ArrayList<>();
+    BiConsumer<Predicate<Config>, String> count =
+        (test, text) -> {
+          long partitions = unsettled.stream().filter(test).count();
+          if (partitions > 0) {
+            warnings.add(partitions + " partitions " + text);
+          }
+        };
+    count.accept(
+        this::hasFullLogKeeper,
+        "refuse writes: " + KEPT_LOG_IS_FULL + ". Start or add a node, or raise kept_log_bytes");
+    count.accept(
+        config -> planner != null && planner.logKeepers().isAwaitedBy(config),
+        "have writes that wait for a second disk: another node, or a manager that is on another"
+            + " host than their primary and can dial it");
+    count.accept(config -> config.solo() == Config.Solo.TAKEN, "save writes on ONE disk");
+    count.accept(
+        config -> !config.alone() && config.savesOneCopy(),
+        "have their state on ONE disk, and a stand-in logs their writes");
+    return warnings;
+  }
+
   OperatorMessage.Nodes nodes(OperatorMessage.AskNodes ask) {
     int limit = Math.max(1, Math.min(ask.limit(), OperatorMessage.MAX_PAGE));
     List<NodeStatus> page =
@@ -335,10 +375,15 @@ public final class StatusView {
           : "another cluster serves it";
     } else if (lacksSecondMachine(config)) {
       return "writes wait until a second machine has its state";
+    } else if (hasFullLogKeeper(config)) {
+      return "writes are refused: " + KEPT_LOG_IS_FULL;
     } else if (missing <= 0) {
       return "";
     }
-    return config.savesOneCopy() ? ON_ONE_DISK : missing + REPLICAS_MISSING;
+    if (config.savesOneCopy()) {
+      return config.alone() ? ON_ONE_DISK : STATE_ON_ONE_DISK;
+    }
+    return missing + REPLICAS_MISSING;
   }
 
   private @Nullable StoppedReplica impasseOf(Config config) {
@@ -367,7 +412,7 @@ public final class StatusView {
   }
 
   private boolean takesWrites(Config config) {
-    return isServing(config) && !lacksSecondMachine(config);
+    return isServing(config) && !lacksSecondMachine(config) && !hasFullLogKeeper(config);
   }
 
   private boolean isClosed(Config config) {
@@ -470,7 +515,8 @@ public final class StatusView {
     return hottest.stream().sorted(byLoad.reversed()).toList();
   }
 
-  private List<String> warnings(List<PartitionWait> waits, int lackingMachine, int alone) {
+  private List<String> warnings(
+      List<PartitionWait> waits, int lackingMachine, List<Config> unsettled) {
     List<String> warnings = new ArrayList<>();
     if (!state.hasPlan()) {
       warnings.add("no manager has been told to create the cluster");
@@ -542,9 +588,7 @@ public final class StatusView {
     if (builds != null) {
       warnings.addAll(builds.warnings());
     }
-    if (alone > 0) {
-      warnings.add(alone + " partitions save writes on ONE disk");
-    }
+    warnings.addAll(warningsOfOneCopy(unsettled));
     if (planner != null) {
       planner.cutPairs().warnings().limit(SAMPLE / 5).forEach(warnings::add);
       planner.closedPorts().warnings().limit(SAMPLE / 5).forEach(warnings::add);

@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The committed state and its indexes. Followers keep all of it, so they can lead at once. */
@@ -37,6 +38,7 @@ public final class ClusterState {
   private final Listener listener;
   final List<byte[]> schemas = new ArrayList<>();
   final TreeMap<Integer, NodeEntry> nodesInOrder = new TreeMap<>();
+  private final TreeMap<Integer, NodeEntry> logKeepers = new TreeMap<>();
   private final NodeMap<NodeEntry> nodes = new NodeMap<>();
   final Map<Integer, PartitionNotes> notes = new TreeMap<>();
 
@@ -84,7 +86,12 @@ public final class ClusterState {
   /** Applies a committed command. */
   public void apply(long raftTerm, long raftIndex, Outcomes batch) {
     if (batch.doubt != null && isLaidOut()) {
-      version = doubts.raise(batch.doubt, version, raftTerm, nodesInOrder.keySet());
+      List<Integer> witnesses = new ArrayList<>(nodesInOrder.keySet());
+      // Any other log keeper may never run again.
+      logKeepers.values().stream()
+          .filter(entry -> entry.partitionCount() > 0)
+          .forEach(entry -> witnesses.add(entry.record.node()));
+      version = doubts.raise(batch.doubt, version, raftTerm, witnesses);
     }
     version =
         Math.max(raftTerm << INDEX_BITS | raftIndex, Math.max(version, batch.versionFloor) + 1);
@@ -144,7 +151,7 @@ public final class ClusterState {
   }
 
   Outcomes.Totals totals() {
-    List<Long> lastChanges = nodesInOrder.values().stream().map(NodeEntry::lastChange).toList();
+    List<Long> lastChanges = entriesWithLogKeepers().stream().map(NodeEntry::lastChange).toList();
     return new Outcomes.Totals(version, schemaVersion, reconfigurations, placed, lastChanges);
   }
 
@@ -153,7 +160,7 @@ public final class ClusterState {
     schemaVersion = totals.schemaVersion();
     reconfigurations = totals.reconfigurations();
     Iterator<Long> lastChanges = totals.lastChanges().iterator();
-    nodesInOrder.values().forEach(entry -> entry.lastChange = lastChanges.next());
+    entriesWithLogKeepers().forEach(entry -> entry.lastChange = lastChanges.next());
     placed = totals.placed();
     if (placed > 0) {
       buildPlacement();
@@ -166,7 +173,7 @@ public final class ClusterState {
     if (entry == null) {
       entry = new NodeEntry(record);
       nodes.add(record.node(), entry);
-      nodesInOrder.put(record.node(), entry);
+      (record.life().isLogKeeper() ? logKeepers : nodesInOrder).put(record.node(), entry);
     }
     bygones.onRegistered(record.life());
     if (before != null && !before.life().sameDisk(record.life()) && !before.life().isLost()) {
@@ -177,7 +184,7 @@ public final class ClusterState {
       entry.markPosition = 0;
     }
     entry.lastChange = version;
-    if (placement != null) {
+    if (placement != null && !record.life().isLogKeeper()) {
       placement.setNode(record.node(), record.rack(), record.use());
     }
     for (int partition : entry.partitions()) {
@@ -353,8 +360,11 @@ public final class ClusterState {
   /** Tells the placement of a configuration, which on the leader may not be committed yet. */
   public void place(Config config, PartitionNotes note) {
     int[] holders = config.holderIds();
-    if (contains(holders, note.outgoing())) {
-      holders = Arrays.stream(holders).filter(node -> node != note.outgoing()).toArray();
+    if (contains(holders, note.outgoing()) || !logKeepers.isEmpty()) {
+      holders =
+          Arrays.stream(holders)
+              .filter(node -> node != note.outgoing() && !NodeIds.isLogKeeper(node))
+              .toArray();
     }
     int primary = config.successor() == NodeIds.NONE ? config.primary().node() : config.successor();
     placement()
@@ -428,9 +438,13 @@ public final class ClusterState {
     return Objects.requireNonNull(nodes.get(node));
   }
 
-  /** In order of id. */
+  /** The nodes, in order of id. A log keeper is found only by its id. */
   public Collection<NodeEntry> entries() {
     return nodesInOrder.values();
+  }
+
+  public List<NodeEntry> entriesWithLogKeepers() {
+    return Stream.concat(entries().stream(), logKeepers.values().stream()).toList();
   }
 
   /** The addresses of all nodes that these configurations name. */

@@ -31,7 +31,7 @@ public final class Snapshot implements Iterator<byte[]> {
     first.unseatedManagers.addAll(state.unseatedManagers());
     first.rebuildOrders.addAll(state.rebuildOrders());
     chunks.add(() -> first);
-    addNodes(List.copyOf(state.entries()));
+    addNodes(state.entriesWithLogKeepers());
     addConfigs(
         Arrays.asList(Arrays.copyOf(state.configs, state.placed)), new TreeMap<>(state.notes));
     Outcomes last = new Outcomes();

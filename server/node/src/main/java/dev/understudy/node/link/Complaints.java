@@ -37,6 +37,10 @@ final class Complaints {
 
   /** Reports the complaints as of that time, and looks again if one falls due before the tick. */
   void review(long awake) {
+    if (links.log.self().isLogKeeper()) {
+      // It would count against the last node that has the state.
+      return;
+    }
     List<Suspicion> suspicions = new ArrayList<>();
     long nextAt = Long.MAX_VALUE;
     for (Link link : links.all()) {

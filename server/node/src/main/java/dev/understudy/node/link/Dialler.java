@@ -1,6 +1,7 @@
 package dev.understudy.node.link;
 
 import dev.understudy.env.Address;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import org.jspecify.annotations.Nullable;
@@ -105,7 +106,8 @@ final class Dialler {
 
   private void dial() {
     Address address = links.managers.addressOf(link.peer());
-    if (address != null) {
+    // A log keeper has no port, and dials its primaries.
+    if (address != null && !NodeIds.isLogKeeper(link.peer())) {
       connectedAt = links.clock.awakeNanos();
       channel =
           links.switchboard.connect(address, Hello.Purpose.REPLICATION, PeerMessage.CODEC, link);

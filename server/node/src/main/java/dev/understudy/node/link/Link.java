@@ -350,7 +350,7 @@ public final class Link implements Channel.Handler<PeerMessage> {
         links.idLimitMillis(),
         congestion.piecesHere(),
         urgent,
-        links.space.room(),
+        links.state.room(),
         links.clock.cluster.news(leases.heldNanos(nowNanos)));
   }
 

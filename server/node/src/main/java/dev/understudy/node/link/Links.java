@@ -11,7 +11,7 @@ import dev.understudy.protocol.report.Strain;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Hello;
 import dev.understudy.protocol.wire.Switchboard;
-import dev.understudy.state.SpaceGauge;
+import dev.understudy.state.NodeState;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +27,7 @@ public final class Links {
   final Timing timing;
   final NodeClock clock;
   final NodeLog log;
-  final SpaceGauge space;
+  final NodeState state;
   final Managers managers;
   final Observer observer;
   final Listener listener;
@@ -72,7 +72,7 @@ public final class Links {
     this.timing = parts.timing();
     this.clock = parts.clock();
     this.log = parts.log();
-    this.space = parts.state().space();
+    this.state = parts.state();
     this.disk = new DiskWatch(parts);
     this.gauge = new StrainGauge(parts);
     this.ids = new IdPressure(env, parts.state());
@@ -83,7 +83,9 @@ public final class Links {
     this.endedPeers = new EndedPeers(this);
     this.silenceTimeout = new SilenceTimeout(this);
     this.complaints = new Complaints(this);
-    switchboard.accept(Hello.Purpose.REPLICATION, PeerMessage.CODEC, Accepted::new);
+    if (!log.self().isLogKeeper()) {
+      switchboard.accept(Hello.Purpose.REPLICATION, PeerMessage.CODEC, Accepted::new);
+    }
   }
 
   /** The link to a peer. It is dialled while some partition retains it. */

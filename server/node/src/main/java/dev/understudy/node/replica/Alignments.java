@@ -17,7 +17,10 @@ final class Alignments {
     /** It holds committed writes that this history lacks. */
     record Conflicts() implements Choice {}
 
-    /** It is a member that lacks committed entries, so it is lost. It returns as a learner. */
+    /**
+     * It is a member that lacks committed entries, so it is lost and returns as a learner. Or it is
+     * a log keeper that cannot catch up.
+     */
     record Lost() implements Choice {}
 
     /** It may not set its state aside yet. */
@@ -41,6 +44,8 @@ final class Alignments {
     } else if (common < replica.commitIndex() && lacksRoomToCatchUp(follower)) {
       replica.node.parts.env().reached("a learner with a full disk takes a copy");
       return new Choice.Follows(Alignment.RESET, replica.commitIndex());
+    } else if (follower.member.isLogKeeper() && follower.role != Follower.Role.MEMBER) {
+      return chooseForLogKeeper(follower, theirs, connects ? common : -1);
     } else if (connects
         && !shouldSkip(follower, common + 1)
         && (theirs.log().lastIndex() > 0
@@ -57,6 +62,23 @@ final class Alignments {
     return new Choice.Follows(connects ? Alignment.SKIP : Alignment.RESET, replica.commitIndex());
   }
 
+  /**
+   * A log keeper's entries from when it was a member may be their only second copy, so it catches
+   * up or stays out (rule 7). Any other starts at the commit point, and may have joined since.
+   */
+  private static Choice chooseForLogKeeper(Follower keeper, Opened theirs, long commonIndex) {
+    Replica replica = keeper.primary.replica;
+    Member former = replica.config().former(keeper.member.node());
+    boolean hasEntries = theirs.log().lastIndex() > theirs.log().baseIndex();
+    boolean mustKeepThem = hasEntries && former != null && !former.isLost();
+    if (commonIndex >= replica.commitIndex() || (mustKeepThem && commonIndex >= 0)) {
+      return new Choice.Follows(Alignment.CONTINUE, commonIndex);
+    }
+    return mustKeepThem
+        ? new Choice.Lost()
+        : new Choice.Follows(Alignment.RESET, replica.commitIndex());
+  }
+
   /** Such a learner is named for the deletes that it has missed, but much may come before them. */
   private static boolean lacksRoomToCatchUp(Follower follower) {
     Room room = follower.link.room();
@@ -68,7 +90,10 @@ final class Alignments {
   /** Whether new writes go ahead of the committed entries from that index on (rule 6). */
   static boolean shouldSkip(Follower follower, long index) {
     Replica replica = follower.primary.replica;
-    if (follower.isRequired() || !follower.isAwaited() || index > replica.commitIndex()) {
+    if (follower.isRequired()
+        || !follower.isAwaited()
+        || follower.member.isLogKeeper()
+        || index > replica.commitIndex()) {
       return false;
     }
     return follower.skipsBacklog()

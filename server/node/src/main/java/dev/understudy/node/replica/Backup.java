@@ -87,7 +87,9 @@ public final class Backup implements ReplicaRole {
 
   private boolean lacksRoomFor(PeerMessage.ToReplica message) {
     if (message instanceof Prepare prepare) {
-      return replica.node.isLogFull() || prepare.entries().isDropped();
+      return replica.node.isLogFull()
+          || replica.node.isOverItsBound
+          || prepare.entries().isDropped();
     }
     return message instanceof PeerMessage.Missed missed
         && (replica.node.isLogFull() || missed.runs().stream().anyMatch(Entries::isDropped));

@@ -116,6 +116,11 @@ public final class Follower {
     return NodeIds.machine(member.node()) != NodeIds.machine(replica.node.self.node());
   }
 
+  /** Whether it is on another machine, and could come to hold the state. */
+  public boolean isAnotherNode() {
+    return isOnAnotherMachine() && !member.isLogKeeper();
+  }
+
   /** Whether commits need its acks, and reads its lease. */
   boolean isRequired() {
     return role == Role.MEMBER || candidate;

@@ -156,11 +156,11 @@ public final class Followers implements Iterable<Follower> {
     return false;
   }
 
-  /** Whether no member on another machine is to stay. */
+  /** Whether no member on another machine is to stay, but for a log keeper. */
   public boolean isShortOfAMachine() {
     for (Follower follower : all) {
       if (follower.role == Follower.Role.MEMBER
-          && follower.isOnAnotherMachine()
+          && follower.isAnotherNode()
           && !primary.replica.config().dismissed().contains(follower.member.node())) {
         return false;
       }
@@ -172,7 +172,7 @@ public final class Followers implements Iterable<Follower> {
   void hurryAStandIn() {
     List<Follower> learners =
         Arrays.stream(all)
-            .filter(each -> each.role == Follower.Role.LEARNER && each.isOnAnotherMachine())
+            .filter(each -> each.role == Follower.Role.LEARNER && each.isAnotherNode())
             .toList();
     if (isShortOfAMachine() && learners.stream().noneMatch(Follower::isNearlyReady)) {
       learners.stream().filter(Follower::isFarBehind).findFirst().ifPresent(Follower::skipBacklog);

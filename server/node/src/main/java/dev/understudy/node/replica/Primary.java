@@ -271,7 +271,7 @@ public final class Primary implements ReplicaRole {
     hasItsMembers =
         allowedToCommit
             && config.members().contains(replica.node.self)
-            && config.filling().isEmpty()
+            && config.filling().stream().allMatch(NodeIds::isLogKeeper)
             && config.dismissed().isEmpty();
     nothingToPropose = hasItsMembers && config.evidence().vouchers().isEmpty();
     followers.configure(config, needsEvidence());
@@ -506,6 +506,7 @@ public final class Primary implements ReplicaRole {
     if (isLeading()) {
       writes.runWaiting();
       proposer.considerDrops();
+      proposer.considerALogKeeper(nowNanos);
       strandedCalls.onTick(nowNanos);
       if (copyWait.isNearlyOver()) {
         followers.hurryAStandIn();

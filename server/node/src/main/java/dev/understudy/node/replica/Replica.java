@@ -266,11 +266,16 @@ public final class Replica extends Warmable {
   private void forEachPeer(Config of, Consumer<Link> action) {
     int self = node.self.node();
     int primary = of.primary().node();
-    if (primary != self && !of.isHolder(self)) {
+    boolean isLogKeeper = node.self.isLogKeeper();
+    if (isLogKeeper && primary != NodeIds.NONE && of.names(self)) {
+      // Also as a former, since a takeover that needs its entries cannot dial it.
+      action.accept(node.links.to(primary));
+    }
+    if (isLogKeeper || (primary != self && !of.isHolder(self))) {
       return;
     }
     for (int holder : of.holderIds()) {
-      if (holder != self) {
+      if (holder != self && (primary == self || !NodeIds.isLogKeeper(holder))) {
         action.accept(node.links.to(holder));
       }
     }

@@ -91,6 +91,9 @@ public final class Replicas {
 
   public boolean hasLaterCalls;
 
+  /** Set by a log keeper that takes no entry at all. It still answers takeovers. */
+  public boolean isOverItsBound;
+
   private final IdWindows idWindows = new IdWindows(this);
   private Encoder scratch = Encoder.sharing(256);
   private long lastTicket;

@@ -5,6 +5,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Era;
 import dev.understudy.protocol.NodeAddress;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.report.ReportMessage;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -135,6 +136,7 @@ final class ConfigFeed {
   private void tellPeers() {
     List<NodeAddress> peers = new ArrayList<>();
     new TreeMap<>(addresses).forEach((peer, address) -> peers.add(new NodeAddress(peer, address)));
+    peers.removeIf(peer -> NodeIds.isLogKeeper(peer.node()));
     onPeers.accept(peers);
   }
 

@@ -175,7 +175,7 @@ final class Reporter {
             state.bytesReceived(),
             List.copyOf(damaged.keySet()),
             node.laterCalls(),
-            state.space().use(),
+            state.diskUse(),
             standby.equals(Standby.NONE) ? null : standby,
             commits.report(env.nanos()),
             state.holdbacks().all(),

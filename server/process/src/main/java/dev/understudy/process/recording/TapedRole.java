@@ -40,6 +40,11 @@ public final class TapedRole implements ProcessRole {
   }
 
   @Override
+  public void whenLogKeeperIsNeeded(Runnable starter) {
+    role().whenLogKeeperIsNeeded(starter);
+  }
+
+  @Override
   public boolean isReady() {
     return role().isReady();
   }

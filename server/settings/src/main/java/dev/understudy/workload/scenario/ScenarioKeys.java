@@ -161,6 +161,7 @@ final class ScenarioKeys {
           Map.entry("id_window", time(MILLISECOND)),
           Map.entry("segment_bytes", size(1, 1L << 30)),
           Map.entry("log_bytes", SIZE),
+          Map.entry("kept_log_bytes", SIZE),
           Map.entry("log_age", time(SECOND)),
           Map.entry("checkpoint_bytes", SIZE),
           Map.entry("copy_delay", TIME),

@@ -110,7 +110,7 @@ final class Alarms {
       return concerned(alarm).anyMatch(config -> config.forcedAt() > 0)
           || involved(host, alarm).anyMatch(each -> each.harms.contains(Harm.RESTORED));
     } else if (alarm.contains(DAMAGE_REPORT)) {
-      return cluster.nodes.stream()
+      return Stream.concat(cluster.nodes.stream(), cluster.managers.stream())
           .filter(node -> alarm.startsWith(node.name + " "))
           .anyMatch(this::mayFindDamage);
     }

@@ -5,6 +5,7 @@ import dev.understudy.emulator.Monitor;
 import dev.understudy.emulator.World;
 import dev.understudy.env.Environment;
 import dev.understudy.log.SharedLog;
+import dev.understudy.node.keeper.LogKeeper;
 import dev.understudy.protocol.wire.Channel;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.simulation.EmulatedCluster;
@@ -121,6 +122,17 @@ public final class ProcessEndAudit implements Monitor {
       world.after(Duration.ZERO, host::onHalted);
     } else {
       processObserver.verdicts.broken("halt", -1, machine + ": " + reason);
+    }
+  }
+
+  @Override
+  public void onSideLoopHalt(long nanos, Machine machine, String reason) {
+    processObserver.note(nanos, machine.name(), "its log keeper halts: " + reason);
+    Host host = cluster.hostOf(machine);
+    if (host != null && host.hasReasonToHalt()) {
+      world.after(LogKeeper.RESTART_PAUSE, () -> host.startLogKeeper.run());
+    } else {
+      processObserver.verdicts.broken("halt", -1, machine + "'s log keeper: " + reason);
     }
   }
 

@@ -118,6 +118,7 @@ public final class StatusAudit {
         && (said.note().isEmpty()
             || said.note().startsWith(StatusView.IN_A_FAILOVER)
             || said.note().endsWith(StatusView.REPLICAS_MISSING)
+            || said.note().equals(StatusView.STATE_ON_ONE_DISK)
             || said.note().equals(StatusView.ON_ONE_DISK));
   }
 }

@@ -95,8 +95,8 @@ public final class BackInTime {
     if (prospect == Prospect.ON_TWO_MACHINES
         && track.prospectSince <= nanos - LIMIT_NANOS / 2
         && track.prospect == prospect
-        && config.solo() == Config.Solo.TAKEN
-        && seen.solo() != Config.Solo.TAKEN) {
+        && ExpectedAvailability.restsOnOneNode(config)
+        && !ExpectedAvailability.restsOnOneNode(seen)) {
       verdicts.broken(
           "two machines",
           config.partition(),
@@ -164,7 +164,8 @@ public final class BackInTime {
   private void judge(Config config, Track track, Conditions conditions, long nanos) {
     String obstacle = obstacle(config, track.prospect, conditions);
     EntryId committed = primaries.lastCommit(config.partition());
-    boolean moved = !committed.equals(track.committed) && config.solo() != Config.Solo.TAKEN;
+    boolean moved =
+        !committed.equals(track.committed) && !ExpectedAvailability.restsOnOneNode(config);
     track.committed = committed;
     track.stuckSince = obstacle == null ? NEVER : moved ? nanos : Math.min(track.stuckSince, nanos);
     List<Member> doubts =
@@ -251,7 +252,7 @@ public final class BackInTime {
     } else if (!disks.isLatest(config.primary())) {
       return "the primary's process has been gone";
     } else if (prospect == Prospect.ON_TWO_MACHINES
-        && !config.alone()
+        && !ExpectedAvailability.restsOnOneNode(config)
         && awaitsACopy(config, conditions)) {
       // Only a write ends that wait, and its own is judged.
       return null;
@@ -262,7 +263,8 @@ public final class BackInTime {
         return NodeIds.processName(member.node()) + " has been out of reach but still a member";
       }
     }
-    if (prospect == Prospect.ON_TWO_MACHINES && !TwoMachines.spans(config.members())) {
+    if (prospect == Prospect.ON_TWO_MACHINES
+        && (!TwoMachines.spans(config.members()) || config.hasLogKeeper())) {
       return "a second machine has gone unused";
     }
     return null;

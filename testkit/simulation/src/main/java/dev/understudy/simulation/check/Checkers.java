@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,11 @@ public final class Checkers {
 
   public Configurations configurations() {
     return configurations;
+  }
+
+  /** Sets what tells the feature level that the managers have enabled. */
+  public void followLevel(IntSupplier level) {
+    machines.level = level;
   }
 
   public TrueTime time() {

@@ -1,6 +1,7 @@
 package dev.understudy.simulation.check;
 
 import dev.understudy.protocol.EntryId;
+import dev.understudy.protocol.NodeIds;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,13 @@ final class Copies {
 
     private Copy(int node) {
       this.node = node;
+      forgetState();
+    }
+
+    /** A log keeper lacks even the empty state. */
+    private void forgetState() {
+      stateIndex = 0;
+      gapEnd = NodeIds.isLogKeeper(node) ? EntryId.START : null;
     }
 
     void onLogged(long newIndex, long newTerm, int harmsSoFar) {
@@ -69,7 +77,7 @@ final class Copies {
       inDoubt &= base.index() > 0;
       // A node that restarts applies its old history again, until it hears of the recovery.
       stateIndex = term < givenUpTerm ? 0 : stateIndex;
-      gapEnd = stateIndex < base.index() ? base : null;
+      gapEnd = stateIndex < base.index() || NodeIds.isLogKeeper(node) ? base : null;
     }
 
     /** A state from before a harm counts only once it has been seen again. */
@@ -103,8 +111,7 @@ final class Copies {
     }
 
     void onRemoved() {
-      stateIndex = 0;
-      gapEnd = null;
+      forgetState();
     }
 
     /** Another copy has been let go, since this one is taken to be whole. */

@@ -128,6 +128,7 @@ public final class ExpectedAvailability {
   static int[] holdersElsewhere(Config config, IntPredicate reached) {
     int machine = NodeIds.machine(config.primary().node());
     return Arrays.stream(config.holderIds())
+        .filter(node -> !NodeIds.isLogKeeper(node))
         .filter(node -> NodeIds.machine(node) != machine && reached.test(node))
         .toArray();
   }
@@ -135,6 +136,11 @@ public final class ExpectedAvailability {
   /** How long a write may wait for a learner's copy, on top of P4's limit. */
   long excusedCopyNanos() {
     return rules.minCopies() > 1 ? rules.copyNanos() : 0;
+  }
+
+  /** Whether it commits with no second node, alone or beside a log keeper. */
+  static boolean restsOnOneNode(Config config) {
+    return config.solo() == Config.Solo.TAKEN || config.hasLogKeeper();
   }
 
   private Prospect withSecondMachine(
@@ -154,6 +160,6 @@ public final class ExpectedAvailability {
     if (!isLast || rules.minCopies() > 1) {
       return Prospect.NONE;
     }
-    return config.solo() == Config.Solo.TAKEN ? Prospect.ON_ONE_MACHINE : Prospect.AFTER_A_WAIT;
+    return restsOnOneNode(config) ? Prospect.ON_ONE_MACHINE : Prospect.AFTER_A_WAIT;
   }
 }

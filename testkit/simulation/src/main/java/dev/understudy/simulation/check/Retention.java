@@ -12,8 +12,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Nobody deletes what it held as a member until the full number of replicas has the state, and no
- * intact disk loses its vote.
+ * Nobody deletes what it held as a member until the full number of replicas has the state, or a log
+ * keeper until two machines have, and no intact disk loses its vote.
  */
 final class Retention {
   private final Map<Integer, Map<Integer, Member>> keepers = new HashMap<>();
@@ -62,6 +62,9 @@ final class Retention {
     keeping.values().removeIf(life -> !disks.isIntact(life));
     Set<Integer> unknown = new HashSet<>(unknownKeepers(config, keeping));
     unknown.addAll(forgottenKeepers(config, keeping));
+    if (Config.areTwoCopies(config.members(), config.filling())) {
+      keeping.keySet().removeIf(node -> NodeIds.isLogKeeper(node) && !config.names(node));
+    }
     if (config.completeMembers() >= replicas) {
       if (keeping
           .keySet()

@@ -3,10 +3,15 @@ package dev.understudy.simulation.check;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.Member;
 import dev.understudy.protocol.NodeIds;
+import dev.understudy.protocol.wire.Levels;
 import java.util.List;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A commit is on two machines, unless one copy is allowed and a write has waited for a second. */
+/**
+ * A commit is on two machines. One of them is a log keeper only if one copy is allowed and a write
+ * has waited for a node. Below the third level, the partition goes on alone instead.
+ */
 final class TwoMachines {
   /** The wait of 8 s, on a clock that may be fast. */
   private static final long LEAST_WAIT_NANOS = 7_200_000_000L;
@@ -15,6 +20,9 @@ final class TwoMachines {
 
   /** The version under which a long wait last ended, perhaps after a proposal had gone out. */
   private final long[] waitedAtVersion;
+
+  /** The feature level that the managers have enabled. */
+  IntSupplier level = () -> Levels.FIRST;
 
   private final Rules rules;
   private final Configurations configurations;
@@ -47,7 +55,18 @@ final class TwoMachines {
     if (rules.minCopies() > 1 && restsOnAStandIn(config)) {
       broken(config, "a stand-in's log passes for the second copy that is required");
     }
-    if (config.solo() != Config.Solo.TAKEN || before == null || before.solo() == config.solo()) {
+    if (config.primary().isLogKeeper()) {
+      broken(config, "a log keeper is appointed");
+    }
+    if (before == null) {
+      return;
+    } else if (config.alone() && !before.alone() && level.getAsInt() >= Levels.LOG_KEEPERS) {
+      broken(config, "it may acknowledge writes on one disk");
+    }
+    if (!ExpectedAvailability.restsOnOneNode(config)
+        || ExpectedAvailability.restsOnOneNode(before)
+        // A rebuild may name members that had just been replaced.
+        || config.primary().equals(Member.NOBODY)) {
       return;
     }
     if (rules.minCopies() > 1) {

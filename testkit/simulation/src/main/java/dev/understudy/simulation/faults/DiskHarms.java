@@ -59,8 +59,9 @@ public final class DiskHarms {
 
   public void onDamageFound(Machine machine) {
     Integer node = nodeIds.get(machine);
-    if (node != null) {
-      checkers.disks().onDamageFound(node);
+    int manager = cluster.managers.indexOf(cluster.hostOf(machine));
+    if (node != null || manager >= 0) {
+      checkers.disks().onDamageFound(node != null ? node : NodeIds.logKeeperOf(manager));
     }
   }
 
@@ -112,13 +113,21 @@ public final class DiskHarms {
     boolean needsManagers = checkers.acknowledgements().mayMislead();
     // Nor can they be rebuilt from nothing.
     boolean isLastWitness =
-        !checkers.disks().isAnyUnharmed(node -> isNamed(node) && !cluster.node(node).equals(host));
+        !checkers
+            .disks()
+            .isAnyUnharmed(
+                node ->
+                    !NodeIds.isLogKeeper(node)
+                        && isNamed(node)
+                        && !cluster.node(node).equals(host));
     needsManagers |= isLastWitness;
     boolean mayTakeAll = noticed && allowsDisasters();
     int manager = cluster.managers.indexOf(host);
     if (manager >= 0) {
       mayTakeAll &= !needsManagers || checkers.acknowledgements().keepsEveryWrite();
-      return managers.canSpare(manager, cluster.managerLeader(), mayTakeAll);
+      int keeper = NodeIds.logKeeperOf(manager);
+      return managers.canSpare(manager, cluster.managerLeader(), mayTakeAll)
+          && checkers.acknowledgements().canSpare(node -> node == keeper, mayTakeAll);
     } else if (isLastWitness && managers.haveLostHalf()) {
       return false;
     }
@@ -150,6 +159,7 @@ public final class DiskHarms {
       ofNode.accept(node);
     } else if (manager >= 0) {
       ofManager.accept(manager);
+      ofNode.accept(NodeIds.logKeeperOf(manager));
     }
   }
 }

@@ -157,6 +157,8 @@ public final class ReachabilityTracker implements Conditions {
         versionBeforeDoubt = Math.max(versionBeforeDoubt, config == null ? 0 : config.version());
       }
       nodes.forEach(node -> unheard.put(node, Long.MAX_VALUE));
+      IntStream.range(0, cluster.managers.size())
+          .forEach(manager -> unheard.put(NodeIds.logKeeperOf(manager), Long.MAX_VALUE));
     }
     changed |= !unheard.isEmpty();
     unheard.replaceAll(
@@ -180,7 +182,7 @@ public final class ReachabilityTracker implements Conditions {
   /** Says whether that has changed. */
   private boolean noteWhoWorks() {
     boolean news = false;
-    for (Host node : cluster.nodes) {
+    for (Host node : Stream.concat(cluster.nodes.stream(), cluster.managers.stream()).toList()) {
       if (ProcessFaults.works(node)) {
         news |= working.add(node);
       } else if (working.remove(node)) {

@@ -10,7 +10,7 @@ import dev.understudy.state.calls.CallLimits;
  */
 public record HeapBudget(long shareBytes) {
   /** The largest request must fit. */
-  private static final long LEAST_SHARE_BYTES = 5 << 20;
+  public static final long LEAST_SHARE_BYTES = 5 << 20;
 
   /** More would only make calls wait longer. */
   private static final long MOST_REQUEST_BYTES = 16 << 20;

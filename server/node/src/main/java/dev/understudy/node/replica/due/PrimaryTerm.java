@@ -54,6 +54,7 @@ public final class PrimaryTerm {
   /** Those of the partition's members. */
   public List<Integer> machines() {
     return replica.config().members().stream()
+        .filter(member -> !member.isLogKeeper())
         .map(member -> NodeIds.machine(member.node()))
         .toList();
   }

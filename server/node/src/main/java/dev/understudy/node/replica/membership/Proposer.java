@@ -7,13 +7,16 @@ import dev.understudy.node.replica.Replica;
 import dev.understudy.protocol.Config;
 import dev.understudy.protocol.EntryId;
 import dev.understudy.protocol.Member;
+import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Openings;
 import dev.understudy.protocol.Proposal;
 import dev.understudy.protocol.Proposal.Kind;
 import dev.understudy.protocol.Standing;
+import dev.understudy.protocol.wire.Levels;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +29,9 @@ public final class Proposer {
   /** The last resort for a stall that no complaint about a whole node has settled. */
   private static final int PATIENCE_SUSPICIONS = 4;
 
+  /** Only a new leader of the managers needs to be asked again. */
+  private static final long ASK_AGAIN_NANOS = 2_000_000_000L;
+
   private static final int MAX_OPENINGS = 4;
   private static final int MAX_DOUBLINGS = 3;
 
@@ -35,6 +41,7 @@ public final class Proposer {
   private @Nullable Proposal outstanding;
   private @Nullable Proposal previous;
   private long pausedUntilNanos;
+  private long asksForLogKeeperAtNanos;
 
   /** Drops asked for while short of a machine. The next candidate may be as slow, or the same. */
   private int fruitlessDrops;
@@ -179,22 +186,57 @@ public final class Proposer {
     if (copies.stream().anyMatch(Follower::isOnAnotherMachine)) {
       return copies;
     }
-    if (chosen.stream().noneMatch(Follower::isOnAnotherMachine)) {
-      Follower standIn = mayAdd ? standIn() : null;
+    if (chosen.stream().noneMatch(Follower::isAnotherNode)) {
+      Follower standIn = mayAdd ? standIn(Follower::isAnotherNode) : null;
       if (standIn == null) {
-        boolean hasWaited = primary.copyWait.mayGoOnAlone();
-        return config.alone() || (config.solo() == Config.Solo.OFFERED && hasWaited)
-            ? chosen
-            : null;
+        return withoutAnotherNode(chosen, mayAdd);
       }
       chosen.add(standIn);
     }
+    chosen.removeIf(each -> each.member.isLogKeeper());
     if (config.savesOneCopy()) {
       return chosen;
     }
     List<Follower> working = workingMembers();
     boolean isStuck = working == null || primary.copyWait.hasAWriteWaited();
     return isStuck && primary.copyWait.isOver() ? chosen : working;
+  }
+
+  /** A manager's machine logs the writes, once one has waited for a node in vain (rule 1). */
+  private @Nullable List<Follower> withoutAnotherNode(List<Follower> chosen, boolean mayAdd) {
+    Config config = replica.config();
+    if (config.alone() || chosen.stream().anyMatch(Follower::isOnAnotherMachine)) {
+      return chosen;
+    } else if (!config.hasLogKeeper()
+        && !(config.solo() == Config.Solo.OFFERED && primary.copyWait.mayGoOnAlone())) {
+      return null;
+    } else if (!hasLogKeepers()) {
+      return chosen;
+    }
+    Follower keeper = mayAdd ? standIn(each -> each.member.isLogKeeper()) : null;
+    if (keeper == null) {
+      return null;
+    }
+    chosen.add(keeper);
+    return chosen;
+  }
+
+  private boolean hasLogKeepers() {
+    return replica.node.parts.switchboard().level() >= Levels.LOG_KEEPERS;
+  }
+
+  /** Only a partition with a waiting write asks, so that idle ones cost the managers nothing. */
+  public void considerALogKeeper(long nowNanos) {
+    Config config = replica.config();
+    if (outstanding == null
+        && config.solo() == Config.Solo.OFFERED
+        && hasLogKeepers()
+        && nowNanos >= asksForLogKeeperAtNanos
+        && primary.commitWait.nanos() > 0
+        && config.learners().stream().noneMatch(each -> NodeIds.isLogKeeper(each.node()))) {
+      asksForLogKeeperAtNanos = nowNanos + ASK_AGAIN_NANOS;
+      insist(Kind.LOG_KEEPER, List.of());
+    }
   }
 
   /** A dismissed member may work again, and is a second copy where a stand-in is none. */
@@ -228,10 +270,10 @@ public final class Proposer {
   }
 
   /** A second disk for new writes, which need not hold the state yet. */
-  private @Nullable Follower standIn() {
+  private @Nullable Follower standIn(Predicate<Follower> isOfUse) {
     for (Follower follower : primary.followers) {
       if (follower.role == Follower.Role.LEARNER
-          && follower.isOnAnotherMachine()
+          && isOfUse.test(follower)
           && follower.keepsUp()
           && follower.fitness() != Fitness.DAMAGED) {
         return follower;

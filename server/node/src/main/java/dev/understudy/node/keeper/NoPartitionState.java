@@ -1,0 +1,182 @@
+package dev.understudy.node.keeper;
+
+import dev.understudy.env.Address;
+import dev.understudy.protocol.Entries;
+import dev.understudy.protocol.Entry;
+import dev.understudy.state.Donors;
+import dev.understudy.state.PartitionState;
+import dev.understudy.state.Stop;
+import dev.understudy.state.copy.Snapshots;
+import dev.understudy.state.machine.Position;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A state that never exists, and for which no copy ever comes. */
+enum NoPartitionState implements PartitionState {
+  INSTANCE;
+
+  private static IllegalStateException absent() {
+    return new IllegalStateException("a log keeper has no state");
+  }
+
+  @Override
+  public boolean exists() {
+    return false;
+  }
+
+  @Override
+  public long appliedIndex() {
+    return 0;
+  }
+
+  @Override
+  public void listParts(List<Object> found) {}
+
+  @Override
+  public boolean isBusy() {
+    return false;
+  }
+
+  @Override
+  public boolean isBehind() {
+    return false;
+  }
+
+  @Override
+  public long queueNanos() {
+    return 0;
+  }
+
+  @Override
+  public long ownQueueNanos() {
+    return 0;
+  }
+
+  @Override
+  public long laterCallNanos() {
+    return 0;
+  }
+
+  @Override
+  public void apply(Entry entry, @Nullable Answer answer) {
+    throw absent();
+  }
+
+  @Override
+  public void apply(Entries run) {
+    throw absent();
+  }
+
+  @Override
+  public boolean canRunAfter(long index) {
+    return false;
+  }
+
+  @Override
+  public void run(Entry draft, Completed then) {
+    throw absent();
+  }
+
+  @Override
+  public void endTerm() {}
+
+  @Override
+  public void read(byte[] command, Answer answer) {
+    throw absent();
+  }
+
+  @Override
+  public @Nullable Stop stop() {
+    return null;
+  }
+
+  @Override
+  public @Nullable Entry convert(Entry draft) {
+    return null;
+  }
+
+  @Override
+  public boolean resume() {
+    return false;
+  }
+
+  @Override
+  public void awaitPeer() {}
+
+  @Override
+  public void checkpoint() {}
+
+  @Override
+  public void export(long minIndex, Consumer<Snapshots.@Nullable Export> then) {
+    then.accept(null);
+  }
+
+  @Override
+  public void exportRecoverable(Consumer<Snapshots.@Nullable Export> then) {
+    then.accept(null);
+  }
+
+  @Override
+  public void copy(long minIndex, Supplier<List<Address>> sources, boolean urgent) {}
+
+  @Override
+  public boolean isCopyRefused() {
+    return false;
+  }
+
+  @Override
+  public void repair(Supplier<List<Address>> sources, Runnable done) {}
+
+  @Override
+  public void cancelRepair() {}
+
+  @Override
+  public void mend(Donors donors) {}
+
+  @Override
+  public void discard() {}
+
+  @Override
+  public void startEmpty() {}
+
+  @Override
+  public void shelve(long baseIndex, long baseTerm) {
+    throw absent();
+  }
+
+  @Override
+  public void shelveState() {}
+
+  @Override
+  public long shelvedIndex() {
+    return -1;
+  }
+
+  @Override
+  public void joinShelved() {}
+
+  @Override
+  public @Nullable Position recoverableEnd() {
+    return null;
+  }
+
+  @Override
+  public boolean isInLog() {
+    return false;
+  }
+
+  @Override
+  public void recover() {}
+
+  @Override
+  public void finishErasing(Runnable then) {
+    then.run();
+  }
+
+  @Override
+  public boolean isErasing() {
+    return false;
+  }
+}
