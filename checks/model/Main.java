@@ -39,7 +39,7 @@ final class Main {
     for (Enum<?>[] rules :
         List.of(
             PartitionRules.Rule.values(), GroupRules.Rule.values(), RebuildRules.Rule.values(),
-            ImageRules.Rule.values(), RecoverRules.Rule.values())) {
+            ImageRules.Rule.values(), RecoverRules.Rule.values(), StreamRules.Rule.values())) {
       for (Enum<?> rule : rules) {
         if (lines.stream().noneMatch(line -> line.endsWith("without=" + rule))) {
           problems.add("No search goes without " + rule);
@@ -100,6 +100,17 @@ final class Main {
       case "images" -> new ImageRules(take(settings, "decisions", 6), writes, rules(ImageRules.Rule.class, settings));
       case "recover" ->
           new RecoverRules(take(settings, "terms", 2), faults, rules(RecoverRules.Rule.class, settings));
+      case "streams" ->
+          new StreamRules(
+              new StreamBounds(
+                  take(settings, "partitions", 2),
+                  take(settings, "streams", 1),
+                  take(settings, "members", 2),
+                  writes,
+                  take(settings, "decisions", 2),
+                  faults == Model.ANY ? 1 : faults,
+                  StreamBounds.plan(settings.remove("plan"))),
+              rules(StreamRules.Rule.class, settings));
       default -> throw new IllegalArgumentException("No model is named " + name);
     };
   }
