@@ -121,7 +121,7 @@ public final class Exporter {
         Object state = decode(shape, KeyMachine.stateIn(value));
         yield List.of(new KeyLine(partition, ownerOf(group).key(), state));
       }
-      case DUE, BACKLOGS, RECEIVED, SETBACKS -> List.of();
+      case DUE, BACKLOGS, RECEIVED, SETBACKS, CONSUMERS -> List.of();
       case FEED, JOBS, MIRRORED, MIRRORED_OUTBOX, MIRRORED_SETTLED -> List.of();
       case EVENTS -> {
         if (!EventRows.isEvent(key)) {

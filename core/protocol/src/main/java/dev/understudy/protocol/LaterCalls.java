@@ -2,6 +2,7 @@ package dev.understudy.protocol;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The timers and messages that have yet to take effect though they could have, in some partitions.
@@ -10,9 +11,19 @@ import java.util.List;
  * @param putOff timers and messages that wait for a version of the service which can run them
  * @param failed those whose call has failed, and which wait for an operator
  * @param pausedPartitions those whose timers a restore or a forced switch has paused
+ * @param groups the events that consumer groups have yet to handle
  */
-public record LaterCalls(long waitingMessages, long putOff, long failed, int pausedPartitions) {
+public record LaterCalls(
+    long waitingMessages, long putOff, long failed, int pausedPartitions, List<GroupLag> groups) {
   public static final LaterCalls NONE = new LaterCalls(0, 0, 0, 0);
+
+  public LaterCalls(long waitingMessages, long putOff, long failed, int pausedPartitions) {
+    this(waitingMessages, putOff, failed, pausedPartitions, List.of());
+  }
+
+  public LaterCalls with(List<GroupLag> lags) {
+    return new LaterCalls(waitingMessages, putOff, failed, pausedPartitions, lags);
+  }
 
   /** What an operator should act on. */
   public List<String> warnings() {
@@ -31,6 +42,7 @@ public record LaterCalls(long waitingMessages, long putOff, long failed, int pau
           "a restore or a forced switch has paused the timers of %d partitions. `resume-timers` lets them fire"
               .formatted(pausedPartitions));
     }
+    groups.forEach(group -> warnings.addAll(group.warnings()));
     return warnings;
   }
 
@@ -39,6 +51,7 @@ public record LaterCalls(long waitingMessages, long putOff, long failed, int pau
         waitingMessages + other.waitingMessages,
         putOff + other.putOff,
         failed + other.failed,
-        pausedPartitions + other.pausedPartitions);
+        pausedPartitions + other.pausedPartitions,
+        GroupLag.merge(Stream.concat(groups.stream(), other.groups.stream())));
   }
 }

@@ -13,7 +13,12 @@ public final class Partitioning {
 
   /** For a key in UTF-8. */
   public static int partitionOf(byte[] key, int offset, int length, int partitions) {
-    return (int) (((hashOf(key, offset, length) >>> 32) * partitions) >>> 32);
+    return partitionOfHash((int) (hashOf(key, offset, length) >>> 32), partitions);
+  }
+
+  /** For the upper half of a key's hash. */
+  public static int partitionOfHash(int hash, int partitions) {
+    return (int) ((Integer.toUnsignedLong(hash) * partitions) >>> 32);
   }
 
   public static long hashOf(String key) {

@@ -29,7 +29,7 @@ class LongKeysExpiryTest {
     }
     int entries = 0;
     for (; isDue() && entries < 100; entries++) {
-      new EventWriter(rows).expire(LATER_MILLIS, LATER_MILLIS);
+      new EventWriter(rows).expire(LATER_MILLIS, LATER_MILLIS, (key, event, overdueMillis) -> true);
     }
 
     assertEquals(50, entries);

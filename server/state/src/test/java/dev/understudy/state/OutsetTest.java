@@ -31,7 +31,8 @@ class OutsetTest {
   @Test
   void aLongerTimeMakesNoneTooOld() {
     emit("alice", SECOND, DAY);
-    new EventWriter(rows).expire(DAY + 2 * SECOND, DAY + 2 * SECOND);
+    new EventWriter(rows)
+        .expire(DAY + 2 * SECOND, DAY + 2 * SECOND, (key, event, overdueMillis) -> true);
     emit("bob", DAY, DAY + 9 * SECOND);
 
     assertEquals(
@@ -42,7 +43,8 @@ class OutsetTest {
   void aShorterTimeHidesNoGap() {
     emit("alice", DAY, DAY);
     emit("bob", SECOND, DAY + 9 * SECOND);
-    new EventWriter(rows).expire(DAY + 9 * SECOND, DAY + 9 * SECOND);
+    new EventWriter(rows)
+        .expire(DAY + 9 * SECOND, DAY + 9 * SECOND, (key, event, overdueMillis) -> true);
 
     assertEquals(
         List.of(Verdict.TOO_OLD, Verdict.TOO_OLD), verdictsOn(OldestCursor.at(DAY + 5 * SECOND)));

@@ -137,12 +137,14 @@ public record Hello(
     /** From a client to a node, to hear of events. */
     WATCHES,
     /** Between nodes, for messages between keys. */
-    MAIL;
+    MAIL,
+    /** From a client to a node, for the events of consumer groups. */
+    CONSUMERS;
 
     boolean isOpenTo(Rights rights) {
       return rights == Rights.ALL
           || switch (this) {
-            case CALLS, WATCHES, ROUTES -> true;
+            case CALLS, WATCHES, CONSUMERS, ROUTES -> true;
             case OPERATIONS, BACKUPS -> rights == Rights.OPERATOR;
             case COPY, LOGS -> isServedBy(rights) || rights == Rights.OPERATOR;
             case REPLICATION, RAFT, MAIL -> isServedBy(rights);
@@ -154,7 +156,8 @@ public record Hello(
       return rights == Rights.ALL
           || rights == Rights.SERVER
           || switch (this) {
-            case CALLS, WATCHES, REPLICATION, COPY, BACKUPS, LOGS, MAIL -> rights == Rights.NODE;
+            case CALLS, WATCHES, CONSUMERS, REPLICATION, COPY, BACKUPS, LOGS, MAIL ->
+                rights == Rights.NODE;
             case ROUTES, OPERATIONS, REPORTS, RAFT -> rights == Rights.MANAGER;
           };
     }

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one {@link EventQuery} from a partition's rows. */
+/** Finds the events for one answer in a partition's rows. */
 public final class EventFinder {
   /** Callers wait behind an answer, so it ends with the event that brings it to this size. */
   private static final int ENOUGH_BYTES = 128 << 10;
@@ -27,7 +27,7 @@ public final class EventFinder {
   private final boolean mayStopShort;
   private int bytes;
 
-  private EventFinder(SystemRows groups, Predicate<String> isOwnKey, boolean mayStopShort) {
+  public EventFinder(SystemRows groups, Predicate<String> isOwnKey, boolean mayStopShort) {
     this.isOwnKey = isOwnKey;
     this.mayStopShort = mayStopShort;
     this.groups = groups;
@@ -43,7 +43,7 @@ public final class EventFinder {
     }
     List<EventPage> pages = new ArrayList<>();
     for (EventQuery.Part part : query.parts()) {
-      if (finder.bytes < ENOUGH_BYTES) {
+      if (finder.hasRoom()) {
         Cursor after = part.after();
         if (after != null && after.serial() == 0 && after.millis() > 0) {
           after = SplitClockEvents.placeOf(finder.head().doubts(), after);
@@ -67,22 +67,36 @@ public final class EventFinder {
     if (after == null) {
       return new EventPage(Verdict.HOLDS, List.of(), latest);
     }
-    List<Linked> found = new ArrayList<>();
-    if (latest.isAfter(after)) {
-      rows.ascend(
-          EventRows.nameAfter(after),
-          EventRows.END,
-          (name, row) -> {
-            Linked next = EventRows.eventIn(key, name, row);
-            found.add(next);
-            return hasRoomAfter(next.event()) && found.size() < limit;
-          });
-    }
+    List<Linked> found =
+        latest.isAfter(after) ? linkedIn(rows, key, after, EventRows.END, limit) : List.of();
     Verdict verdict = verdictOn(after, found.isEmpty() ? latest : found.get(0).previous());
     return new EventPage(
         verdict,
         verdict == Verdict.HOLDS ? found.stream().map(Linked::event).toList() : List.of(),
         latest);
+  }
+
+  /** A key's events between two cursors, whatever has been removed there. */
+  public List<StoredEvent> keptOfKey(String key, Cursor after, Cursor through, int limit) {
+    Rows rows = groups.system(EventRows.groupOf(key.getBytes(UTF_8)));
+    return through.isAfter(after)
+        ? linkedIn(rows, key, after, EventRows.nameOf(through), limit).stream()
+            .map(Linked::event)
+            .toList()
+        : List.of();
+  }
+
+  private List<Linked> linkedIn(Rows rows, String key, Cursor after, byte[] end, int limit) {
+    List<Linked> found = new ArrayList<>();
+    rows.ascend(
+        EventRows.nameAfter(after),
+        end,
+        (name, row) -> {
+          Linked next = EventRows.eventIn(key, name, row);
+          found.add(next);
+          return hasRoomAfter(next.event()) && found.size() < limit;
+        });
+    return found;
   }
 
   /** Takes the last event that there has been before those that are kept behind the cursor. */
@@ -107,18 +121,45 @@ public final class EventFinder {
         after == null || feed.get(EventRows.nameOf(after)) != null
             ? Verdict.HOLDS
             : verdictOn(after, head.expired());
-    if (after == null || verdict != Verdict.HOLDS || !head.latest().isAfter(after)) {
-      return new EventPage(verdict, List.of(), head.latest());
+    return after == null || verdict != Verdict.HOLDS
+        ? new EventPage(verdict, List.of(), head.latest())
+        : keptOfFeed(after, limit);
+  }
+
+  /** The first of all keys' events behind a cursor, whatever has been removed there. */
+  public EventPage keptOfFeed(Cursor after, int limit) {
+    Rows feed = groups.system(EventRows.feed());
+    FeedHead head = head();
+    if (!head.latest().isAfter(after)) {
+      return new EventPage(Verdict.HOLDS, List.of(), head.latest());
     }
     List<StoredEvent> events = new ArrayList<>();
     Cursor passed = after.isAfter(head.expired()) ? after : head.expired();
     while (events.isEmpty() && passed != null) {
       if (mustStopShort()) {
-        return new EventPage(verdict, events, head.latest(), passed);
+        return new EventPage(Verdict.HOLDS, events, head.latest(), passed);
       }
       passed = addFromFeed(feed, passed, limit, events);
     }
-    return new EventPage(verdict, events, head.latest());
+    return new EventPage(Verdict.HOLDS, events, head.latest());
+  }
+
+  /** The cursor of a partition's last event, kept or not. */
+  public static Cursor latestIn(SystemRows groups) {
+    return FeedHead.of(groups.system(EventRows.feed()).get(HEAD)).latest();
+  }
+
+  /** That of the first that is kept behind a cursor, if there is one. */
+  public static @Nullable Cursor firstAfter(SystemRows groups, Cursor after) {
+    Rows feed = groups.system(EventRows.feed());
+    // A scan would have to pass the deletions of all that have expired.
+    Cursor expired = FeedHead.of(feed.get(HEAD)).expired();
+    List<Cursor> first = new ArrayList<>(1);
+    feed.ascend(
+        EventRows.nameAfter(after.isAfter(expired) ? after : expired),
+        EventRows.END,
+        (name, key) -> !first.add(EventRows.cursorIn(name)));
+    return first.isEmpty() ? null : first.get(0);
   }
 
   /** Returns the last event that it has looked at, or null if there was none. */
@@ -160,8 +201,13 @@ public final class EventFinder {
     return mayStopShort && bytes >= ENOUGH_BYTES;
   }
 
-  private boolean hasRoomAfter(StoredEvent event) {
+  /** Counts an event of the answer. */
+  public boolean hasRoomAfter(StoredEvent event) {
     bytes += event.weightBytes();
+    return hasRoom();
+  }
+
+  public boolean hasRoom() {
     return bytes < ENOUGH_BYTES;
   }
 }

@@ -17,7 +17,7 @@ public final class EventWriter {
    * A serial counts the events of a millisecond, and ends in so many random numbers. So a history
    * that replaces another has other cursors, even if its clock repeats the time.
    */
-  private static final long MARKS = 1_000_000;
+  public static final long MARKS = 1_000_000;
 
   /** Callers' writes wait behind so many removals. */
   private static final int MOST_EXPIRED = 512;
@@ -29,6 +29,13 @@ public final class EventWriter {
 
   private final SystemRows groups;
   private final Rows feed;
+
+  /** Those who may still need an event whose time is over. */
+  @FunctionalInterface
+  public interface Readers {
+    /** The event is removed if this is true. Otherwise it stays for now, as do all later ones. */
+    boolean letGo(byte[] key, Cursor event, long overdueMillis);
+  }
 
   public EventWriter(SystemRows groups) {
     this.groups = groups;
@@ -109,7 +116,7 @@ public final class EventWriter {
    *
    * @param wallMillis the time of this write, which is the later one while the clocks are split
    */
-  public void expire(long nowMillis, long wallMillis) {
+  public void expire(long nowMillis, long wallMillis, Readers readers) {
     FeedHead head = FeedHead.of(feed.get(HEAD));
     List<SplitClockEvents> doubts = SplitClockEvents.asOf(head.doubts(), wallMillis);
     record Old(byte[] name, byte[] key) {}
@@ -124,10 +131,15 @@ public final class EventWriter {
           if (old.size() < MOST_EXPIRED
               && keyBytes[0] < ENOUGH_EXPIRED_KEY_BYTES
               && emittedMillis + head.keepMillis() < nowMillis) {
-            keyBytes[0] += key.length;
-            return old.add(new Old(name, key));
+            long overdueMillis = nowMillis - emittedMillis - head.keepMillis();
+            if (readers.letGo(key, EventRows.cursorIn(name), overdueMillis)) {
+              keyBytes[0] += key.length;
+              return old.add(new Old(name, key));
+            }
+            dueMillis[0] = nowMillis + LONGEST_GRACE_MILLIS;
+          } else {
+            dueMillis[0] = dueMillisOf(emittedMillis, head.keepMillis());
           }
-          dueMillis[0] = dueMillisOf(emittedMillis, head.keepMillis());
           return false;
         });
     old.forEach(each -> groups.system(EventRows.groupOf(each.key)).delete(each.name));

@@ -49,7 +49,9 @@ public final class SystemGroups {
     /** The outbox of the partition that a standby follows, until it is promoted. */
     MIRRORED_OUTBOX,
     /** The parcels that have lately left that. */
-    MIRRORED_SETTLED
+    MIRRORED_SETTLED,
+    /** The positions and the set-aside events of consumer groups. */
+    CONSUMERS
   }
 
   /** What the name of a key's group says. The table is empty outside its space. */

@@ -12,9 +12,14 @@ import java.util.function.Predicate;
 record EventQueryHandler(EventQuery query) implements RowsHandler {
   @Override
   public Effect run(Runner by, PartitionMachine machine, Request request) {
-    int partitions = by.shared.host.events().partitions();
-    Predicate<String> isOwnKey = key -> Partitioning.partitionOf(key, partitions) == by.partition;
+    Predicate<String> isOwnKey = keysOf(by);
     return Reading.of(
         by, machine, rows -> EventPage.ANSWER.toBytes(EventFinder.answer(query, rows, isOwnKey)));
+  }
+
+  /** A divided partition's feed also lists the keys that went elsewhere. */
+  static Predicate<String> keysOf(Runner by) {
+    int partitions = by.shared.host.events().partitions();
+    return key -> Partitioning.partitionOf(key, partitions) == by.partition;
   }
 }

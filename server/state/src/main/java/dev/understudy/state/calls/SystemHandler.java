@@ -11,18 +11,22 @@ import dev.understudy.state.machine.ListBacklogs;
 import dev.understudy.state.machine.ListDue;
 import dev.understudy.state.machine.ListDueMessages;
 import dev.understudy.state.machine.ListFailed;
+import dev.understudy.state.machine.ListGroups;
 import dev.understudy.state.machine.ListJobFailures;
 import dev.understudy.state.machine.ListParcels;
 import dev.understudy.state.machine.ListPutOff;
+import dev.understudy.state.machine.ManageGroup;
 import dev.understudy.state.machine.MarkJob;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.PartitionMachine;
 import dev.understudy.state.machine.PutOff;
 import dev.understudy.state.machine.ReadJob;
+import dev.understudy.state.machine.ReadOwed;
 import dev.understudy.state.machine.ReadStaged;
 import dev.understudy.state.machine.ResolveFailed;
 import dev.understudy.state.machine.RestoreStep;
 import dev.understudy.state.machine.ResumeTimers;
+import dev.understudy.state.machine.SavePosition;
 import dev.understudy.state.machine.Settle;
 import dev.understudy.state.machine.SystemCommand;
 import dev.understudy.state.machine.Transition;
@@ -85,7 +89,29 @@ interface SystemHandler {
     } else if (command instanceof ListDueMessages list) {
       return new ListDueHandler(list.limits(), list.held());
     } else if (command instanceof ExpireEvents expire) {
-      return ifThereIsRoom(onRowsAt(expire::runOn));
+      return ifThereIsRoom(
+          (by, machine, request) ->
+              SystemRowChange.of(
+                  by,
+                  machine,
+                  rows ->
+                      expire.runOn(
+                          rows,
+                          request.entry().wallMillis(),
+                          EventQueryHandler.keysOf(by),
+                          request.mayGrow())));
+    } else if (command instanceof ManageGroup manage) {
+      return (RowsHandler)
+          (by, machine, request) ->
+              SystemRowChange.of(by, machine, rows -> manage.runOn(rows, request.draft()));
+    } else if (command instanceof ListGroups list) {
+      return onRows(list::runOn);
+    } else if (command instanceof ReadOwed read) {
+      return (RowsHandler)
+          (by, machine, request) ->
+              Reading.of(by, machine, rows -> read.runOn(rows, EventQueryHandler.keysOf(by)));
+    } else if (command instanceof SavePosition save) {
+      return onRows(save::runOn);
     } else if (command instanceof Fire fire) {
       return new FireHandler(fire);
     } else if (command instanceof Deliver deliver) {

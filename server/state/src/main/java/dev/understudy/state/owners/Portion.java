@@ -1,6 +1,7 @@
 package dev.understudy.state.owners;
 
 import dev.understudy.protocol.Partitioning;
+import dev.understudy.service.consumers.GroupRows;
 import dev.understudy.service.rows.DueIndex;
 import dev.understudy.service.rows.OverdueCounts;
 import dev.understudy.service.rows.SystemRows;
@@ -63,6 +64,8 @@ public final class Portion {
       return true;
     } else if (Arrays.equals(group, DUE)) {
       return takesFrom(DueIndex.Item.of(row).group());
+    } else if (GroupRows.isSpace(group)) {
+      return GroupRows.belongsIn(row, child, children);
     }
     return !Arrays.equals(group, SETBACKS) || Arrays.equals(row, OverdueCounts.pauseKey());
   }

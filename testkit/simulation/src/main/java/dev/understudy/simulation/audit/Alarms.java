@@ -5,6 +5,7 @@ import dev.understudy.emulator.Monitor.Harm;
 import dev.understudy.log.SharedLog;
 import dev.understudy.manager.link.Callers;
 import dev.understudy.node.Node;
+import dev.understudy.node.consumers.ConsumerGroups;
 import dev.understudy.node.link.ClockWatch;
 import dev.understudy.node.replica.due.DueQueue;
 import dev.understudy.protocol.Config;
@@ -80,6 +81,9 @@ final class Alarms {
     } else if (alarm.startsWith(ClockWatch.JUMP_ALARM)
         || alarm.startsWith(ClockWatch.SPLIT_ALARM)) {
       return hasClockJumps.getAsBoolean();
+    } else if (alarm.startsWith(ConsumerGroups.ALARM)) {
+      // Only drawn consumers cause one, and GroupDeliveries judges what it is about.
+      return true;
     } else if (alarm.contains(DueQueue.DROP_ALARM)) {
       return deployment.mayFailCalls();
     } else if (alarm.contains(DueQueue.NO_SPACE_ALARM)) {

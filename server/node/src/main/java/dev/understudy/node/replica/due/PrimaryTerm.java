@@ -51,6 +51,16 @@ public final class PrimaryTerm {
         && !replica.node.parts.clock().cluster.isTentative(false);
   }
 
+  /** The version at which an operator last accepted a loss of the partition's writes, or 0. */
+  public long forcedAt() {
+    return replica.config().forcedAt();
+  }
+
+  /** Whether the members' disks have room for more rows. */
+  public boolean mayGrow() {
+    return primary.writes.mayGrow();
+  }
+
   /** Those of the partition's members. */
   public List<Integer> machines() {
     return replica.config().members().stream()

@@ -1,0 +1,5 @@
+/** The rows of consumer groups, and what consumers and nodes say to each other. */
+@NullMarked
+package dev.understudy.service.consumers;
+
+import org.jspecify.annotations.NullMarked;
