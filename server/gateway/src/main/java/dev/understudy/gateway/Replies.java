@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * here in its null and its maps.
  */
 final class Replies extends ResultParts {
-  private static final long LARGEST_SAFE_IN_A_DOUBLE = (1L << 53) - 1;
+  /** Some parsers add the last digit's character code to a double, and then take off that of 0. */
+  private static final long LARGEST_SAFE_IN_A_DOUBLE = (1L << 53) - '0';
 
   private final boolean resp3;
   private final ByteBuf out;

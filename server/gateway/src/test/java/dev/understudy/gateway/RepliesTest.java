@@ -9,6 +9,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RepliesTest extends GatewayFixture {
   public interface Serials {
@@ -20,13 +22,38 @@ class RepliesTest extends GatewayFixture {
     super(new StubCluster(Serials.class));
   }
 
-  @Test
-  void aLibraryThatWouldRoundALongGetsItsDigits() throws IOException {
+  @ParameterizedTest
+  @CsvSource({
+    "PING, ''",
+    "info, ''",
+    "INFO, ''",
+    "CLIENT SETINFO LIB-NAME ioredis, ''",
+    "CLIENT SETINFO LIB-NAME node-redis, ''",
+    "CLIENT SETINFO LIB-NAME jedis-for-javascript, ''",
+    "CLIENT SETINFO LIB-NAME jedis, :",
+    "CLIENT SETINFO LIB-NAME Lettuce(spring-data-redis), :",
+    "CLIENT SETINFO LIB-NAME redis-py, :"
+  })
+  void aLargeNumberIsAnIntegerOnlyForALibraryThatIsKnownToHoldIt(String opening, String type)
+      throws IOException {
     cluster.script = call -> call.returns(out -> out.putSigned(1799406390123148291L));
     RespClient client = connect();
-    assertEquals(":1799406390123148291", client.ask("SERIALS.LAST k"));
-    client.ask("CLIENT SETINFO LIB-NAME ioredis");
-    assertEquals("1799406390123148291", client.ask("SERIALS.LAST k"));
+    client.ask(opening);
+    assertEquals(type + "1799406390123148291", client.ask("SERIALS.LAST k"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "9007199254740944, :",
+    "-9007199254740944, :",
+    "9007199254740945, ''",
+    "-9007199254740945, ''",
+    "-9223372036854775808, ''"
+  })
+  void largeIsWhatAParserThatSumsCharactersInADoubleWouldRound(long number, String type)
+      throws IOException {
+    cluster.script = call -> call.returns(out -> out.putSigned(number));
+    assertEquals(type + number, connect().ask("SERIALS.LAST k"));
   }
 
   @Test
@@ -34,25 +61,5 @@ class RepliesTest extends GatewayFixture {
     ByteBuf out = Unpooled.buffer();
     Replies.write("a" + (char) 0xD83D, false, 100, out);
     assertEquals("24340d0a61eda0bd0d0a", ByteBufUtil.hexDump(out));
-  }
-
-  @Test
-  void soDoesOneThatGivesNoNameAndOpensAsIoredisDoes() throws IOException {
-    cluster.script = call -> call.returns(out -> out.putSigned(1799406390123148291L));
-    RespClient client = connect();
-    client.ask("info");
-    assertEquals("1799406390123148291", client.ask("SERIALS.LAST k"));
-
-    client.ask("CLIENT SETINFO LIB-NAME jedis");
-    client.ask("info");
-    assertEquals(":1799406390123148291", client.ask("SERIALS.LAST k"));
-  }
-
-  @Test
-  void anInfoThatIsNotSpelledAsByIoredisLeavesLongsAsIntegers() throws IOException {
-    cluster.script = call -> call.returns(out -> out.putSigned(1799406390123148291L));
-    RespClient client = connect();
-    client.ask("INFO");
-    assertEquals(":1799406390123148291", client.ask("SERIALS.LAST k"));
   }
 }

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,16 +27,17 @@ final class Housekeeping {
 
   private static final Set<String> GREETINGS = Set.of("HELLO", "CLIENT", "INFO", "SELECT", "PING");
 
+  /** How libraries that read an integer into 64 bits or more begin their LIB-NAME. */
+  private static final Pattern HOLDS_LONGS =
+      Pattern.compile("(REDIS-PY|LETTUCE|JEDIS|GO-REDIS)(\\(.*)?");
+
   private final Client client;
   private final ServiceCommands catalog;
   private boolean resp3;
   private boolean isNodeRedis;
 
-  /** The libraries for JavaScript read every integer into a double. */
-  private boolean roundsLongs;
-
-  /** Whether it has named its library, or has called the service. */
-  private boolean isPastGreeting;
+  /** Any other client may read an integer into a double, as those for JavaScript do. */
+  private boolean holdsLongs;
 
   /** A client sends a whole transaction before it reads that MULTI was refused. */
   private boolean inTransaction;
@@ -68,7 +70,6 @@ final class Housekeeping {
       return answerInTransaction(name);
     }
     if (name.indexOf('.') >= 0 || name.equals("ID")) {
-      isPastGreeting = true;
       return null;
     }
     String first = command.size() > 1 ? command.keyword(1) : "";
@@ -87,12 +88,7 @@ final class Housekeeping {
       case "ECHO" -> command.size() == 2 ? command.words().get(1) : wrongUse(name);
       case "SELECT" -> first.equals("0") ? Reply.OK : wrongUse(name);
       case "CLIENT" -> first.startsWith("SET") ? noteLibrary(command) : wrongUse(name);
-      case "INFO" -> {
-        // Before 5.8, ioredis gives no name, and shows itself only by this check that a server is
-        // ready, which it spells in lower case.
-        roundsLongs |= !isPastGreeting && command.size() == 1 && command.text(0).equals("info");
-        yield "# Server\r\nserver_name:understudy\r\nloading:0\r\n";
-      }
+      case "INFO" -> "# Server\r\nserver_name:understudy\r\nloading:0\r\n";
       case "CONFIG" ->
           first.equals("GET") && command.size() > 2 ? settings(command) : wrongUse(name);
       case "COMMAND" -> describeCommands(first, command);
@@ -102,16 +98,15 @@ final class Housekeeping {
 
   private Object noteLibrary(Command command) {
     if (command.size() == 4 && command.isKeyword(2, "LIB-NAME")) {
-      isPastGreeting = true;
       isNodeRedis = command.keyword(3).startsWith("NODE-REDIS");
-      roundsLongs = isNodeRedis || command.keyword(3).startsWith("IOREDIS");
+      holdsLongs = HOLDS_LONGS.matcher(command.keyword(3)).matches();
     }
     return Reply.OK;
   }
 
   /** A reply in a form that this connection's library does not change. */
   Object fitted(Object reply) {
-    return roundsLongs && reply instanceof Reply.Result result
+    return !holdsLongs && reply instanceof Reply.Result result
         ? new Reply.Result(result.method(), result.encoded(), true)
         : reply;
   }

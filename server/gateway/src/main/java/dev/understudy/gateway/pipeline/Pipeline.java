@@ -4,6 +4,7 @@ import dev.understudy.env.Environment;
 import dev.understudy.service.UnknownPart;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,10 @@ public final class Pipeline {
   /** The age of the input is known to within this. */
   private static final long KERNEL_TICK_NANOS = 10_000_000;
 
+  /** Each sees every command before it, and none behind it. */
+  private static final Set<String> STREAM_READS = Set.of("XREAD", "NOW", "TIME");
+
+  private final Backend backend;
   private final Environment env;
   private final Wire wire;
   private final ServiceCommands catalog;
@@ -64,7 +69,7 @@ public final class Pipeline {
   private Reply.@Nullable Failure lastWords;
 
   /**
-   * Whether the first of the unstarted commands is an XREAD or TIME, which has the turn to itself.
+   * Whether the first of the unstarted commands is a stream read, which has the turn to itself.
    */
   private enum StreamTurn {
     NONE,
@@ -81,6 +86,7 @@ public final class Pipeline {
   }
 
   public Pipeline(Backend backend, Wire wire) {
+    this.backend = backend;
     this.wire = wire;
     env = backend.env;
     catalog = backend.catalog;
@@ -229,7 +235,7 @@ public final class Pipeline {
     boolean covered = coveredByNews > 0;
     coveredByNews -= covered ? 1 : 0;
     String name = command.keyword(0);
-    if ((name.equals("XREAD") || name.equals("TIME")) && !housekeeping.isInTransaction()) {
+    if (STREAM_READS.contains(name) && !housekeeping.isInTransaction()) {
       putBack(command);
       streamTurn = StreamTurn.BEHIND_OTHERS;
       return;
@@ -349,20 +355,19 @@ public final class Pipeline {
   }
 
   /**
-   * An XREAD sees every command before it, and none behind it. While it waits it is no exchange,
-   * and so takes nothing from the share of other connections.
+   * While it waits it is no exchange, and so takes nothing from the share of other connections.
    */
   private void startStreamRead() {
     Command command = unstarted.remove();
     // Its words would be copied by every collection for as long as it waits.
     unstarted.addFirst(new Command(List.of(), command.bytes()));
     streamTurn = StreamTurn.RUNNING;
-    if (command.isKeyword(0, "TIME")) {
-      housekeeping.askTime(env.nanos(), this::onStreamReply);
-      return;
-    }
     try {
-      streams.start(command, this::waitedNanos, this::onStreamReply);
+      switch (command.keyword(0)) {
+        case "TIME" -> housekeeping.askTime(env.nanos(), this::onStreamReply);
+        case "NOW" -> CursorsForNow.start(backend, command, this::onStreamReply);
+        default -> streams.start(command, this::waitedNanos, this::onStreamReply);
+      }
       if (stage != Stage.OPEN) {
         streams.stopBlocking();
       }

@@ -12,6 +12,7 @@ import dev.understudy.service.events.StoredEvent;
 import dev.understudy.service.schema.Schema;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Runs one connection's XREADs, one at a time. The next mostly repeats the last but for one cursor,
  * so the keys that have had nothing go on waiting.
+ *
+ * <p>Busy keys must not fill every reply. So each key's first page is small, and further pages leave
+ * half of a reply to the keys that have yet to answer.
  */
 final class Xreads {
   private static final int ENOUGH_BYTES = 4 << 20;
@@ -57,6 +61,7 @@ final class Xreads {
   private int unknown;
 
   private long heldBytes;
+  private boolean takesOnlyFirstPages;
 
   Xreads(Backend backend) {
     this.backend = backend;
@@ -95,14 +100,22 @@ final class Xreads {
     while (sources.size() > query.keys()) {
       sources.remove(sources.size() - 1).end();
     }
+    List<Source> fresh = new ArrayList<>();
     for (int at = 0; at < query.keys(); at++) {
       if (at == sources.size()) {
         sources.add(new Source(query, at));
+        fresh.add(sources.get(at));
       } else if (!sources.get(at).serves(query, at)) {
         sources.get(at).end();
         sources.set(at, new Source(query, at));
+        fresh.add(sources.get(at));
       }
     }
+    if (fresh.size() > 1) {
+      // The first pages alone can fill a reply, and must not always be those of the same keys.
+      Collections.rotate(fresh, backend.env.random().nextInt(fresh.size()));
+    }
+    fresh.forEach(Source::begin);
   }
 
   private void after(long nanos, Runnable task) {
@@ -145,6 +158,16 @@ final class Xreads {
     found.clear();
     backend.budget.results.giveBack(heldBytes);
     heldBytes = 0;
+    takesOnlyFirstPages = false;
+  }
+
+  private void hold(int bytes) {
+    boolean reachesHalf = heldBytes < ENOUGH_BYTES / 2 && heldBytes + bytes >= ENOUGH_BYTES / 2;
+    heldBytes += bytes;
+    if (reachesHalf && sources.stream().anyMatch(Source::awaitsFirstPage)) {
+      takesOnlyFirstPages = true;
+      found.forEach(Source::stopReading);
+    }
   }
 
   private void fail(Reply.Failure failure) {
@@ -210,7 +233,7 @@ final class Xreads {
     private final String key;
     private final @Nullable Cursor after;
     private List<StoredEvent> events = List.of();
-    private Watches.Request request;
+    private Watches.Request request = () -> {};
     private @Nullable PageRequest wait;
     private boolean waits;
     private boolean isKnown = true;
@@ -222,6 +245,9 @@ final class Xreads {
       key = query.key(position);
       backend.catalog.requireUsualSpelling(key);
       after = query.cursor(position);
+    }
+
+    void begin() {
       wait = blocks ? await(after) : null;
       request = wait == null ? read(after) : wait;
       waits = blocks;
@@ -277,10 +303,18 @@ final class Xreads {
     }
 
     void end() {
-      request.cancel();
+      stopReading();
       waits = false;
       events = List.of();
+    }
+
+    void stopReading() {
+      request.cancel();
       setKnown(true);
+    }
+
+    boolean awaitsFirstPage() {
+      return !isKnown && events.isEmpty();
     }
 
     private Watches.Request read(@Nullable Cursor from) {
@@ -288,7 +322,8 @@ final class Xreads {
     }
 
     private int limit() {
-      return (int) Math.min(EventQuery.MOST_EVENTS, count - events.size());
+      int sharers = events.isEmpty() ? sources.size() : 1;
+      return (int) Math.min(Math.max(1, EventQuery.MOST_EVENTS / sharers), count - events.size());
     }
 
     private void setKnown(boolean known) {
@@ -337,8 +372,8 @@ final class Xreads {
         }
         return;
       }
-      heldBytes += bytes;
-      if (hasMore) {
+      hold(bytes);
+      if (hasMore && !takesOnlyFirstPages) {
         request = read(end);
         setKnown(false);
       } else {
