@@ -9,7 +9,6 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.simulation.gateway.Conversation;
 import dev.understudy.simulation.gateway.EmulatedGateway;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -103,12 +102,9 @@ class XreadTest {
     the.machine.clock().drift(ppm);
     for (int round = 0; round < 5; round++) {
       story.run(Duration.ofMillis(2300));
-      long[] time =
-          Arrays.stream(the.ask(reader, "TIME").substring(1).split("\\D+", 0))
-              .mapToLong(Long::parseLong)
-              .toArray();
+      long time = timeMillis();
       story.client.append("timed" + round);
-      String timed = the.ask(reader, "XREAD STREAMS alice " + (time[0] * 1000 + time[1] / 1000));
+      String timed = the.ask(reader, "XREAD STREAMS alice " + time);
       assertTrue(timed.contains("timed" + round) && !timed.contains("now"), timed);
 
       story.run(Duration.ofMillis(2300));
@@ -122,6 +118,63 @@ class XreadTest {
       mend.run();
       story.run(Duration.ofSeconds(5));
       assertTrue(fresh.read().toString().contains("now"));
+    }
+  }
+
+  @Test
+  void aCursorFromNowStandsBehindEarlierCommandsAndBeforeLaterOnes() {
+    String[] replies =
+        the.ask(
+                reader,
+                "ID NONE INBOX.APPEND alice before",
+                "NOW alice nobody",
+                "ID NONE INBOX.APPEND alice after",
+                "ID NONE INBOX.APPEND nobody first")
+            .split("[\\[\\]]", 0);
+    String events = the.ask(reader, "XREAD STREAMS alice nobody " + replies[1].replace(",", ""));
+    assertTrue(events.matches(".*after.*first.*") && !events.contains("before"), events);
+    assertEquals("ERR", the.ask(reader, "NOW"));
+    cutOffGateway();
+    reader.send("NOW alice nobody");
+    story.run(Duration.ofSeconds(35));
+    assertEquals(List.of("REFUSED"), reader.read());
+  }
+
+  @Test
+  void itLeavesNoGapThoughAllClocksStepBack() {
+    story.client.append("before");
+    story.run(Duration.ofSeconds(3));
+    long time = timeMillis();
+    String cursor = the.ask(reader, "NOW alice").replaceAll("[\\[\\]]", "");
+    Stream.concat(story.nodes().stream(), story.managers().stream())
+        .forEach(machine -> machine.clock().jump(Duration.ofMillis(-900)));
+    story.run(Duration.ofMillis(300));
+    story.client.append("after");
+    String events = the.ask(reader, "XREAD STREAMS alice " + cursor);
+    assertTrue(events.contains("after") && !events.contains("before"), events);
+    // The step was followed, which is why a start at a time is only approximate.
+    assertEquals("[]", the.ask(reader, "XREAD STREAMS alice " + time));
+  }
+
+  private long timeMillis() {
+    String[] time = the.ask(reader, "TIME").substring(1).split("\\D+", 0);
+    return Long.parseLong(time[0]) * 1000 + Long.parseLong(time[1]) / 1000;
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"XREAD", "XREAD BLOCK 1000"})
+  void busyKeysLeaveRoomForAQuietOne(String verb) {
+    List<String> busy = IntStream.range(0, 50).mapToObj(each -> "u" + each).toList();
+    story.client.append("quiet");
+    for (int each = 0; each < 120; each++) {
+      busy.stream()
+          .map(key -> story.client.send("append", key, "x".repeat(1500)))
+          .toList()
+          .forEach(call -> call.await());
+    }
+    String words = String.join(" ", busy) + " alice" + " 0".repeat(busy.size() + 1);
+    for (int read = 0; read < 3; read++) {
+      assertTrue(the.ask(the.connect(), verb + " STREAMS " + words).contains("quiet"));
     }
   }
 
