@@ -25,6 +25,8 @@ One file for each design decision: the problem, the options tried with their num
 - [Remembering request ids](request-ids.md)
 - [Four limits of ids and time-outs](limits-of-ids-and-time-outs.md)
 - [What no gateway can order without `AFTER`](order-without-after.md)
+- [A write through the gateway states its order](stated-order.md)
+- [Only a cursor that the cluster gave promises no gap](cursors-not-times.md)
 - [A manager's seat belongs to an incarnation](incarnations.md)
 - [One rule for witnesses](one-rule-for-witnesses.md)
 - [When a process is ready](readiness.md)

@@ -3,10 +3,15 @@
 import socket
 import ssl
 import subprocess
+import sys
 import time
+from pathlib import Path
 
 from cluster import listens, wait_until
 from record import KEEP, Call
+
+sys.path.append(str(Path(__file__).resolve().parent.parent / "bugs"))
+from launchers import unordered_writes
 
 
 def _free_port():
@@ -24,6 +29,7 @@ class Gateways:
         """Starts those that were killed, or never ran."""
         for port in set(self.ports) - set(self.processes):
             command = [self.cluster.launcher, "gateway", "--cluster", self.cluster.address, "--tls", self.cluster.keys]
+            command += unordered_writes(self.cluster.launcher)  # The same programs also write to releases without AFTER.
             with open(self.cluster.root / "logs" / f"gateway-{port}.log", "a") as log:
                 self.processes[port] = subprocess.Popen([*command, f"--port={port}"], stdout=log, stderr=log)
             wait_until(lambda: listens(port), f"the gateway on port {port} listened", 90, 0.2)

@@ -13,3 +13,5 @@
 **Tests.** `StandbyClaimsTest.aForcedSwitchWaitsUntilTheTimeThatTheSourceHasTold` and `statusWarnsOfAnySkewThatWouldBarAPlannedSwitch`.
 
 What was left is in [the next note](forced-switch-fires-timers-early.md).
+
+**Later.** The wait is gone, since [only a cursor promises no gap](../cursors-not-times.md).

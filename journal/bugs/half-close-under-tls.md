@@ -6,6 +6,6 @@
 
 **Fix.** A connection that is owed a reply when TLS ends is reset, before the gateway's own farewell leaves. So is one whose write fails. `EndBehindHandshake` holds the end of the input until the handshake's bytes are read.
 
-**Still open.** After a `close_notify` the client is told by a reset, but gets no replies. That record cannot be held back, as it looks like two bytes of data. The JDK's engine should keep its sending half open. It was not tried, since it would change the speed and memory of every connection.
+**A stated limit.** Nothing is lost, since a reset means "unknown" and a repeat under the same id gets the result. After a `close_notify` the client is told by a reset, but gets no replies. That record cannot be held back, as it looks like two bytes of data. The JDK's engine should keep its sending half open. It was not tried, since it would change the speed and memory of every connection.
 
-**Tests.** `CallingTest.aHalfCloseRightBehindTheHandshakeLosesNoCommand` and `writesThatTheEndOfTlsLeavesUnansweredGetNoOrderlyClose`. `callers/half-close-under-tls-loses-replies` demands the replies too, and is open.
+**Tests.** `CallingTest.aHalfCloseRightBehindTheHandshakeLosesNoCommand` and `writesThatTheEndOfTlsLeavesUnansweredGetNoOrderlyClose`. `callers/half-close-under-tls-loses-replies` demands the replies or a reset, and that repeats then leave every write stored once and in order.

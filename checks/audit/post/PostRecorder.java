@@ -60,7 +60,7 @@ public final class PostRecorder {
     events = Cluster.connect(Address.parseAll(address), security, patient).events(String.class);
     record = new PrintWriter(Files.newBufferedWriter(file));
     random = new Random(seed);
-    follow(events.feed(FeedCursor.OLDEST));
+    follow(events.feed(FeedCursor.OLDEST), FeedCursor.OLDEST);
   }
 
   private long now() {
@@ -71,12 +71,12 @@ public final class PostRecorder {
     record.println(Json.of(List.of(fields)));
   }
 
-  private void follow(Feed<String> feed) {
-    feed.next()
+  private void follow(Feed<String> feed, FeedCursor dealtWith) {
+    feed.next(dealtWith)
         .thenAccept(
             batch -> {
               batch.events().forEach(event -> noteSeen("feed", event));
-              follow(feed);
+              follow(feed, batch.cursor());
             })
         .exceptionally(failure -> noteFailure("feed", failure));
   }

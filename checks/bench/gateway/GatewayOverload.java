@@ -85,7 +85,7 @@ final class GatewayOverload {
     int user = (int) (USERS * Math.pow(random.nextDouble(), 3));
     long time = System.currentTimeMillis() << 16 | 0x7000;
     String id = new UUID(time, random.nextLong() >>> 2 | Long.MIN_VALUE).toString();
-    String head = "*5\r\n$2\r\nID\r\n" + word(id) + "$12\r\nINBOX.APPEND\r\n" + word("u" + user);
+    String head = "*7\r\n$2\r\nID\r\n" + word(id) + "$5\r\nAFTER\r\n$4\r\nNONE\r\n$12\r\nINBOX.APPEND\r\n" + word("u" + user);
     return new Append(user, now, head.getBytes(US_ASCII));
   }
 

@@ -74,7 +74,7 @@ public final class WatchBench {
     switch (way) {
       case "java", "kill" -> watchInJava();
       case "gateway" -> watchThroughGateway(gatewayPort);
-      case "feed" -> follow(events().feed(FeedCursor.OLDEST));
+      case "feed" -> follow(events().feed(FeedCursor.OLDEST), FeedCursor.OLDEST);
       default -> seen.set(CALLS);
     }
     Thread.sleep(6000);
@@ -139,14 +139,14 @@ public final class WatchBench {
     }
   }
 
-  private void follow(Feed<Chat.Posted> feed) {
-    feed.next()
+  private void follow(Feed<Chat.Posted> feed, FeedCursor dealtWith) {
+    feed.next(dealtWith)
         .thenAccept(
             batch -> {
               batch
                   .events()
                   .forEach(each -> onEvent(each.key(), each.value().number(), each.value().call()));
-              follow(feed);
+              follow(feed, batch.cursor());
             })
         .exceptionally(WatchBench::fail);
   }

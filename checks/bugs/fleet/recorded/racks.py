@@ -41,7 +41,7 @@ class Racks(Fleet):
     def gateway(s):
         if s.gw: s.gw.kill(); s.gw.wait()
         with open(s.root + '/gw.log', 'a') as f:
-            s.gw = subprocess.Popen([LAUNCHER, 'gateway', '--cluster', s.addr, '--port', str(GATEWAY), '--loops', '1', '--tls', s.tls], stdout=f, stderr=f, env=ENV, start_new_session=True)
+            s.gw = subprocess.Popen([LAUNCHER, 'gateway', *unordered_writes(LAUNCHER), '--cluster', s.addr, '--port', str(GATEWAY), '--loops', '1', '--tls', s.tls], stdout=f, stderr=f, env=ENV, start_new_session=True)
         s.extra.append(s.gw)
     def pids(s, *names):
         """All processes in those machines' networks, which only this rig enters."""

@@ -1,5 +1,7 @@
 """A small cluster of the service in box/ on loopback, with gateways and a RESP client."""
 import atexit, glob, json, os, re, shutil, signal, socket, subprocess, sys, tempfile, threading, time, traceback
+sys.path.append(os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", ".."))
+from launchers import unordered_writes
 
 sys.dont_write_bytecode = True
 STARTED, T0, TMP = [], time.time(), tempfile.mkdtemp(prefix="repro-")
@@ -192,7 +194,7 @@ class Cluster:
                           "--loops", 1, "--managers", self.address, *self.service, *self.settings, **how)
 
     def gateway(self, i=0, wait=True, **how):
-        self.g[i] = start(f"g{i}", "gateway", "--cluster", self.address, "--port", self.port + i, "--loops", 1, **how)
+        self.g[i] = start(f"g{i}", "gateway", *unordered_writes(LAUNCHER), "--cluster", self.address, "--port", self.port + i, "--loops", 1, **how)
         if wait and until(lambda: self.ask("PING", gateway=i) == "+PONG", 40, 0.05) is None:
             give_up("set-up failed: no gateway\n" + log(f"g{i}"))
 

@@ -12,7 +12,7 @@ const users = Array.from({ length: 40 }, (_, i) => `node-${RESP}-${i}`);
 await assert.rejects(call("INBOX.APPEND", users[0], "m"), /UUIDv7/);
 
 const id = await call("NEWID");
-const appendOnce = () => call("INBOX.APPEND", `once-${RESP}`, "héllo 😀", "ID", id);
+const appendOnce = () => call("INBOX.APPEND", `once-${RESP}`, "héllo 😀", "ID", id, "AFTER", "NONE");
 assert.equal(await appendOnce(), 1);
 
 let running = true;
@@ -24,7 +24,7 @@ while (running) {
   const wanted = [++appended, ++appended, ++appended];
   await Promise.all(
     users.map(async (user) => {
-      const append = (n) => call("INBOX.APPEND", user, `m${n}`, "ID", v7());
+      const append = (n) => call("INBOX.APPEND", user, `m${n}`, "ID", v7(), "AFTER", "NONE");
       const ids = await Promise.all(wanted.map(append));
       assert.deepEqual(ids, wanted);
     }),

@@ -13,7 +13,7 @@ let running = true;
 const counts = Array(8).fill(0);
 const writers = counts.map(async (_, user) => {
   while (running) {
-    const id = await redis.call("INBOX.APPEND", `ioredis${user}`, "m", "ID", v7());
+    const id = await redis.call("INBOX.APPEND", `ioredis${user}`, "m", "ID", v7(), "AFTER", "NONE");
     assert.equal(id, ++counts[user]);
   }
 });

@@ -26,7 +26,7 @@ def refused(attempt, advice):
 
 def write(user, client):
     while running:
-        command = ("INBOX.APPEND", f"redis-py{user}", "m", "ID", uuid7())
+        command = ("INBOX.APPEND", f"redis-py{user}", "m", "ID", uuid7(), "AFTER", "NONE")
         answer = None
         while answer is None:
             try:
@@ -46,7 +46,7 @@ threading.excepthook = fail
 port = int(sys.argv[1])
 default, impatient = redis.Redis(port=port), redis.Redis(port=port, socket_timeout=5)
 assert refused(lambda: default.execute_command("INBOX.APPEND", "redis-py0", "m"), "UUIDv7")
-transaction = default.pipeline().execute_command("INBOX.APPEND", "redis-py0", "m", "ID", uuid7())
+transaction = default.pipeline().execute_command("INBOX.APPEND", "redis-py0", "m", "ID", uuid7(), "AFTER", "NONE")
 assert refused(transaction.execute, "transaction=False")
 
 running = True

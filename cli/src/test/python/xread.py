@@ -47,9 +47,9 @@ for protocol in (2, 3):
     _, between, _ = batch.execute()
     assert [fields["text"] for _, fields in entries(between)] == ["four"], between
 
-    # The manual's loop. TIME errs early, so its key has no earlier events.
-    seconds, micros = reader.time()
-    cursor, seen = seconds * 1000 + micros // 1000, []
+    # The manual's loop.
+    reader.execute_command("ID", "NONE", "ROOM.POST", f"{key}c", "before the cursor")
+    [cursor], seen = reader.execute_command("NOW", f"{key}c"), []
     reader.execute_command("ID", "NONE", "ROOM.POST", f"{key}c", "before the read")
     threading.Timer(0.2, reader.execute_command, ["ID", "NONE", "ROOM.POST", f"{key}c", "during it"]).start()
     while "during it" not in seen:

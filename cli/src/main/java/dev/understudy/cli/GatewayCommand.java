@@ -5,6 +5,7 @@ import dev.understudy.cli.support.Failure;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.gateway.Gateway;
+import dev.understudy.gateway.pipeline.WriteDefaults;
 import dev.understudy.process.options.ServiceOptions;
 import dev.understudy.process.support.Ranges;
 import dev.understudy.process.support.Termination;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "gateway",
     description = {
-      "Serves the hosted service over the Redis protocol: INBOX.APPEND alice hi ID id.",
+      "Serves the hosted service over the Redis protocol: INBOX.APPEND alice hi ID id AFTER NONE.",
       "SIGTERM makes it answer the commands that have begun first.",
       "The cluster describes its service, so --service is optional. With --tls it needs gateway keys."
     })
@@ -65,6 +66,14 @@ final class GatewayCommand implements Callable<Integer> {
               + " commands, as ioredis, Lettuce and redis-py do: a write could apply twice.")
   private boolean allowWritesWithoutId;
 
+  /** Spares programs two words. Off, since it hides swaps: see journal/stated-order.md. */
+  @Option(
+      names = "--allow-unordered-writes",
+      description =
+          "Takes every write with an id and without AFTER as if it had AFTER NONE. Only if no client"
+              + " needs an order among writes that it has open together: libraries resend out of order.")
+  private boolean allowUnorderedWrites;
+
   @Override
   public Integer call() {
     Ranges.require("--max-connections", maxConnections, 1, Integer.MAX_VALUE);
@@ -91,9 +100,9 @@ final class GatewayCommand implements Callable<Integer> {
     if (!service.isInbox()) {
       clients.get(0).service(service.bind().contract().type());
     }
+    WriteDefaults defaults = new WriteDefaults(allowWritesWithoutId, allowUnorderedWrites);
     try (Gateway gateway =
-        new Gateway(
-            clients, address, security, Gateway.Limits.of(maxConnections, allowWritesWithoutId))) {
+        new Gateway(clients, address, security, Gateway.Limits.of(maxConnections, defaults))) {
       Termination.before(() -> drain(gateway));
       System.out.printf(
           "Serving %s at %s:%s%n", clients.get(0).schema().name(), host, gateway.port());

@@ -147,10 +147,11 @@ final class WatchCommand implements Callable<Integer> {
     try (Feed<byte[]> feed = noWait ? events.feedSoFar(cursor) : events.feed(cursor)) {
       save(cursor.withOldestAs(cluster.outset()));
       while (count > 0) {
-        Feed.Batch<byte[]> batch = feed.next().join();
+        Feed.Batch<byte[]> batch = feed.next(cursor).join();
         printer.print(batch.events());
         count = batch.events().isEmpty() ? 0 : count - batch.events().size();
-        save(batch.cursor());
+        cursor = batch.cursor();
+        save(cursor);
       }
     }
   }

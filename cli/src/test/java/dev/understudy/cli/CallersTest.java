@@ -21,10 +21,8 @@ import dev.understudy.remote.RemoteEvents;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -121,40 +119,12 @@ class CallersTest {
   @Test
   void aBatchThatComesBetweenTwoWaitsIsNotPassedOver() throws Exception {
     try (Feed<String> feed = events.feed(FeedCursor.OLDEST)) {
-      assertThrows(TimeoutException.class, () -> feed.next().get(10, MILLISECONDS));
+      assertThrows(
+          TimeoutException.class, () -> feed.next(FeedCursor.OLDEST).get(10, MILLISECONDS));
       board.blocking().post("ann", List.of("first"));
       Thread.sleep(2000);
       board.blocking().post("ann", List.of("second"));
-      assertEquals("first", feed.next().get(60, SECONDS).events().get(0).value());
-    }
-  }
-
-  @Test
-  void norIsOneThatWasAwaitedThroughAStage() throws Exception {
-    List<Function<CompletableFuture<?>, CompletableFuture<?>>> styles =
-        List.of(
-            next -> next.thenApply(batch -> batch),
-            next ->
-                CompletableFuture.anyOf(
-                    next.handle((batch, failure) -> batch), new CompletableFuture<>()),
-            next -> next.copy().orTimeout(5, MILLISECONDS),
-            next -> CompletableFuture.anyOf(next, new CompletableFuture<>()));
-    try (Feed<String> feed = events.feed(FeedCursor.OLDEST)) {
-      for (var style : styles) {
-        assertThrows(Exception.class, () -> style.apply(feed.next()).get(200, MILLISECONDS));
-        board.blocking().post("ann", List.of("first"));
-        Thread.sleep(1000);
-        board.blocking().post("ann", List.of("second"));
-
-        List<Object> got = new ArrayList<>();
-        while (!got.contains("second")) {
-          var batch =
-              (Feed.Batch<?>)
-                  CompletableFuture.anyOf(feed.next(), new CompletableFuture<>()).join();
-          batch.events().forEach(event -> got.add(event.value()));
-        }
-        assertEquals(List.of("first", "second"), got);
-      }
+      assertEquals("first", feed.next(FeedCursor.OLDEST).get(60, SECONDS).events().get(0).value());
     }
   }
 

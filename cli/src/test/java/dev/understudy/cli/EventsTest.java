@@ -175,7 +175,7 @@ class EventsTest {
       List<Event<Posted>> all = new ArrayList<>();
       for (FeedCursor cursor = before; all.size() < 200; ) {
         try (Feed<Posted> feed = events.feed(FeedCursor.parse(cursor.toString()))) {
-          Feed.Batch<Posted> batch = feed.next().join();
+          Feed.Batch<Posted> batch = feed.next(cursor).join();
           all.addAll(batch.events());
           cursor = batch.cursor();
         }

@@ -3,7 +3,6 @@ package dev.understudy.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
-import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -12,7 +11,6 @@ import dev.understudy.cli.calling.ServingCluster;
 import dev.understudy.cli.cluster.FreePorts;
 import dev.understudy.cli.cluster.LocalProcess;
 import dev.understudy.inbox.Inbox;
-import dev.understudy.marks.ExpectedToFail;
 import dev.understudy.process.support.Waiting;
 import io.lettuce.core.RedisClient;
 import io.lettuce.core.RedisCommandExecutionException;
@@ -206,22 +204,13 @@ class GatewayRestartTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "ioredis drops the rest of a partly answered pipeline, and resends what follows",
-      with = "but was: <1 AbortError 2>")
   void noWritePassesTheRestOfAnIoredisPipeline() throws IOException {
-    assertNotEquals("1 AbortError 2", repliesAcrossACut("pipeline"));
+    assertEquals(List.of("1 AbortError EARLY", "2 3"), linesAcrossACut("pipeline"));
   }
 
   @Test
-  void noWriteThatNamesItsPredecessorDoes() throws IOException {
-    assertEquals("1 AbortError ReplyError", repliesAcrossACut("after"));
-  }
-
-  @Test
-  void thatLooksLikeARightProgramAndARepeatOfTheDroppedWriteIsRefused() throws IOException {
-    assertEquals(List.of("1 2", "a c"), linesAcrossACut("two").subList(0, 2));
-    assertEquals(List.of("1 AbortError 2", "a c", "REFUSED LATE"), linesAcrossACut("pipeline"));
+  void noneRunsThatDoesNotStateItsOrder() throws IOException {
+    assertEquals("ERR ERR ERR", repliesAcrossACut("unstated"));
   }
 
   private String repliesAcrossACut(String style) throws IOException {
@@ -284,7 +273,7 @@ class GatewayRestartTest {
     /** Lettuce resends after an orderly close, but fails a command whose connection is reset. */
     private long appendOnce(UUID id) {
       try {
-        return append("ID", id.toString());
+        return append("ID", id.toString(), "AFTER", "NONE");
       } catch (RedisException failure) {
         assertInstanceOf(IOException.class, failure.getCause(), failure.toString());
         resets.incrementAndGet();

@@ -170,14 +170,15 @@ class MorePartitionsTest {
       awaitStatus(target, "messages_waiting", 0);
       List<String> seen = new ArrayList<>();
       try (Feed<String> feed = cluster.events(String.class).feed(cursor)) {
+        FeedCursor dealtWith = cursor;
         while (seen.size() < expected.size()) {
-          feed.next().get(60, TimeUnit.SECONDS).events().stream()
-              .map(Event::value)
-              .forEach(seen::add);
+          Feed.Batch<String> batch = feed.next(dealtWith).get(60, TimeUnit.SECONDS);
+          batch.events().stream().map(Event::value).forEach(seen::add);
+          dealtWith = batch.cursor();
         }
         relay.stop(KEYS);
         expected.add("stopped " + KEYS);
-        feed.next().get(60, TimeUnit.SECONDS).events().stream()
+        feed.next(dealtWith).get(60, TimeUnit.SECONDS).events().stream()
             .map(Event::value)
             .forEach(seen::add);
       }

@@ -20,6 +20,7 @@ import dev.understudy.client.RequestId;
 import dev.understudy.env.Address;
 import dev.understudy.env.Rights;
 import dev.understudy.gateway.Gateway;
+import dev.understudy.gateway.pipeline.WriteDefaults;
 import dev.understudy.inbox.Inbox;
 import dev.understudy.inbox.Message;
 import dev.understudy.remote.CallFailedException;
@@ -250,7 +251,7 @@ class CallingTest {
             cluster.clients().subList(0, 1),
             new Address("127.0.0.1", 0),
             Security.LOOPBACK,
-            new Gateway.Limits(9, 30_000, true))) {
+            new Gateway.Limits(9, 30_000, new WriteDefaults(true, false)))) {
       assertLinesMatch(wanted, exchange(small, sent.toString()).lines().toList());
     }
   }
@@ -346,7 +347,7 @@ class CallingTest {
                 first,
                 new UUID((now + 3_600_000) << 16 | 0x7000, Long.MIN_VALUE),
                 UUID.randomUUID())
-            .map(id -> "INBOX.APPEND uuid m ID " + id + "\r\n")
+            .map(id -> "INBOX.APPEND uuid m ID " + id + " AFTER NONE\r\n")
             .collect(Collectors.joining());
     assertLinesMatch(
         List.of(":1", ":2", ":3", ":4", ":1", "-ERR .* ahead .*", "-ERR .* version 7.*"),
@@ -412,7 +413,9 @@ class CallingTest {
         "needs redis-tools");
     String port = String.valueOf(cluster.gateway().port());
     String id = output(run("redis-cli", "-p", port, "NEWID"));
-    String[] appendOnce = {"redis-cli", "-p", port, "INBOX.APPEND", "cli", "a b", "ID", id};
+    String[] appendOnce = {
+      "redis-cli", "-p", port, "INBOX.APPEND", "cli", "a b", "ID", id, "AFTER", "NONE"
+    };
     assertEquals("1", output(run(appendOnce)));
     List<Process> nodeClients = new ArrayList<>();
     for (String version : List.of("2", "3")) {

@@ -88,7 +88,7 @@ final class Call {
         lane.partition,
         relay,
         deadline,
-        chained == null ? write : write.at(chained.place(explicit && !callback.namesItsPlace())));
+        chained == null ? write : write.at(chained.place()));
   }
 
   /** Must come before the callback, which may send a call that confirms this one. */

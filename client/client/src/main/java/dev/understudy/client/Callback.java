@@ -23,11 +23,6 @@ public interface Callback {
    */
   default void onResultKept(RequestId id, Runnable release) {}
 
-  /** Whether its condition says all that it must follow, so that no other expiry makes it late. */
-  default boolean namesItsPlace() {
-    return false;
-  }
-
   /** If this is later than the making of the call, its time-out counts from here. */
   default long timeCountsFromNanos() {
     return Long.MIN_VALUE;

@@ -228,7 +228,7 @@ public final class Client {
   /**
    * As {@link #start}, for a call that takes effect only after the chain's earlier ones.
    *
-   * @param condition {@link Condition#NONE} until the {@link #level} is the second
+   * @param condition it may name no predecessor until the {@link #level} is the second
    * @param id null for a new one. A read's result is remembered under it too.
    */
   public void startIn(
@@ -243,9 +243,7 @@ public final class Client {
     long now = env.nanos();
     Chain.Member member =
         chain.add(
-            key,
-            !write,
-            level() < Levels.SECOND && condition.equals(Condition.NONE) ? null : condition);
+            key, !write, level() < Levels.SECOND && condition.after() == null ? null : condition);
     submit(
         id == null ? nextId(now) : id, id != null, member, key, command, callback, madeNanos, now);
   }
@@ -256,7 +254,7 @@ public final class Client {
     if (write && level() < Levels.SECOND) {
       write(id, key, command, callback);
     } else {
-      startIn(Chain.ofRepeat(), Condition.NONE, write, id, key, command, callback, env.nanos());
+      startIn(Chain.ofOne(), Condition.REPEAT, write, id, key, command, callback, env.nanos());
     }
   }
 

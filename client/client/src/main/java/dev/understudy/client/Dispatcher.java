@@ -327,19 +327,13 @@ final class Dispatcher implements NodeConnection.Listener {
     clock.onHorizon(horizonMillis, env.nanos());
     // The partition has committed this answer like any other.
     call.lane.onSuccess(call, links.recentNanos);
-    if (call.explicit && call.chained != null && call.chained.beginClosing()) {
-      call.doubts++;
-      call.lane.hold(call);
-      advance(call.lane, env.nanos());
-      return;
-    }
     if (call.explicit || call.doubts > 0 || call.reissues == MAX_REISSUES) {
       call.doubts += call.explicit ? 1 : 0;
       long aheadSeconds = (horizonMillis - clock.millis(env.nanos())) / 1000;
       String cause =
           ": the clocks have been put back, and the partition takes ids dated now again in %d s";
       if (call.explicit && call.chained != null) {
-        call.chained.onExpired();
+        call.chained.onSettled();
       }
       call.callback.onExpired();
       giveUp(

@@ -16,25 +16,18 @@ import org.jspecify.annotations.Nullable;
 public final class Feed<E> implements AutoCloseable {
   private final RemoteEvents<E> events;
   private final FeedReader reader;
-  private final FeedOffers<E> offers;
+  private final CurrentBatch<E> current;
   private final boolean waits;
 
   /** The last that the reader has served. Its events may still wait to be decoded. */
   private @Nullable Delivery served;
 
   /**
-   * At least one event, until a feed that does not wait has ended. But a batch of {@link #next()}
-   * that lies unread while a later one is read may have left its events to that.
+   * At least one event, until a feed that does not wait has ended.
    *
    * @param cursor stands behind these and all earlier batches
    */
-  public record Batch<E>(List<Event<E>> events, FeedCursor cursor) {
-    /** Stands behind these and all earlier batches. */
-    @Override
-    public FeedCursor cursor() {
-      return events instanceof Unread<?>.Share share ? share.cursor() : cursor;
-    }
-  }
+  public record Batch<E>(List<Event<E>> events, FeedCursor cursor) {}
 
   Feed(RemoteEvents<E> events, FeedCursor after, boolean waits) {
     this.events = events;
@@ -42,7 +35,7 @@ public final class Feed<E> implements AutoCloseable {
     Connection cluster = events.cluster;
     requireFits(after, events);
     reader = cluster.onLoop(() -> new FeedReader(cluster.client().watches(), after, waits));
-    offers = new FeedOffers<>(after, this::read);
+    current = new CurrentBatch<>(after, this::read);
   }
 
   /**
@@ -67,19 +60,7 @@ public final class Feed<E> implements AutoCloseable {
    * @param dealtWith the cursor of the last batch that has been dealt with, or at first the feed's
    */
   public CompletableFuture<Batch<E>> next(FeedCursor dealtWith) {
-    return offers.next(dealtWith);
-  }
-
-  /**
-   * As {@link #next(FeedCursor)} behind the events that the program has got. While they are
-   * awaited, it returns the same future. Those of a batch that a wait has missed come with the
-   * next.
-   *
-   * <p>It fails with an {@link IllegalStateException} once it finds that a stage converts events
-   * behind a wait that is given up unseen, as through {@code anyOf}.
-   */
-  public CompletableFuture<Batch<E>> next() {
-    return offers.next();
+    return current.behind(dealtWith);
   }
 
   private CompletableFuture<Batch<E>> read() {

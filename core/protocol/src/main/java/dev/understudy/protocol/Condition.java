@@ -9,34 +9,26 @@ import org.jspecify.annotations.Nullable;
  * When a write in a chain may run. One that has run gets its first result whatever this says. It
  * needs the second feature level.
  *
- * @param isLate whether its place has passed. It then does not run, and that becomes its id's
- *     result, so that no other copy runs either.
- * @param restIsLate whether the later writes of its chain that an expiry makes late say so
- * @param mayBeResent whether its library may have held it on an earlier connection. It is then late
- *     if a write on its key has expired since it was made.
- * @param closesKey whether its sender is about to be told, if its id has expired. Any other expired
- *     copy may be a stray one of a write that was answered long ago.
+ * @param onlyRepeats whether it must not run if it has not. That then becomes its id's result, so
+ *     that no other copy runs either.
+ * @param expiresForGood whether its sender cannot date its id anew, so that its chain need not wait
+ *     for it once that has expired
  * @param after the write that must have run before it, in the same partition
  */
-public record Condition(
-    boolean isLate,
-    boolean restIsLate,
-    boolean mayBeResent,
-    boolean closesKey,
-    @Nullable Predecessor after) {
-  public static final Condition NONE = byDate(false, false);
+public record Condition(boolean onlyRepeats, boolean expiresForGood, @Nullable Predecessor after) {
+  public static final Condition NONE = new Condition(false, false, null);
+
+  /** For a call that is sent again only for its result. */
+  public static final Condition REPEAT = new Condition(true, true, null);
 
   private static final byte[] EARLY = {1};
 
   /** The parts of a request id. */
   public record Predecessor(long client, long sequence, long issuedMillis) {}
 
-  public static Condition byDate(boolean isLate, boolean mayBeResent) {
-    return new Condition(isLate, false, mayBeResent, false, null);
-  }
-
-  public static Condition behind(Predecessor after) {
-    return new Condition(false, false, false, false, after);
+  /** For a call with a given id, which must follow that write, or none. */
+  public static Condition behind(@Nullable Predecessor after) {
+    return new Condition(false, true, after);
   }
 
   /** The effect of a write whose predecessor has not run. It leaves the id unused. */
@@ -49,20 +41,11 @@ public record Condition(
     return Arrays.equals(result, EARLY);
   }
 
-  /** The same behind an expired write of its chain, which may have made it late. */
-  public Condition behindExpiry(boolean becameLate) {
-    return new Condition(isLate || becameLate, true, mayBeResent, closesKey, after);
-  }
-
-  public Condition closingKey() {
-    return new Condition(isLate, restIsLate, mayBeResent, true, after);
-  }
-
   void encode(Encoder out) {
-    out.putBoolean(isLate)
-        .putBoolean(restIsLate)
-        .putBoolean(mayBeResent)
-        .putBoolean(closesKey)
+    out.putBoolean(onlyRepeats)
+        .putBoolean(expiresForGood)
+        .putBoolean(false)
+        .putBoolean(false)
         .putBoolean(after != null);
     if (after != null) {
       out.putLong(after.client).putVar(after.sequence).putLong(after.issuedMillis);
@@ -70,11 +53,14 @@ public record Condition(
   }
 
   static Condition decode(Decoder in) {
+    boolean onlyRepeats = in.getBoolean();
+    boolean expiresForGood = in.getBoolean();
+    // With these two, gateways of 0.6 ask for an order by the dates of ids.
+    in.getBoolean();
+    in.getBoolean();
     return new Condition(
-        in.getBoolean(),
-        in.getBoolean(),
-        in.getBoolean(),
-        in.getBoolean(),
+        onlyRepeats,
+        expiresForGood,
         in.getBoolean() ? new Predecessor(in.getLong(), in.getVar(), in.getLong()) : null);
   }
 }

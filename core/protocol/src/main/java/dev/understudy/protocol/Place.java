@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param leads whether the one before is known to be settled, or there is none
  * @param reads whether the command is a read. Its result is logged like a write's, since a retry
  *     that ran it again could see the writes behind it.
- * @param condition null at the first feature level, where an expired id closes its key instead
+ * @param condition null at the first feature level
  */
 public record Place(
     long chain,

@@ -25,12 +25,7 @@ class PlaceTest {
   void aConditionArrivesWhole() {
     Place place =
         new Place(
-            8,
-            9,
-            10,
-            true,
-            false,
-            new Condition(true, false, true, false, new Condition.Predecessor(1, 2, 3)));
+            8, 9, 10, true, false, new Condition(true, false, new Condition.Predecessor(1, 2, 3)));
     var read = (CallMessage.WriteRequest) CallMessage.CODEC.fromBytes(requestAt(place));
     assertEquals(place, read.write().place());
   }

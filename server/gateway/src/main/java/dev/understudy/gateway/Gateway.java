@@ -1,14 +1,17 @@
 package dev.understudy.gateway;
 
 import dev.understudy.env.Address;
+import dev.understudy.env.Environment;
 import dev.understudy.gateway.pipeline.Backend;
 import dev.understudy.gateway.pipeline.Reply;
+import dev.understudy.gateway.pipeline.WriteDefaults;
 import dev.understudy.remote.Connection;
 import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.Security;
 import dev.understudy.runtime.SetupException;
 import dev.understudy.runtime.Tls;
 import dev.understudy.runtime.net.Descriptors;
+import dev.understudy.runtime.net.KeepAlive;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -49,18 +52,17 @@ public final class Gateway implements AutoCloseable {
    * What a gateway takes from its clients.
    *
    * @param bytes for all open commands, and as much again for results that wait to be sent
-   * @param writesWithoutId whether every client is known never to send a command again
    * @param deafness for how long a client may take no byte while it has more to send than fits
    */
-  public record Limits(int connections, long bytes, boolean writesWithoutId, Duration deafness) {
+  public record Limits(int connections, long bytes, WriteDefaults defaults, Duration deafness) {
     /** A slow reader's kernel takes bytes only in steps, which may be most of a minute apart. */
-    public Limits(int connections, long bytes, boolean writesWithoutId) {
-      this(connections, bytes, writesWithoutId, Duration.ofMinutes(2));
+    public Limits(int connections, long bytes, WriteDefaults defaults) {
+      this(connections, bytes, defaults, Duration.ofMinutes(2));
     }
 
-    public static Limits of(int connections, boolean writesWithoutId) {
+    public static Limits of(int connections, WriteDefaults defaults) {
       return new Limits(
-          connections, Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8), writesWithoutId);
+          connections, Math.min(256L << 20, Runtime.getRuntime().maxMemory() / 8), defaults);
     }
   }
 
@@ -71,7 +73,7 @@ public final class Gateway implements AutoCloseable {
    * @throws SetupException if the port is taken, or is beyond loopback and unprotected
    */
   public Gateway(List<Connection> clients, Address address, Security security, int maxConnections) {
-    this(clients, address, security, Limits.of(maxConnections, false));
+    this(clients, address, security, Limits.of(maxConnections, WriteDefaults.NONE));
   }
 
   public Gateway(List<Connection> clients, Address address, Security security, Limits limits) {
@@ -81,7 +83,7 @@ public final class Gateway implements AutoCloseable {
     for (Connection each : clients) {
       RealEnvironment env = each.environment();
       Backend backend =
-          env.call(() -> new Backend(env, each.client(), bytes, limits.writesWithoutId())).join();
+          env.call(() -> new Backend(env, each.client(), bytes, limits.defaults())).join();
       loops.add(new SocketGroup(env.eventLoop(), backend));
     }
     connections = new DefaultChannelGroup(clients.get(0).environment().eventLoop());
@@ -150,6 +152,7 @@ public final class Gateway implements AutoCloseable {
   private final class Dealer extends ChannelInboundHandlerAdapter {
     private final Descriptors descriptors = new Descriptors();
     private int next;
+    private long turnedAway;
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
@@ -163,7 +166,7 @@ public final class Gateway implements AutoCloseable {
       SocketGroup loop = loops.get(next);
       next = (next + 1) % loops.size();
       channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
-      channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+      KeepAlive.enable(channel);
       Tls tls = security.tls();
       if (tls != null) {
         channel.pipeline().addLast(tls.accept(channel, () -> shutOut(channel)));
@@ -180,6 +183,16 @@ public final class Gateway implements AutoCloseable {
                 new RedisDecoder(true),
                 assembler,
                 new Session(channel, loop, limits.deafness()));
+      } else if (!scarce && Long.bitCount(++turnedAway) == 1) {
+        // At the first, second, fourth and so on, so that a storm cannot flood the log.
+        loops
+            .get(0)
+            .backend
+            .env
+            .log(
+                Environment.Level.WARN,
+                "all %d connections of --max-connections are taken; %d have been refused so far"
+                    .formatted(limits.connections(), turnedAway));
       }
       loop.thread
           .register(channel)

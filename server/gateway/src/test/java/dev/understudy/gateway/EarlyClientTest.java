@@ -145,7 +145,10 @@ public class EarlyClientTest {
     emitInUpgradedNode();
     assertFails(Outcome.REFUSED, "incompatible", draftEvents.read("ann", Cursor.OLDEST, 1));
     assertFails(Outcome.REFUSED, "incompatible", draftEvents.next("ann", Cursor.OLDEST));
-    assertFails(Outcome.REFUSED, "incompatible", draftEvents.feed(FeedCursor.OLDEST).next());
+    assertFails(
+        Outcome.REFUSED,
+        "incompatible",
+        draftEvents.feed(FeedCursor.OLDEST).next(FeedCursor.OLDEST));
     assertFails(
         Outcome.REFUSED,
         "incompatible",
@@ -196,7 +199,7 @@ public class EarlyClientTest {
     cluster.mayTellSchema = new CompletableFuture<>();
     emitInUpgradedNode();
     Feed<Deployed.Account> feed = rightEvents.feed(FeedCursor.OLDEST);
-    var batch = feed.next();
+    var batch = feed.next(FeedCursor.OLDEST);
     var next = rightEvents.next("ann", Cursor.OLDEST);
     cluster.questions.take();
     cluster.questions.take();

@@ -3,6 +3,7 @@ package dev.understudy.gateway;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.gateway.pipeline.WriteDefaults;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +18,7 @@ class FailedCommandTest extends GatewayFixture {
   }
 
   private static String put(int number) {
-    return "DOCS.PUT d " + number + " ID " + RespClient.newId();
+    return "DOCS.PUT d " + number + " ID " + RespClient.newId() + " AFTER NONE";
   }
 
   /** However long the client then pauses, its library begins again at the failed command. */
@@ -25,7 +26,7 @@ class FailedCommandTest extends GatewayFixture {
   void repliesEndBeforeAFailedWriteAndNothingStartsBehindIt() throws Exception {
     RespClient client = connect();
     client.send(
-        "DOCS.PUT other x ID " + RespClient.newId(),
+        "DOCS.PUT other x ID " + RespClient.newId() + " AFTER NONE",
         put(2),
         put(3),
         "PING",
@@ -72,7 +73,7 @@ class FailedCommandTest extends GatewayFixture {
 
   @Test
   void aClientThatReadsLateCanFinishWritingAndHearsOfNoFailure() throws Exception {
-    var limits = new Gateway.Limits(9, 1 << 20, false, Duration.ofSeconds(1));
+    var limits = new Gateway.Limits(9, 1 << 20, WriteDefaults.NONE, Duration.ofSeconds(1));
     Gateway small = cluster.startGateway(limits);
     RespClient client = connect(small);
     client.send(put(1), put(2));
@@ -85,7 +86,7 @@ class FailedCommandTest extends GatewayFixture {
   @Test
   void failedConnectionsGiveBackTheirPlaceAndTheirRoom() throws Exception {
     int roomBytes = 64 << 10;
-    Gateway small = cluster.startGateway(new Gateway.Limits(3, roomBytes, false));
+    Gateway small = cluster.startGateway(new Gateway.Limits(3, roomBytes, WriteDefaults.NONE));
     String half = "x".repeat(roomBytes / 2);
     cluster.script = StubCluster.Call::refuse;
     for (int i = 0; i < 4; i++) {
@@ -165,7 +166,7 @@ class FailedCommandTest extends GatewayFixture {
   void anotherMethodsResultUnderAReusedIdFailsOnlyThatCommand() throws Exception {
     RespClient client = connect();
     echo();
-    assertStarts("-UNKNOWN", client.ask("DOCS.OPEN d ID " + RespClient.newId()));
+    assertStarts("-UNKNOWN", client.ask("DOCS.OPEN d ID " + RespClient.newId() + " AFTER NONE"));
     assertEquals("[d, 1]", client.ask("DOCS.PUT d 1"));
   }
 }

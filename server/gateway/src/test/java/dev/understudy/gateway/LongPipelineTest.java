@@ -3,6 +3,7 @@ package dev.understudy.gateway;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import dev.understudy.gateway.pipeline.WriteDefaults;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -85,7 +86,8 @@ class LongPipelineTest extends GatewayFixture {
           ran.incrementAndGet();
           call.returns(call.arguments.toString());
         };
-    Gateway.Limits limits = new Gateway.Limits(9, BUDGET_BYTES, true, Duration.ofSeconds(2));
+    Gateway.Limits limits =
+        new Gateway.Limits(9, BUDGET_BYTES, new WriteDefaults(true, false), Duration.ofSeconds(2));
     try (RespClient client = new RespClient(cluster.startGateway(limits))) {
       write(client, 10_000);
 
@@ -118,7 +120,9 @@ class LongPipelineTest extends GatewayFixture {
   void oneForWhichOthersNeverMakeRoomIsEndedToo() throws IOException {
     echo();
     Gateway crowded =
-        cluster.startGateway(new Gateway.Limits(99, ROOM_BYTES / 2, true, Duration.ofSeconds(2)));
+        cluster.startGateway(
+            new Gateway.Limits(
+                99, ROOM_BYTES / 2, new WriteDefaults(true, false), Duration.ofSeconds(2)));
     for (int i = 0; i < 13; i++) {
       RespClient stalled = connect(crowded);
       stalled.sendRaw("PING\r\n*2\r\n$4\r\nECHO\r\n$4194000\r\nx");

@@ -71,7 +71,7 @@ class NewVersionTest extends GatewayFixture {
     cluster.script = NewVersionTest::returnLaterPage;
     assertStarts("-UNKNOWN", client.ask("DOCS.GET d"));
     assertStarts("-ERR", client.ask("DOCS.TAG d"));
-    client.send("DOCS.TAG d ID " + RespClient.newId());
+    client.send("DOCS.TAG d ID " + RespClient.newId() + " AFTER NONE");
     assertEquals(List.of(), client.readAll());
     echo();
     assertEquals("[d, x]", connect().ask("DOCS.PUT d x"));
@@ -81,7 +81,7 @@ class NewVersionTest extends GatewayFixture {
   void nothingTakesEffectBehindACommandThatMayBeNewAndMayHaveRun() throws Exception {
     RespClient client = connect();
     cluster.managerAnswers = false;
-    client.send("DOCS.TAG d ID " + RespClient.newId(), "DOCS.PUT d x");
+    client.send("DOCS.TAG d ID " + RespClient.newId() + " AFTER NONE", "DOCS.PUT d x");
     assertEquals(List.of(), client.readAll());
     assertEquals(0, cluster.calls.size());
   }

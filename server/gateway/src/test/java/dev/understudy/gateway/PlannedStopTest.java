@@ -110,7 +110,7 @@ class PlannedStopTest extends GatewayFixture {
   }
 
   private static String withId(String write) {
-    return write + " ID " + RespClient.newId();
+    return write + " ID " + RespClient.newId() + " AFTER NONE";
   }
 
   @Test

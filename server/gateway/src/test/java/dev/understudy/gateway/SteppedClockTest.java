@@ -27,6 +27,6 @@ class SteppedClockTest extends GatewayFixture {
   void anIdThatAnotherGatewayDatedAheadIsTaken() throws Exception {
     echo();
     RequestId ahead = new RequestId(1, 1, System.currentTimeMillis() + HOUR);
-    assertEquals("[d, x]", connect().ask("DOCS.PUT d x ID " + ahead));
+    assertEquals("[d, x]", connect().ask("DOCS.PUT d x ID " + ahead + " AFTER NONE"));
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.understudy.api.Cursor;
 import dev.understudy.client.ClientSettings;
 import dev.understudy.env.Address;
+import dev.understudy.gateway.pipeline.WriteDefaults;
 import dev.understudy.protocol.CallMessage;
 import dev.understudy.protocol.CallMessage.Status;
 import dev.understudy.protocol.Member;
@@ -190,7 +191,7 @@ final class StubCluster implements AutoCloseable {
 
   /** One that takes writes without ids. */
   Gateway startGateway(long budgetBytes) {
-    return startGateway(new Gateway.Limits(100, budgetBytes, true));
+    return startGateway(new Gateway.Limits(100, budgetBytes, new WriteDefaults(true, false)));
   }
 
   Gateway startGateway(Gateway.Limits limits) {

@@ -61,7 +61,7 @@ class ChainTest {
   }
 
   @Test
-  void aWriteBehindAnExpiredOneRunsInNoChainOrTerm() {
+  void aChainGoesOnBehindAnExpiredWriteAndItsFollowerRunsInNoChainOrTerm() {
     try (Story story = new Story(1, "settings.id_window", "10s")) {
       RequestId old = story.client.client.newId();
       story.client.append("first");
@@ -70,24 +70,35 @@ class ChainTest {
       story.client.sendAppend(used, "used").result();
       RequestId near = story.client.client.newId();
       RequestId other = story.client.client.newId();
+      Condition free = Condition.behind(null);
+      Condition behindOld =
+          Condition.behind(
+              new Condition.Predecessor(old.client(), old.sequence(), old.issuedMillis()));
 
       Chain chain = story.client.client.newChain();
-      Pending expired = append(story, chain, old, "expired");
-      Pending repeated = append(story, chain, used, "used");
-      assertThrows(ServiceException.class, append(story, chain, near, "near")::result);
+      Pending expired = append(story, chain, free, old, "expired");
+      Pending repeated = append(story, chain, behindOld, used, "used");
+      assertThrows(ServiceException.class, append(story, chain, behindOld, near, "near")::result);
       assertEquals(Outcome.UNKNOWN, expired.await());
       assertEquals(2L, repeated.result());
       story.stop(story.primary(), Machine::kill);
 
-      assertThrows(ServiceException.class, append(story, Chain.ofOne(), near, "near")::result);
-      append(story, Chain.ofOne(), other, "other").result();
+      assertThrows(
+          ServiceException.class, append(story, Chain.ofOne(), free, near, "near")::result);
+      append(story, Chain.ofOne(), free, other, "other").result();
       assertEquals(Set.of("first", "used", "other"), Set.copyOf(story.client.bodies()));
     }
   }
 
-  private static Pending append(Story story, Chain chain, RequestId id, String body) {
+  private static Pending append(
+      Story story, Chain chain, Condition condition, RequestId id, String body) {
     TypedMethod append = story.inbox.contract().method("append");
-    return send(story, chain, append, id, append.encode(Story.USER, body));
+    StoryClient caller = story.client;
+    Pending call = caller.new Pending(append);
+    byte[] command = append.encode(Story.USER, body);
+    caller.client.startIn(
+        chain, condition, true, id, Story.USER, command, call, caller.env.nanos());
+    return call;
   }
 
   private static List<Pending> appendAndCount(Story story, int rounds) {

@@ -21,11 +21,12 @@ class GatewayAfterARebuildTest {
     try (GatewayStory the = new GatewayStory()) {
       Story story = the.story;
       Conversation connection = the.connect();
-      assertEquals("1", the.ask(connection, "ID " + the.newId() + " INBOX.APPEND bob before"));
+      assertEquals(
+          "1", the.ask(connection, "ID " + the.newId() + " AFTER NONE INBOX.APPEND bob before"));
       int primary = story.config("bob").primary().node();
       wipeManagers(story, lost);
       story.stop(primary, Machine::kill);
-      connection.send("ID " + the.newId() + " INBOX.APPEND bob during");
+      connection.send("ID " + the.newId() + " AFTER NONE INBOX.APPEND bob during");
       story.run(ofSeconds(3));
       Command rebuild = new Command(story);
       rebuild.startAndInterrupt();

@@ -40,7 +40,7 @@ class GatewayUnderFaultsTest {
   }
 
   private static void run(long seed) {
-    String idWindow = seed % 2 == 0 ? "5s" : "300s";
+    long idWindowMillis = seed % 2 == 0 ? 5000 : 300_000;
     try (Story story =
         new Story(
             seed,
@@ -51,8 +51,8 @@ class GatewayUnderFaultsTest {
             "settings.inbox_state",
             List.of("store", "key", "heap").get((int) (seed % 3)),
             "settings.id_window",
-            idWindow)) {
-      new Episode(story, new SeededRandom(seed)).run();
+            idWindowMillis + "ms")) {
+      new Episode(story, new SeededRandom(seed)).run(idWindowMillis);
     } catch (AssertionError | RuntimeException failure) {
       throw new AssertionError("seed " + seed + ": " + failure.getMessage(), failure);
     }
@@ -76,11 +76,13 @@ class GatewayUnderFaultsTest {
           new EmulatedGateway(
               machine, story.cluster.managerAddresses, settings, pick(100_000, 1 << 24));
       for (RedisProgram.Library library : RedisProgram.Library.values()) {
-        programs.add(new RedisProgram(library, gateway, random, this::drawId));
+        programs.add(
+            new RedisProgram(
+                library, gateway, random, this::drawId, story.client.client::clusterMillis));
       }
     }
 
-    void run() {
+    void run(long idWindowMillis) {
       for (int i = 0; i < FAULTS; i++) {
         pass(pick(100, 3000, 6000));
         Runnable undo = drawFault();
@@ -93,7 +95,8 @@ class GatewayUnderFaultsTest {
       }
       for (RedisProgram program : programs) {
         for (String user : program.users()) {
-          OnceAndInOrder.check(program, user, bodiesOf(user), body -> hasResult(user, body));
+          OnceAndInOrder.check(
+              program, user, bodiesOf(user), idWindowMillis, body -> hasResult(user, body));
         }
       }
     }

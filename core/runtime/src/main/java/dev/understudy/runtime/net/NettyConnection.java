@@ -103,8 +103,8 @@ final class NettyConnection extends ChannelInboundHandlerAdapter
         .setAllocator(network.allocator)
         .setRecvByteBufAllocator(sizes)
         .setWriteBufferWaterMark(UnsentBytes.WATER_MARK)
-        .setAutoRead(reading)
-        .setOption(ChannelOption.SO_KEEPALIVE, true);
+        .setAutoRead(reading);
+    KeepAlive.enable(socket);
     socket.config().setOption(LINEAR_TIMEOUTS, 1);
     if (tls != null) {
       Runnable shutOut = () -> loop.guard(() -> reject("its certificate is no longer trusted"));

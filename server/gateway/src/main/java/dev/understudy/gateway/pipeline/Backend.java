@@ -16,15 +16,14 @@ public final class Backend {
    *
    * @param client one that is ready
    * @param bytes for open commands, and as much again for results that wait
-   * @param writesWithoutId whether a write that says nothing of an id counts as {@code ID NONE}
    */
-  public Backend(Environment env, Client client, long bytes, boolean writesWithoutId) {
+  public Backend(Environment env, Client client, long bytes, WriteDefaults defaults) {
     this.env = env;
     this.client = client;
     // A refusal would close its connection. The budget pushes back instead.
     client.neverShed();
     budget = new Budget(bytes);
-    catalog = new ServiceCommands(env, client, writesWithoutId);
+    catalog = new ServiceCommands(env, client, defaults);
   }
 
   /** From any thread. The client stays open. */

@@ -18,9 +18,6 @@ public final class Budget {
   /** Results that wait for earlier replies, or for their client to read. */
   final Pool results;
 
-  /** What connections remember of their keys' order. */
-  final KeyDates.Room dates;
-
   /** The connections that have taken from {@link #results}. */
   final Set<ResultHolder> resultHolders = new LinkedHashSet<>();
 
@@ -38,7 +35,6 @@ public final class Budget {
   Budget(long bytesEach) {
     commands = new Pool(bytesEach);
     results = new Pool(bytesEach);
-    dates = new KeyDates.Room(bytesEach / 2);
   }
 
   /**

@@ -5,8 +5,7 @@ import dev.understudy.client.Chain;
 import dev.understudy.client.Outcome;
 import dev.understudy.client.RequestId;
 import dev.understudy.protocol.Condition;
-import dev.understudy.protocol.wire.Levels;
-import dev.understudy.service.call.LateWrite;
+import dev.understudy.service.call.NeverRun;
 import dev.understudy.service.schema.Signature;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -15,7 +14,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,27 +34,15 @@ final class ConnectionCalls {
   private static final String ABOUT_EXPIRY =
       "; it is too old. Only an earlier copy of this command can have run";
 
-  private static final String MISSED =
-      "a later write on its key came first, or an earlier one had expired";
-
-  /** A program would repeat for ever a write whose error has a code that it does not know. */
-  private static final Reply.Failure LATE =
+  private static final Reply.Failure NEVER_RUN =
       Reply.Failure.refused(
-          "LATE this command has not run, and never will under its id: " + MISSED);
-
-  private static final Reply.Failure ORPHAN =
-      Reply.Failure.refused(
-          "the id after AFTER has expired, so this command has not run, and never will under its id");
-
-  /** At the first feature level, a partition cannot be asked whether a write has run. */
-  private static final Reply.Failure PERHAPS_LATE =
-      new Reply.Failure("UNKNOWN", "only an earlier copy of this write can have run: " + MISSED);
+          "this command has not run, and never will under its id:"
+              + " the write that it must follow was refused, or has an id that has expired");
 
   private final Backend backend;
   private final Budget budget;
   private final Supplier<Chain> newChain;
   private final Exchanges exchanges;
-  private final WriteOrder order;
   private final Pipeline pipeline;
   private final Map<String, KeyQueue<Call>> queues = new HashMap<>();
 
@@ -81,8 +67,7 @@ final class ConnectionCalls {
 
   private Reply.Failure refusal = BEHIND_FAILURE;
 
-  ConnectionCalls(Backend backend, Exchanges exchanges, WriteOrder order, Pipeline pipeline) {
-    this.order = order;
+  ConnectionCalls(Backend backend, Exchanges exchanges, Pipeline pipeline) {
     this.backend = backend;
     this.exchanges = exchanges;
     this.pipeline = pipeline;
@@ -95,30 +80,11 @@ final class ConnectionCalls {
       exchange.leaveUnsettled(refusal);
       return;
     }
-    BooleanSupplier overtaken = isOvertaken(invocation);
-    if (overtaken.getAsBoolean() && backend.client.level() < Levels.SECOND) {
-      exchange.reply = PERHAPS_LATE;
-      return;
-    }
     exchange.key = invocation.key();
     exchanges.expectResult(exchange, budget.expectedResultBytes(invocation.method()));
     KeyQueue<Call> queue = queues.computeIfAbsent(invocation.key(), absent -> new KeyQueue<>());
-    queue.add(new Call(exchange, invocation, queue, overtaken));
+    queue.add(new Call(exchange, invocation, queue));
     advance(invocation.key(), queue);
-  }
-
-  /** Takes note of a command that has come. One that names its predecessor needs no dates. */
-  private BooleanSupplier isOvertaken(ServiceCommands.Invocation invocation) {
-    RequestId id = invocation.id();
-    if (id == null || !invocation.method().write()) {
-      return () -> false;
-    }
-    order.onArrived(id);
-    if (invocation.after() != null) {
-      return () -> false;
-    }
-    order.onPlaced(invocation.key(), id);
-    return order.isOvertaken(invocation.key(), id);
   }
 
   /** The commands before it go on, since their replies are still due. */
@@ -179,7 +145,6 @@ final class ConnectionCalls {
     private final ServiceCommands.Invocation invocation;
     private final Signature method;
     private final KeyQueue<Call> queue;
-    private final BooleanSupplier overtaken;
     private long likelyResultBytes;
     private boolean sharesChain;
     private boolean isChainedRead;
@@ -187,12 +152,7 @@ final class ConnectionCalls {
     private boolean expired;
     private boolean early;
 
-    Call(
-        Exchange exchange,
-        ServiceCommands.Invocation invocation,
-        KeyQueue<Call> queue,
-        BooleanSupplier overtaken) {
-      this.overtaken = overtaken;
+    Call(Exchange exchange, ServiceCommands.Invocation invocation, KeyQueue<Call> queue) {
       this.exchange = exchange;
       this.invocation = invocation;
       this.queue = queue;
@@ -206,10 +166,7 @@ final class ConnectionCalls {
 
     @Override
     public boolean fitsInChain() {
-      if (queue.startedAtLevel != 0 && queue.startedAtLevel != backend.client.level()) {
-        // The levels guard what follows an expired write in different ways.
-        return false;
-      } else if (writes()) {
+      if (writes()) {
         // The results of those that are open together must all be held.
         return comingResultBytes <= exchanges.fewResultBytes();
       }
@@ -236,7 +193,6 @@ final class ConnectionCalls {
       // Only in a chain has a write a condition, and a read an id.
       boolean needsOne = shared == null && invocation.id() != null;
       Chain chain = needsOne ? Chain.ofOne() : shared;
-      queue.startedAtLevel = backend.client.level();
       sharesChain = shared != null;
       isChainedRead = chain != null && !writes();
       chainedReads += isChainedRead ? 1 : 0;
@@ -257,25 +213,14 @@ final class ConnectionCalls {
     }
 
     private Condition condition() {
-      RequestId id = invocation.id();
-      if (id == null || backend.client.level() < Levels.SECOND) {
+      if (invocation.id() == null) {
         return Condition.NONE;
       }
-      if (invocation.after() == null) {
-        return Condition.byDate(
-            overtaken.getAsBoolean() || order.isBehindExpiry(invocation.key(), id.issuedMillis()),
-            order.mayBeResent(id.issuedMillis()));
-      }
-      RequestId after = invocation.after().id();
-      return after == null
-          ? Condition.NONE
-          : Condition.behind(
-              new Condition.Predecessor(after.client(), after.sequence(), after.issuedMillis()));
-    }
-
-    @Override
-    public boolean namesItsPlace() {
-      return invocation.after() != null;
+      RequestId after = invocation.after() == null ? null : invocation.after().id();
+      return Condition.behind(
+          after == null
+              ? null
+              : new Condition.Predecessor(after.client(), after.sequence(), after.issuedMillis()));
     }
 
     @Override
@@ -322,7 +267,7 @@ final class ConnectionCalls {
     }
 
     private void onFetched(Outcome outcome, byte[] body) {
-      if (outcome == Outcome.OK && !LateWrite.isIn(body)) {
+      if (outcome == Outcome.OK && !NeverRun.isIn(body)) {
         try {
           give(body);
           pipeline.sendReplies();
@@ -355,8 +300,8 @@ final class ConnectionCalls {
       }
       comingResultBytes -= likelyResultBytes;
       try {
-        if (outcome == Outcome.OK && LateWrite.isIn(body)) {
-          exchange.reply = LateWrite.isOrphanIn(body) ? ORPHAN : LATE;
+        if (outcome == Outcome.OK && NeverRun.isIn(body)) {
+          exchange.reply = NEVER_RUN;
           end();
         } else if (outcome == Outcome.OK) {
           onResult(body);
@@ -365,7 +310,6 @@ final class ConnectionCalls {
               new Reply.Failure("EARLY", text(body) + ": send both again, under the same ids");
           end();
         } else if (expired) {
-          exchange.whenTold = writes() ? order.onExpired(invocation.key()) : null;
           exchange.reply = new Reply.Failure("UNKNOWN", text(body) + ABOUT_EXPIRY);
           end();
         } else {
@@ -395,9 +339,6 @@ final class ConnectionCalls {
     }
 
     private void onResult(byte[] result) {
-      if (invocation.after() != null && writes()) {
-        order.onPlaced(invocation.key(), Objects.requireNonNull(invocation.id()));
-      }
       // A connection that is ending must do so in a bounded time.
       if (lastToStart == Long.MAX_VALUE) {
         queue.progressNanos = backend.env.nanos();

@@ -33,9 +33,6 @@ final class Exchange {
 
   record Kept(Runnable fetch, Runnable release) {}
 
-  /** Runs when its reply is sent. */
-  @Nullable Runnable whenTold;
-
   /** Null unless its call is open. */
   @Nullable String key;
 

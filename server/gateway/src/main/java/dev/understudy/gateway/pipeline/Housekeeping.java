@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +24,6 @@ final class Housekeeping {
   /** What redis-benchmark asks for. */
   private static final Map<String, String> SETTINGS = Map.of("save", "", "appendonly", "yes");
 
-  private static final Set<String> GREETINGS = Set.of("HELLO", "CLIENT", "INFO", "SELECT", "PING");
-
   /** How libraries that read an integer into 64 bits or more begin their LIB-NAME. */
   private static final Pattern HOLDS_LONGS =
       Pattern.compile("(REDIS-PY|LETTUCE|JEDIS|GO-REDIS)(\\(.*)?");
@@ -34,7 +31,6 @@ final class Housekeeping {
   private final Client client;
   private final ServiceCommands catalog;
   private boolean resp3;
-  private boolean isNodeRedis;
 
   /** Any other client may read an integer into a double, as those for JavaScript do. */
   private boolean holdsLongs;
@@ -45,15 +41,6 @@ final class Housekeeping {
   Housekeeping(Client client, ServiceCommands catalog) {
     this.client = client;
     this.catalog = catalog;
-  }
-
-  /** Whether libraries send it as they connect. */
-  static boolean isGreeting(String name) {
-    return GREETINGS.contains(name);
-  }
-
-  boolean isNodeRedis() {
-    return isNodeRedis;
   }
 
   boolean speaksResp3() {
@@ -98,7 +85,6 @@ final class Housekeeping {
 
   private Object noteLibrary(Command command) {
     if (command.size() == 4 && command.isKeyword(2, "LIB-NAME")) {
-      isNodeRedis = command.keyword(3).startsWith("NODE-REDIS");
       holdsLongs = HOLDS_LONGS.matcher(command.keyword(3)).matches();
     }
     return Reply.OK;

@@ -28,9 +28,6 @@ final class KeyQueue<T extends KeyQueue.Member> {
   /** When a command last got its result. Those behind it have only waited for their turn. */
   long progressNanos = Long.MIN_VALUE;
 
-  /** The feature level at which the latest command began, or 0. */
-  int startedAtLevel;
-
   private int open;
   private int openReads;
   private int waitingWrites;
@@ -65,7 +62,7 @@ final class KeyQueue<T extends KeyQueue.Member> {
       if (open == 0) {
         untried = fits && expectsMore && latestWriteResultBytes == 0;
         chain = fits && (expectsMore || waiting.size() > 1) ? newChain.get() : null;
-      } else if (chain == null || chain.hasExpiredCall() || !fits || !hasRoomFor(next)) {
+      } else if (chain == null || !fits || !hasRoomFor(next)) {
         return true;
       }
       open++;

@@ -42,7 +42,6 @@ public final class Pipeline {
   private final Housekeeping housekeeping;
   private final Exchanges exchanges;
   private final ConnectionCalls calls;
-  private final WriteOrder order;
   private final Xreads streams;
   private final long openedNanos;
 
@@ -68,9 +67,7 @@ public final class Pipeline {
   private Stage stage = Stage.OPEN;
   private Reply.@Nullable Failure lastWords;
 
-  /**
-   * Whether the first of the unstarted commands is a stream read, which has the turn to itself.
-   */
+  /** Whether the first of the unstarted commands is a stream read, which has the turn to itself. */
   private enum StreamTurn {
     NONE,
     BEHIND_OTHERS,
@@ -93,8 +90,7 @@ public final class Pipeline {
     budget = backend.budget;
     housekeeping = new Housekeeping(backend.client, catalog);
     exchanges = new Exchanges(budget);
-    order = new WriteOrder(backend.client::clusterMillis, budget.dates);
-    calls = new ConnectionCalls(backend, exchanges, order, this);
+    calls = new ConnectionCalls(backend, exchanges, this);
     streams = new Xreads(backend);
     openedNanos = env.nanos();
     lastReplyNanos = openedNanos;
@@ -177,7 +173,6 @@ public final class Pipeline {
     drain();
     stage = Stage.OVER;
     calls.startNoMore("the connection has closed");
-    order.close();
   }
 
   /** Sends the replies that are due and starts what has room, at the end of this turn. */
@@ -245,9 +240,6 @@ public final class Pipeline {
     try {
       Object reply = name.equals("QUIT") ? quit() : housekeeping.answer(name, command);
       if (reply != null) {
-        if (Housekeeping.isGreeting(name)) {
-          order.onGreeting(housekeeping.isNodeRedis());
-        }
         answer(command, reply);
         return;
       }
@@ -325,9 +317,6 @@ public final class Pipeline {
         wire.write(housekeeping.fitted(due.reply), due.resp3);
         lastReplyNanos = env.nanos();
       }
-      if (due.whenTold != null) {
-        due.whenTold.run();
-      }
       exchanges.removeFirst();
     }
     wire.flush();
@@ -354,9 +343,7 @@ public final class Pipeline {
     abandon();
   }
 
-  /**
-   * While it waits it is no exchange, and so takes nothing from the share of other connections.
-   */
+  /** While it waits it is no exchange, and so takes nothing from the share of other connections. */
   private void startStreamRead() {
     Command command = unstarted.remove();
     // Its words would be copied by every collection for as long as it waits.

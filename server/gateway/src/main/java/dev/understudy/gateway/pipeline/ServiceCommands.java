@@ -23,6 +23,17 @@ import org.jspecify.annotations.Nullable;
 final class ServiceCommands {
   private static final long MOST_AHEAD_MILLIS = 300_000;
 
+  private static final String NEEDS_ID =
+      "a write needs an id, so that it applies once if it is sent again: %1$s ARG... ID <a new"
+          + " UUIDv7, or an id from NEWID> AFTER NONE. From a client that never resends, such as"
+          + " redis-cli: ID NONE %1$s ARG...";
+
+  private static final String NEEDS_ORDER =
+      "a write with an id must state its order, since libraries resend out of order: %1$s ARG..."
+          + " ID id AFTER <the id of the key's previous write, while that is unanswered>, or else"
+          + " %1$s ARG... ID id AFTER NONE. The gateway's --allow-unordered-writes states AFTER"
+          + " NONE for all its clients";
+
   /**
    * A call that is ready to be made.
    *
@@ -42,13 +53,13 @@ final class ServiceCommands {
   final SchemaNews news;
 
   private final Client client;
-  private final boolean writesWithoutId;
+  private final WriteDefaults defaults;
   private final Map<String, Signature> methods = new LinkedHashMap<>();
   private Schema schema;
 
-  ServiceCommands(Environment env, Client client, boolean writesWithoutId) {
+  ServiceCommands(Environment env, Client client, WriteDefaults defaults) {
     this.client = client;
-    this.writesWithoutId = writesWithoutId;
+    this.defaults = defaults;
     load();
     news = new SchemaNews(env, client, this::load);
   }
@@ -107,7 +118,7 @@ final class ServiceCommands {
 
   /** Whether a command that cannot be parsed may have an id. */
   static boolean mayHaveId(Command command) {
-    return startsWithId(command) || endsWithId(command);
+    return startsWithId(command) || idWordsAtEnd(command) > 0;
   }
 
   private static boolean startsWithId(Command command) {
@@ -122,8 +133,13 @@ final class ServiceCommands {
     return hasAfter(command) ? 4 : startsWithId(command) ? 2 : 0;
   }
 
-  private static boolean endsWithId(Command command) {
-    return command.size() > 2 && command.isKeyword(command.size() - 2, "ID");
+  /** How many of the last words read as {@code ID id} or {@code ID id AFTER id}. */
+  private static int idWordsAtEnd(Command command) {
+    int size = command.size();
+    if (size > 4 && command.isKeyword(size - 4, "ID") && command.isKeyword(size - 2, "AFTER")) {
+      return 4;
+    }
+    return size > 2 && command.isKeyword(size - 2, "ID") ? 2 : 0;
   }
 
   /** Throws {@link IllegalArgumentException} if the command is not a valid call. */
@@ -137,28 +153,32 @@ final class ServiceCommands {
     }
     Signature method = method(firstWord);
     int count = command.size() - 1;
-    if (count - 2 < method.requiredArguments() || !endsWithId(command)) {
+    int before = count - idWordsAtEnd(command);
+    if (before == count || before < method.requiredArguments()) {
       return invocation(method, command, 1, count, null, null);
     } else if (count <= method.parameters().size()
-        && takesText(method, count - 2)
-        && !endsWithNeededId(method, command)) {
+        && takesText(method, before)
+        && !isNeededId(method, command.text(before + 1))) {
       throw new IllegalArgumentException(
-          ("the last two words could be a request id or arguments of %s, so put the id first:"
-                  + " ID id %s ARG..., or ID NONE %s ARG...")
+          ("the last words could be a request id or arguments of %s, so put the id first:"
+                  + " ID id AFTER id %s ARG..., or ID NONE %s ARG...")
               .formatted(method.name(), firstWord, firstWord));
     }
-    return invocation(method, command, 1, count - 2, parseId(command.text(count)), null);
+    RequestId id = parseId(command.text(before + 2));
+    After after = count > before + 2 ? parseAfter(command.text(count), id) : null;
+    return invocation(method, command, 1, before, id, after);
   }
 
   private After parseAfter(String text, @Nullable RequestId id) {
     if (id == null) {
       throw new IllegalArgumentException("only a command with an id can have AFTER");
-    } else if (client.level() < Levels.SECOND) {
-      throw new IllegalArgumentException("AFTER needs feature level 2, which is not yet enabled");
     }
     RequestId after = text.equalsIgnoreCase("NONE") ? null : parseId(text);
     if (id.equals(after)) {
       throw new IllegalArgumentException("a command cannot come after itself");
+    } else if (after != null && client.level() < Levels.SECOND) {
+      throw new IllegalArgumentException(
+          "an id after AFTER needs feature level 2, which is not yet enabled");
     }
     return new After(after);
   }
@@ -167,8 +187,8 @@ final class ServiceCommands {
    * Whether a write ends as the manual has it, and would be refused if those words were arguments.
    * Its meaning must not change when a new version adds optional parameters.
    */
-  private boolean endsWithNeededId(Signature method, Command command) {
-    return method.write() && !writesWithoutId && command.text(command.size() - 2).equals("ID");
+  private boolean isNeededId(Signature method, String keyword) {
+    return method.write() && !defaults.idNone() && keyword.equals("ID");
   }
 
   /** Whether the word ID, in some case, could be that argument. */
@@ -216,16 +236,18 @@ final class ServiceCommands {
     return new Invocation(method, method.key(encoded), encoded, isRemembered ? id : null, after);
   }
 
-  /** The error for a write that has neither an id nor its sender's word that it needs none. */
+  /** The error for a write that leaves its id or its order unsaid. */
   Reply.@Nullable Failure objectionTo(Invocation call, Command command) {
-    if (!call.method().write() || call.id() != null || writesWithoutId || startsWithId(command)) {
+    if (!call.method().write()) {
       return null;
+    } else if (call.id() == null) {
+      return defaults.idNone() || startsWithId(command) ? null : usage(NEEDS_ID, call);
     }
-    return Reply.Failure.usage(
-        ("a write needs an id, so that it applies once if it is sent again: %1$s ARG... ID <a new"
-                + " UUIDv7, or an id from NEWID>. From a client that never resends, such as"
-                + " redis-cli: ID NONE %1$s ARG...")
-            .formatted(commandName(call.method().name())));
+    return defaults.afterNone() || call.after() != null ? null : usage(NEEDS_ORDER, call);
+  }
+
+  private Reply.Failure usage(String form, Invocation call) {
+    return Reply.Failure.usage(form.formatted(commandName(call.method().name())));
   }
 
   /** A partition keeps an id until its time has passed, so a wrong clock would fill its table. */

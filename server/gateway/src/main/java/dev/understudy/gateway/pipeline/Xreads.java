@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Runs one connection's XREADs, one at a time. The next mostly repeats the last but for one cursor,
  * so the keys that have had nothing go on waiting.
  *
- * <p>Busy keys must not fill every reply. So each key's first page is small, and further pages leave
- * half of a reply to the keys that have yet to answer.
+ * <p>Busy keys must not fill every reply. So each key's first page is small, and further pages
+ * leave half of a reply to the keys that have yet to answer.
  */
 final class Xreads {
   private static final int ENOUGH_BYTES = 4 << 20;

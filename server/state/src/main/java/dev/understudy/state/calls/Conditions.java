@@ -5,8 +5,7 @@ import dev.understudy.protocol.Condition;
 import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Place;
 import dev.understudy.protocol.Write;
-import dev.understudy.service.call.LateWrite;
-import dev.understudy.state.ids.Closing;
+import dev.understudy.service.call.NeverRun;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +22,8 @@ final class Conditions {
    */
   static @Nullable Effect objectionTo(Write write, Function<Write, @Nullable Effect> known) {
     Condition condition = write.place() == null ? null : write.place().condition();
-    if (condition != null && condition.isLate()) {
-      return late();
+    if (condition != null && condition.onlyRepeats()) {
+      return neverRun();
     }
     Condition.Predecessor after = condition == null ? null : condition.after();
     if (after == null) {
@@ -37,28 +36,24 @@ final class Conditions {
       return Condition.early();
     }
     return switch (before.kind()) {
-      case RAN, REPEATED -> LateWrite.isIn(before.result()) ? late() : null;
+      case RAN, REPEATED -> NeverRun.isIn(before.result()) ? neverRun() : null;
       // Whether that one ran cannot be known, but this one has not, and its followers must learn
       // so.
-      case EXPIRED -> new Effect(Effect.Kind.RAN, LateWrite.orphan());
+      case EXPIRED -> neverRun();
       case REFUSED -> Condition.early();
     };
   }
 
-  static Effect late() {
-    return new Effect(Effect.Kind.RAN, LateWrite.result());
+  private static Effect neverRun() {
+    return new Effect(Effect.Kind.RAN, NeverRun.result());
   }
 
-  /**
-   * Whether a chain may go on behind a write. At the first that has expired it stops, until its
-   * sender has marked the rest as late.
-   */
+  /** Whether a chain may go on behind a write, since no later copy of that can run in its place. */
   static boolean letsChainGoOn(Place place, Effect effect) {
     if (effect.status() != Status.EXPIRED) {
       return effect.status() == Status.OK;
     }
-    return place.condition() == null
-        ? Closing.in(effect) != null
-        : place.condition().restIsLate() || Condition.saysEarly(effect.result());
+    return place.condition() != null
+        && (place.condition().expiresForGood() || Condition.saysEarly(effect.result()));
   }
 }

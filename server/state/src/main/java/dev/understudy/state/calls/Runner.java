@@ -46,7 +46,6 @@ final class Runner {
 
   private final Pending pending;
   private final Track track;
-  private final Expiries expiries = new Expiries();
 
   /** This partition's part of the host's. The loop takes off the results that it sends. */
   private final AtomicLong openBytes = new AtomicLong();
@@ -66,7 +65,7 @@ final class Runner {
   }
 
   void listParts(List<Object> found) {
-    Collections.addAll(found, this, expiries, openBytes);
+    Collections.addAll(found, this, openBytes);
     pending.listParts(found);
     if (instance != null) {
       instance.listParts(found);
@@ -128,9 +127,7 @@ final class Runner {
           && !shared.chains.isNext(partition, request.entry().term(), place)) {
         return NO_ROOM;
       }
-      Effect known =
-          expiries.review(
-              machine, request, known(machine, request.write(), request.entry().wallMillis()));
+      Effect known = known(machine, request.write(), request.entry().wallMillis());
       if (known != null) {
         return known;
       }
@@ -348,7 +345,6 @@ final class Runner {
     if (effect == null) {
       return;
     }
-    expiries.onApplied(entry.index());
     if (leavesTrace(entry, effect)) {
       for (int i = 0; i < entry.carried().size(); i++) {
         onApplied(entry.carried().get(i));

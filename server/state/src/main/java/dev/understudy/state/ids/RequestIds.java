@@ -1,6 +1,5 @@
 package dev.understudy.state.ids;
 
-import dev.understudy.protocol.Effect;
 import dev.understudy.protocol.Entry;
 import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Decoder;
@@ -43,7 +42,9 @@ public final class RequestIds {
 
   private static final int FORMAT = 2;
 
-  /** Has the closed keys, and then goes on as one of the other formats. */
+  /**
+   * Has the keys that 0.5 and 0.6 closed to old ids, and then goes on as one of the other formats.
+   */
   private static final int FORMAT_WITH_CLOSED_KEYS = 3;
 
   private static final int FEW_SLOTS = 16;
@@ -78,9 +79,6 @@ public final class RequestIds {
 
   /** Null unless a restore has begun here. */
   private @Nullable Restoration restoration;
-
-  /** Null until a key is closed. */
-  private @Nullable ClosedKeys closed;
 
   /** Null unless it has been needed since the last sweep. */
   private @Nullable HeldSequences heldSequences;
@@ -166,10 +164,6 @@ public final class RequestIds {
       boolean crowded = weight > CROWDED_BYTES;
       int window = windowMillis;
       sweep(window, entry.wallMillis());
-      if (closed != null) {
-        // An id that a forgotten closing would refuse must expire, so that it closes its own key.
-        horizonMillis = Math.max(horizonMillis, closed.forgetBefore(entry.wallMillis() - window));
-      }
       // At the shortest window this frees the results of ids from the future, which cannot go.
       boolean shortOfRoom = crowded || windowMillis <= SHORTEST_WINDOW_MILLIS;
       long largeBytes = shortOfRoom && usesSecondRules() ? dropLargeResults() : 0;
@@ -346,20 +340,6 @@ public final class RequestIds {
     }
   }
 
-  /** Takes note of the {@link Closing} that an applied effect may carry. */
-  public void keepClosingIn(Effect effect) {
-    Closing closing = Closing.in(effect);
-    if (closing != null) {
-      closed = closed == null ? new ClosedKeys() : closed;
-      closed.add(closing);
-    }
-  }
-
-  /** The time of the latest {@link Closing} of the key with that hash. */
-  public long closedThroughMillis(long key) {
-    return closed == null ? Long.MIN_VALUE : closed.throughMillis(key);
-  }
-
   /** See {@link dev.understudy.env.Warmable#listParts}. */
   public void listParts(List<Object> found) {
     found.add(this);
@@ -401,7 +381,7 @@ public final class RequestIds {
 
   /** About the memory that the ids take. */
   public long weightBytes() {
-    return weight + (closed == null ? 0 : closed.weightBytes());
+    return weight;
   }
 
   /** Equal histories give equal bytes. */
@@ -415,9 +395,6 @@ public final class RequestIds {
       } else {
         ClientRecord.encode(recordOf(client), apart, out);
       }
-    }
-    if (closed != null) {
-      closed.encode(out.putVar(HAS_FORMAT).putVar(FORMAT_WITH_CLOSED_KEYS));
     }
     if (times != null) {
       times.encode(out.putVar(HAS_FORMAT).putVar(FORMAT));
@@ -450,7 +427,7 @@ public final class RequestIds {
     while (ids.windowMillis == HAS_FORMAT) {
       long format = in.getVar();
       if (format == FORMAT_WITH_CLOSED_KEYS) {
-        ids.closed = ClosedKeys.decode(in);
+        skipClosedKeys(in);
       } else if (format == FORMAT) {
         ids.times = IssueTimes.decode(in);
       } else {
@@ -463,6 +440,14 @@ public final class RequestIds {
     }
     ids.rehash();
     return ids;
+  }
+
+  private static void skipClosedKeys(Decoder in) {
+    in.getLong();
+    for (int keys = in.getCount(); keys > 0; keys--) {
+      in.getLong();
+      in.getLong();
+    }
   }
 
   private static long confirmedBelow(Write write) {

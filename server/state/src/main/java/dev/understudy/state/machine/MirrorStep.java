@@ -117,13 +117,12 @@ public record MirrorStep(
   private RequestIds withIds(RequestIds known, long wallMillis) {
     for (Decoder in = new Decoder(ids); in.remaining() > 0; ) {
       Write write = Write.decode(in);
+      // Sources of 0.6 also send some that have expired.
       boolean hasRun = in.getBoolean();
       byte[] result = in.getBytes();
       known.check(write, wallMillis);
       if (hasRun) {
         known.remember(write, wallMillis, result);
-      } else {
-        known.keepClosingIn(new Effect(Effect.Kind.EXPIRED, result));
       }
     }
     return known;

@@ -170,7 +170,6 @@ public final class PartitionMachine {
         Changes.apply(entry, groups.get());
       } else {
         status = effect.status();
-        known.keepClosingIn(effect);
       }
       return effect.result();
     }
@@ -231,11 +230,6 @@ public final class PartitionMachine {
       case EXPIRED -> new Effect(Effect.Kind.EXPIRED, horizonOf(ids, write, wallMillis));
       case NO_ROOM -> new Effect(Effect.Kind.REFUSED, NOTHING);
     };
-  }
-
-  /** See {@link RequestIds#closedThroughMillis}. */
-  public long closedThroughMillis(long key) {
-    return ids == null ? Long.MIN_VALUE : ids.closedThroughMillis(key);
   }
 
   private static byte[] horizonOf(RequestIds ids, Write write, long wallMillis) {

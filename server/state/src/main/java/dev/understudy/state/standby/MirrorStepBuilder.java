@@ -7,7 +7,6 @@ import dev.understudy.protocol.Write;
 import dev.understudy.protocol.wire.Encoder;
 import dev.understudy.protocol.wire.Levels;
 import dev.understudy.service.rows.SystemGroups;
-import dev.understudy.state.ids.Closing;
 import dev.understudy.state.machine.MirrorStep;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.machine.RestoreStep;
@@ -88,9 +87,7 @@ public final class MirrorStepBuilder {
     for (Entry each : entry.writes()) {
       Write write = Objects.requireNonNull(each.write());
       Effect effect = Objects.requireNonNull(each.effect());
-      if (effect.kind() == Effect.Kind.RAN
-          ? !SystemCommand.isIn(write)
-          : Closing.in(effect) != null) {
+      if (effect.kind() == Effect.Kind.RAN && !SystemCommand.isIn(write)) {
         MirrorStep.addId(write, effect, ids);
       }
     }

@@ -110,25 +110,17 @@ class RequestIdsTest {
   }
 
   @Test
-  void aKeyStaysClosedInARestoredTableAndWhenItsClosingIsForgotten() {
-    ids.useSecondRules();
-    long through = wall;
-    ids.keepClosingIn(new Closing(7, through).toEffect(0));
-    ids = RequestIds.decode(ids.encode(), 1);
+  void aTableThatWasStoredWithClosedKeysOpensWithItsResults() {
+    String storedBy06 =
+        "00000000000000800000000000000000010100000000000000000000000000000001000000000000"
+            + "00881300000000000000000000190100000000000000881300000000000000000000010000002a00"
+            + "03000000000000008002070000000000000070170000000000000800000000000000711700000000"
+            + "0000000201881300000000000088130000000000000000000000000080904e";
+    ids = RequestIds.decode(HexFormat.of().parseHex(storedBy06), 1);
     assertTrue(ids.usesSecondRules());
-    assertEquals(through, ids.closedThroughMillis(7));
-    assertEquals(Long.MIN_VALUE, ids.closedThroughMillis(8));
-
-    for (int key = 10; key < 100_000; key++) {
-      ids.keepClosingIn(new Closing(key, through + key).toEffect(0));
-    }
-    assertTrue(ids.closedThroughMillis(7) >= through);
-    assertTrue(ids.weightBytes() < 8 << 20);
-
-    pass(HOUR, HOUR);
-    assertEquals(0, ids.weightBytes());
-    assertEquals(through + 99_999, ids.closedThroughMillis(99_999));
-    assertEquals(Verdict.EXPIRED, offer(write(1, 1, through, 0)));
+    Write held = new Write(1, 1, 5000, 0, new byte[0]);
+    assertEquals(Verdict.REPEATED, ids.check(held, 5000));
+    assertEquals(42, ids.result(held)[0]);
   }
 
   private List<Object> history(int seed, boolean restoring) {

@@ -40,13 +40,6 @@ public final class Conversation {
           .toList()
           .toString();
     }
-    return reply instanceof Reply.Failure failure ? nameOf(failure) : reply.toString();
-  }
-
-  /** An error's code, or LATE for that kind of REFUSED. */
-  static String nameOf(Reply.Failure failure) {
-    return failure.code().equals("REFUSED") && failure.text().startsWith("LATE ")
-        ? "LATE"
-        : failure.code();
+    return reply instanceof Reply.Failure failure ? failure.code() : reply.toString();
   }
 }

@@ -6,6 +6,7 @@ import dev.understudy.emulator.Machine;
 import dev.understudy.env.Address;
 import dev.understudy.env.Environment;
 import dev.understudy.gateway.pipeline.Backend;
+import dev.understudy.gateway.pipeline.WriteDefaults;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +77,7 @@ public final class EmulatedGateway {
     boolean hasStopped;
 
     void listen() {
-      backend = new Backend(env, client, roomBytes, false);
+      backend = new Backend(env, client, roomBytes, WriteDefaults.NONE);
       turn();
     }
 

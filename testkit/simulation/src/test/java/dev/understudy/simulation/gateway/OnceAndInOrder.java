@@ -15,18 +15,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OnceAndInOrder {
   private final Map<String, Long> ids = new HashMap<>();
+  private final long idWindowMillis;
   private long latestId;
-  private long latestDateMillis;
-  private boolean hasHadExpiry;
   private boolean wasLastLost;
 
   /** A command behind which no write may have taken effect. */
   private @Nullable Sent failed;
 
-  /** The first that was lost to an expired id since a write last took effect. */
-  private @Nullable Sent expired;
-
-  private OnceAndInOrder(List<String> bodies) {
+  private OnceAndInOrder(List<String> bodies, long idWindowMillis) {
+    this.idWindowMillis = idWindowMillis;
     for (String body : bodies) {
       assertNull(ids.put(body, ids.size() + 1L), body + " was applied twice");
     }
@@ -38,8 +35,12 @@ public final class OnceAndInOrder {
    * @param hasResult whether the partition has committed a result for the write of a body
    */
   public static void check(
-      RedisProgram program, String user, List<String> bodies, Predicate<String> hasResult) {
-    OnceAndInOrder checker = new OnceAndInOrder(bodies);
+      RedisProgram program,
+      String user,
+      List<String> bodies,
+      long idWindowMillis,
+      Predicate<String> hasResult) {
+    OnceAndInOrder checker = new OnceAndInOrder(bodies, idWindowMillis);
     boolean resends = program.library != RedisProgram.Library.SENDS_ONCE;
     Socket socket = null;
     for (Sent command : program.made) {
@@ -71,15 +72,12 @@ public final class OnceAndInOrder {
 
   private void onWrite(Sent write, @Nullable Long id, Predicate<String> hasResult) {
     require(write.result == null || write.result.equals(id), write, "is stored as " + id);
-    boolean hasId = !write.words.get(1).equals("NONE");
-    long dateMillis = hasId ? RequestId.parse(write.words.get(1)).issuedMillis() : 0;
-    latestDateMillis = Math.max(latestDateMillis, dateMillis);
-    hasHadExpiry |= write.hasExpired;
-    boolean mayBeLate =
-        dateMillis < latestDateMillis || hasHadExpiry || (namesPredecessor(write) && wasLastLost);
-    if (write.error.equals("LATE")) {
+    if (write.refusedForGoodMillis != 0) {
       require(id == null, write, "took effect");
-      require(mayBeLate, write, "was in order");
+      require(namesPredecessor(write), write, "follows none");
+      long ageMillis =
+          write.refusedForGoodMillis - RequestId.parse(write.words.get(3)).issuedMillis();
+      require(wasLastLost || ageMillis >= idWindowMillis, write, "was in order");
     }
     require(
         id == null || !wasLastLost || !namesPredecessor(write),
@@ -88,24 +86,16 @@ public final class OnceAndInOrder {
     wasLastLost = id == null;
     if (id == null) {
       // The reply that said so may have been lost, and the id may have expired before the resend.
-      if (write.wasLate || (mayBeLate && hasResult.test(write.body))) {
-        return;
-      } else if (!write.expired || !hasId) {
-        failed = write;
-      } else if (expired == null) {
-        expired = write;
-      }
+      boolean neverRuns =
+          write.refusedForGoodMillis != 0
+              || (namesPredecessor(write) && hasResult.test(write.body));
+      boolean hasExpired = write.expired && !write.words.get(1).equals("NONE");
+      failed = neverRuns || hasExpired ? failed : write;
       return;
     }
     require(!write.error.equals("REFUSED"), write, "took effect");
     require(failed == null, write, "took effect behind " + failed);
     require(id > latestId, write, "passed an earlier command");
-    // The failure cannot have been found before it was sent.
-    require(
-        expired == null || write.madeStep > expired.firstSentStep,
-        write,
-        "took effect behind " + expired);
-    expired = null;
     latestId = id;
   }
 

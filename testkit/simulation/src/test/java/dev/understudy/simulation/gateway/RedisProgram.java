@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +26,12 @@ public final class RedisProgram {
 
   /** What becomes of unanswered commands when a connection ends. */
   public enum Library {
-    /** Sends them again, in front of newer ones. */
+    /** Sends them again, in front of newer ones. Its program names each write's predecessor. */
     IOREDIS,
-    /** Has one pipeline at a time, and sends all of it again, also after 5 s without a reply. */
+    /**
+     * Has one pipeline at a time, and sends all of it again, also after 5 s without a reply. Its
+     * writes say AFTER NONE.
+     */
     REDIS_PY,
     /**
      * Sends them again in any order. Its program names each write's predecessor, and repeats a
@@ -48,8 +52,8 @@ public final class RedisProgram {
   private final EmulatedGateway gateway;
   private final RandomGenerator random;
   private final Supplier<RequestId> ids;
+  private final LongSupplier clusterMillis;
   private @Nullable Socket socket;
-  private long steps;
   private int pipelineStart;
   private int sent;
   private int answered;
@@ -57,7 +61,12 @@ public final class RedisProgram {
   private int silentSteps;
 
   public RedisProgram(
-      Library library, EmulatedGateway gateway, RandomGenerator random, Supplier<RequestId> ids) {
+      Library library,
+      EmulatedGateway gateway,
+      RandomGenerator random,
+      Supplier<RequestId> ids,
+      LongSupplier clusterMillis) {
+    this.clusterMillis = clusterMillis;
     this.library = library;
     this.gateway = gateway;
     this.random = random;
@@ -74,7 +83,6 @@ public final class RedisProgram {
 
   /** Sends and reads a little. Only one that is busy makes new commands, and pauses. */
   public void step(boolean busy) {
-    steps++;
     if (busy && pausedSteps-- > 0) {
       return;
     }
@@ -98,11 +106,14 @@ public final class RedisProgram {
       if (library == Library.SHUFFLES) {
         makeFollower(user);
       } else if (random.nextInt(4) == 0) {
-        made.add(new Sent(List.of("INBOX.UNREAD", user), null, steps));
+        made.add(new Sent(List.of("INBOX.UNREAD", user), null));
+      } else if (library == Library.IOREDIS) {
+        makeFollower(user);
       } else {
-        String id = library == Library.SENDS_ONCE ? "NONE" : ids.get().toString();
+        String id = library == Library.SENDS_ONCE ? "NONE" : ids.get() + " AFTER NONE";
         String body = "m" + made.size();
-        made.add(new Sent(List.of("ID", id, "INBOX.APPEND", user, body), body, steps));
+        String command = "ID %s INBOX.APPEND %s %s".formatted(id, user, body);
+        made.add(new Sent(List.of(command.split(" ")), body));
       }
     }
     queue.addAll(made.subList(pipelineStart, made.size()));
@@ -116,23 +127,21 @@ public final class RedisProgram {
     String body = "m" + made.size();
     made.add(
         new Sent(
-            List.of("ID", ids.get().toString(), "AFTER", after, "INBOX.APPEND", user, body),
-            body,
-            steps));
+            List.of("ID", ids.get().toString(), "AFTER", after, "INBOX.APPEND", user, body), body));
     lastWrites.put(user, made.get(made.size() - 1));
   }
 
   private void exchange(Socket open) {
     for (int left = random.nextInt(20); left > 0 && sent < queue.size(); left--) {
       Sent next = queue.get(sent++);
-      next.firstSentStep = next.copies++ == 0 ? steps : next.firstSentStep;
+      next.copies++;
       next.socket = open;
       open.send(next.words);
     }
     silentSteps = isDone() || !open.replies.isEmpty() ? 0 : silentSteps + 1;
     while (!open.replies.isEmpty()) {
       Sent command = queue.get(answered++);
-      command.onReply(open.replies.remove());
+      command.onReply(open.replies.remove(), clusterMillis.getAsLong());
       if (command.error.equals("EARLY")) {
         queue.add(command);
         queue.subList(sent, queue.size()).sort(Comparator.comparingInt(made::lastIndexOf));

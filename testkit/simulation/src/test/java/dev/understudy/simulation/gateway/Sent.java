@@ -11,10 +11,6 @@ final class Sent {
   /** Null for a read. */
   final @Nullable String body;
 
-  /** When the program made it, by its count of steps. */
-  final long madeStep;
-
-  long firstSentStep;
   int copies;
 
   /** Where its latest copy went. */
@@ -26,26 +22,25 @@ final class Sent {
   /** Whether it was told that its id has expired. */
   boolean expired;
 
-  /** Whether any of its copies was told that, or that it was late. */
-  boolean hasExpired;
+  /** The cluster's time when a copy was first told that it will never run, or 0. */
+  long refusedForGoodMillis;
 
-  boolean wasLate;
-
-  Sent(List<String> words, @Nullable String body, long madeStep) {
-    this.madeStep = madeStep;
+  Sent(List<String> words, @Nullable String body) {
     this.words = words;
     this.body = body;
   }
 
-  void onReply(Object reply) {
+  void onReply(Object reply, long clusterMillis) {
     if (reply instanceof Reply.Result told) {
       error = "";
       result = (Long) told.method().plainResult(told.encoded());
     } else {
-      error = Conversation.nameOf((Reply.Failure) reply);
-      expired = ((Reply.Failure) reply).text().contains("has expired");
-      hasExpired |= expired;
-      wasLate |= error.equals("LATE");
+      Reply.Failure failure = (Reply.Failure) reply;
+      error = failure.code();
+      expired = error.equals("UNKNOWN") && failure.text().contains("has expired");
+      if (refusedForGoodMillis == 0 && failure.text().contains("never will")) {
+        refusedForGoodMillis = clusterMillis;
+      }
     }
   }
 
