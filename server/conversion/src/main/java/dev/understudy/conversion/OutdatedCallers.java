@@ -21,7 +21,7 @@ final class OutdatedCallers {
       DroppedResults.result(
           "the call was not run, since another has just " + UNREADABLE + "; it changed nothing");
 
-  /** The logged time of the last such write, by a checksum of its {@link Heading}. */
+  /** The logged time of the last such write, by a checksum of its {@code CommandHeader}. */
   private final Map<Integer, Long> droppedMillis = new TreeMap<>();
 
   /** The log says that a write fails for that reason. */

@@ -77,8 +77,9 @@ class FeatureLevelTest {
     assertEquals(OLD, operator.status().featureLevel());
     assertEquals(
         List.of(
-            "feature level 3 waits until every node and manager runs it, and until then you can go"
-                + " back; level 2: manager:2; level 3: 6 processes"),
+            ("feature level %d waits until every node and manager runs it, and until then you can go"
+                    + " back; level %d: manager:2; level %d: 6 processes")
+                .formatted(NEW, OLD, NEW)),
         operator.status().warnings());
 
     servers.forEach(host -> restart(host, false));

@@ -9,7 +9,7 @@ import java.util.Arrays;
  * The place just before or just after a key, whose bytes it only points to. Every range lies
  * between two of these, so that one piece of code walks in both directions.
  */
-public final class KeyBound {
+public final class KeyBound implements Comparable<KeyBound> {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
   private static final byte[] NO_KEY = {};
@@ -65,6 +65,7 @@ public final class KeyBound {
     return Arrays.copyOfRange(bytes, at, at + length);
   }
 
+  @Override
   public int compareTo(KeyBound other) {
     if (prefix != other.prefix) {
       return Long.compareUnsigned(prefix, other.prefix);
