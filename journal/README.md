@@ -8,6 +8,7 @@ One file for each design decision: the problem, the options tried with their num
 - [The main job, and where the bottleneck is](main-job.md)
 - [The baseline](baseline.md)
 - [Folders, the public API and typed events](layout.md)
+- [Names, packages and the converters](names-and-packages.md)
 - [Figures of earlier builds](earlier-figures.md)
 
 ## Recovery
