@@ -1,0 +1,99 @@
+# One rule for slow, busy and returning machines
+
+## The problem
+
+On release 0.6 a clean death cost writes 0.35 s, and a machine that was merely slow cost more. Nine real nodes at 57% of their peak, stopped in bursts, had a p99 of 230 to 264 ms. With a zone lost and returning, the longest wait was 1.5 to 1.8 s, and up to 7 s on a busier host. Traces put 84 to 98% of the long waits after a cold return in the queue of one primary.
+
+Nine mechanisms find or relieve a slow node, and each rests when something else is wrong: beside a learner, a dead member, cold peers or a costly key. They run on the leading manager, on reports that come seconds apart, and they count requests. Patches that only made detection or relief quicker made the tail worse.
+
+So the options were first priced in [a queueing model](../checks/queues/README.md). Every figure here is modelled, and is the range over three seeds, as p99 / longest wait in ms.
+
+## The chosen rule
+
+**A role changes once the waiting that the change would have saved has added up to its price.** A gross difference then acts within about 100 ms, a slight one after seconds, and none never. No rule needs to know why a node is slow, so none needs an excuse.
+
+*Who leads.* Each heartbeat says what a call would wait at its sender, how loaded the sender is, and how much it leads. The wait is the measured queue and sync, plus a turn that grows with the load. On each tick a primary finds the backup at which one of its slices would wait least, counting the slice's measured cost there.
+
+- The saving counts only beyond a margin of 2 ms and a quarter. It is added up over time, and at 5,000 (50 ms for 100 ms) the primary hands over a fortieth of a core's work.
+- A move towards even counts gets a bonus of 1.5 margins. That gives roles back and stages a return, since a cold node gets a slice only while it is as quick as the giver. The gains of a move and its reverse add up to less than zero, so a steady load moves nothing twice.
+- No move fills a node beyond 90%. A node without a queue may still be tried with a small slice.
+- A failover takes the member with the shortest wait, and ignores the cap.
+
+*Who is waited for.* A backup that is 100 ms later than its peers is left out, and taken back once it is within 20 ms. Its lags between those two are added up too, and one that makes a habit of them stays out until that is forgiven. The managers commit each change first, and a slice never goes below two members.
+
+## Against release 0.6
+
+| Case | Release 0.6, in outline | The rule | Writes on two copies | Aim |
+|---|---|---|---|---|
+| `quiet`, `busy`, `overloaded` | Nothing moves | Nothing moves | 0 | |
+| `noise` | 222-870 / 559-2,918 | 110-140 / 353-533 | 5-15% | 130 / 450 |
+| The same, on seeds not used for tuning | 223-398 / 1,651-2,085 | 110-123 / 313-531 | 4-11% | |
+| `zone+noise` | 329-3,769 / 1,031-5,249 | 119-155 / 371-654 | 40-44% | 250 / 600 |
+| The same, on those seeds | 218-6,083 / 1,433-8,772 | 105-161 / 312-455 | 37-43% | |
+| `syncs-zone` | 90 / 91 | 2 / 134 | 100% | Twice `quiet`, which is 2 / 500 |
+| `pauses-zone` | 167-173 / 296-367 | 2-3 / 194-208 | 96-99% | The same |
+| `slow-for-a-while` | 2 / 1,702-1,760 | 2 / 18 | 0 | |
+| `costly`, on those seeds | 127-559 / 304-1,576 | 4 / 27-37 | 0 | Twice `even`, which is 2 |
+| `hot`, on those seeds | 3-441 / 6-1,019 | 2-3 / 16-18 | 0 | The same |
+
+The outline of the release is near the real figures for `noise` and `zone+noise`, though worse on one seed. For `roll` it gives 47 s where real nodes gave 0.6 s, so its cold code is too harsh or its pace too quick.
+
+Some seeds **miss** the aims for `noise` and `zone+noise`. A shorter lease closes that gap, as the next table shows.
+
+## What each part gains
+
+| Part | `noise`, by itself | `zone+noise`, by itself | `noise`, all but it | `zone+noise`, all but it |
+|---|---|---|---|---|
+| None; all | 222-870 / 559-2,918 | 329-3,769 / 1,031-5,249 | 110-140 / 353-533 | 119-155 / 371-654 |
+| Who leads | **172-205 / 461-487** | **168-197 / 354-500** | 193-932 / 1,042-3,970 | 198-3,300 / 1,675-4,324 |
+| Leaving backups out | 191-845 / 556-3,431 | 448-3,785 / 1,605-5,280 | 162-197 / 348-466 | 159-193 / 482-562 |
+| A takeover after 240 ms | 236-962 / 1,425-4,325 | 331-3,769 / 1,299-5,249 | 116-154 / 381-510 | 125-161 / 348-564 |
+| Successors by wait | No change | 320-3,786 / 1,610-5,249 | 110-146 / 513-549 | 122-160 / 401-642 |
+| Feeding in spare time | No change | 362-3,286 / 1,031-4,308 | No change | 120-156 / 360-680 |
+
+Only the first part helps by itself, and a quicker takeover by itself does harm, as it did on real nodes. With all parts, a takeover after 160 ms gives 105-112 / 336-526 under noise. One after 100 ms, with backups left out after 80, gives 81-87 / 263-430.
+
+## Options that lost
+
+| Option | Result |
+|---|---|
+| Load alone, without the measured queue | `noise` 126-1,322 / 367-4,401 |
+| Counting requests | `costly` 5-10 / 43-49, and up to 18% of moves undone within a second |
+| No cap | Equally overloaded nodes pass slices round, and the longest wait goes from 5 to 46 s. Under noise the cap changes nothing. |
+| A cap without the try | With the zone lost at 80% load, 190-3,775 / 637-14,071, against 150-243 / 359-5,840 |
+| Trusting the computed load up to 97% | With loads misjudged by 20%, a fleet at 92% went from waits of 5 ms to 6 s. A node that thought itself emptier was filled, and the cap kept it from giving anything back. |
+| The receiver must agree | `noise` 110-141 / 355-474. That is within the spread, so the round trip is saved. |
+| No bonus for even counts | A node that has recovered leads nothing for good. |
+| A price of 1,000; of 20,000 | `noise` 109-131 with 12% of moves undone; 121-163 |
+| A lag limit with no memory | `pauses-zone` 112 / 243-312, with 10 to 12 member changes for each node and second |
+| One sum of all lags, with no separate limit | `pauses-zone` 110 / 240-314. Forgiven quickly enough for `noise`, it forgot between two pauses. |
+
+Two guesses were wrong. A herd of givers was expected to swamp one receiver, but each moves so little at a time that the next heartbeat stops it. And the choice of successors was expected to matter, but a bad one is mended within a second.
+
+## Slices and fleets
+
+| Shape | `noise` | Moves; member changes, for each node and second |
+|---|---|---|
+| 24 slices on a node, as with streams | 110-140 / 353-533 | 0.5-0.6; 2.9-3.7 |
+| 48 | 114-144 / 380-681 | 1.1-1.4; 5.8-7.4 |
+| 192, as with today's partitions | 145-193 / 433-741 | 4.8-5.8; 25-37 |
+| 192, and only who leads | 175-208 / 484-517 | 2.8-3.5; 0 |
+| 3 nodes | 108-154 / 337-439 | 0.4-0.8; 1.9-2.9 |
+| 48 nodes | 119-121 / 434-586 | 0.5; 2.8-3.1 |
+
+A node's work follows its own slices and peers. The managers' does not stay small: 4,000 nodes that all have this noise would commit about 2,000 moves and 12,000 member changes a second, even with streams. At 7.6 us a decision that is a tenth of a core, but the routes that clients follow change as often. Moves were also priced at a pause of 40 ms in place of 15, which gave 112-148 / 363-589.
+
+## What it cannot do
+
+On one seed all four hot slices had the same three holders, and no choice of primaries could carry them. That takes a copy, so the managers must go on moving replicas for load. A hot partition must also be able to leave its stream.
+
+## What it replaces, and in which order
+
+| Step | Build | Delete | Needs |
+|---|---|---|---|
+| 1 | Who leads. A primary can already release its term to a member of its choice, so only the heartbeat changes. | `PrimaryOffload`, `LoadMoves.handOver`, `PrimaryMoves.balance`, the rations in `Loads`, and the relief, excuses and doubts in `OverloadedMachines` | Level 3 |
+| 2 | Leaving backups out, by the primary's proposal of members | `CongestionLimit`, `NarrowPeer`, the time-out in `Proposer.considerDrops`, the rest of `OverloadedMachines` and `StrainGauge`, and the comparisons in `DiskWatch` | Streams |
+| 3 | A takeover when the grace ends, and then a shorter lease and grace | The separate patience for a paused process | Steps 1 and 2 |
+| 4 | Successors by wait, feeding in spare time, and copies for load by cost | `Heat` | Waits and costs in the reports |
+
+`StoppedPrimaryHandover` and `StuckCopies` deal with a stopped state and a stuck copy, and not with slowness, so they stay. A node that stays left out must in the end be replaced, as a dead one is.
