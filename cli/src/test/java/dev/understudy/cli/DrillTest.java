@@ -35,6 +35,27 @@ class DrillTest {
   }
 
   @Test
+  void repeatedPausesHoldWritesUpAgainAndAgain() throws Exception {
+    Path scenario =
+        scenario(
+            """
+        [[fault]]
+        do = "repeated_pauses"
+        target = "nodes"
+        gap = "200ms"
+        shortest = "150ms"
+        together = true
+        for = "6s"
+        """);
+    JsonNode report = Run.start(scratch, "drill", scenario, "--small", "--json").json();
+    int heldUp = 0;
+    for (JsonNode longest : report.get("longest_write_wait_ms_by_s")) {
+      heldUp += longest.asDouble() >= 100 ? 1 : 0;
+    }
+    assertTrue(heldUp >= 4, report.toString());
+  }
+
+  @Test
   void everyAnswerIsRightUnderTlsThroughAPowerLossAndACut() throws Exception {
     Path keys = scratch.resolve("keys");
     Run.start(scratch, "keys", keys).exits(0);

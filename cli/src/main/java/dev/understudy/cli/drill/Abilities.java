@@ -22,6 +22,7 @@ final class Abilities {
           Kind.KILL,
           Kind.RESTART,
           Kind.PAUSE,
+          Kind.REPEATED_PAUSES,
           Kind.CORRUPT_DISK,
           Kind.DRAIN,
           Kind.JOIN,

@@ -15,6 +15,7 @@ import dev.understudy.workload.report.FaultLog;
 import dev.understudy.workload.scenario.CutSides;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
+import dev.understudy.workload.scenario.Pauses;
 import dev.understudy.workload.scenario.ProcessId;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Targets;
@@ -47,6 +48,7 @@ final class Injector implements AutoCloseable {
   private final Scenario scenario;
   private final LocalCluster cluster;
   private final Operations operations;
+  private final long seed;
   private final Random random;
   private final Map<ProcessId, DrillProcess> victims = new TreeMap<>();
   private final Map<ProcessId, MachineFaults> sufferers = new TreeMap<>();
@@ -67,6 +69,7 @@ final class Injector implements AutoCloseable {
     this.scenario = scenario;
     this.cluster = cluster;
     this.operations = operations;
+    this.seed = seed;
     random = new Random(seed);
     for (LocalProcess process : cluster.processes()) {
       DrillProcess drillProcess = new DrillProcess(cluster, process, linkMbit);
@@ -179,6 +182,7 @@ final class Injector implements AutoCloseable {
                   fault.reboot() ? drillProcess::loseProofs : () -> {}),
               drillProcess::release);
       case PAUSE -> new Blow(drillProcess::pause, drillProcess::resume);
+      case REPEATED_PAUSES -> lasting(() -> pauseRepeatedly(fault, machine));
       case POWER_LOSS -> new Blow(drillProcess::losePower, drillProcess::release);
       case WIPE ->
           new Blow(both(drillProcess::losePower, drillProcess::wipe), drillProcess::release);
@@ -212,6 +216,27 @@ final class Injector implements AutoCloseable {
       case ISOLATE, CUT, BAD_NETWORK, SLOW_DISK, STALL_DISK, CLOCK_DRIFT, CLOCK_JUMP ->
           lasting(() -> drillProcess.machineFaults.suffer(fault));
     };
+  }
+
+  private Runnable pauseRepeatedly(Fault fault, ProcessId machine) {
+    Pauses.Machine process =
+        new Pauses.Machine() {
+          @Override
+          public void after(long nanos, Runnable task) {
+            at(System.nanoTime() + nanos, () -> on(machine, task));
+          }
+
+          @Override
+          public void pause() {
+            victim(machine).pause();
+          }
+
+          @Override
+          public void resume() {
+            victim(machine).resume();
+          }
+        };
+    return fault.pauses().start(seed + fault.atNanos(), machine.toString().hashCode(), process);
   }
 
   private void replace(DrillProcess manager, int id) {

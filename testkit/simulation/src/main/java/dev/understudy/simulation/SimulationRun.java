@@ -21,6 +21,7 @@ import dev.understudy.simulation.faults.DiskFilling;
 import dev.understudy.simulation.faults.DiskHarms;
 import dev.understudy.simulation.faults.Injector;
 import dev.understudy.simulation.faults.ReachabilityTracker;
+import dev.understudy.simulation.faults.Slowdowns;
 import dev.understudy.simulation.operators.BackupOperator;
 import dev.understudy.simulation.operators.RecoveryOperator;
 import dev.understudy.simulation.operators.RemovalOperator;
@@ -278,7 +279,9 @@ final class SimulationRun implements Injector.Listener {
     keepWatch();
     world.after(whole, meter::end);
     Targets targets = new Targets(scenario, cluster, new SeededRandom(~options.seed));
-    Injector injector = new Injector(world, cluster, targets, harms, this);
+    Injector injector =
+        new Injector(
+            world, cluster, targets, harms, this, new Slowdowns(world, scenario, options.seed));
     injector.schedule(scenario.faults(), warmup);
     BoundService next = options.subject.nextVersion();
     if (next != null) {

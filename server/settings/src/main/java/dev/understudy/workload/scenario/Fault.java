@@ -25,13 +25,27 @@ public record Fault(
     long syncNanos,
     long ppm,
     long byNanos,
-    boolean reboot) {
+    boolean reboot,
+    Pauses pauses) {
   public static final long NEVER = -1;
 
   /** A fault with no values of its own. The {@code with} methods add them. */
   public static Fault of(long atNanos, Kind kind, List<Target> target, long forNanos) {
     return new Fault(
-        atNanos, kind, target, forNanos, List.of(), false, 0, 0, 0, 0, 0, 0, kind == Kind.ROLLBACK);
+        atNanos,
+        kind,
+        target,
+        forNanos,
+        List.of(),
+        false,
+        0,
+        0,
+        0,
+        0,
+        0,
+        0,
+        kind == Kind.ROLLBACK,
+        Pauses.NONE);
   }
 
   public Fault withTimes(long at, long lasting) {
@@ -48,7 +62,8 @@ public record Fault(
         syncNanos,
         ppm,
         byNanos,
-        reboot);
+        reboot,
+        pauses);
   }
 
   public Fault withTarget(List<Target> others) {
@@ -65,25 +80,28 @@ public record Fault(
         syncNanos,
         ppm,
         byNanos,
-        reboot);
+        reboot,
+        pauses);
   }
 
   public Fault withCut(List<Target> otherSide, boolean onlyOneWay) {
     return new Fault(
-        atNanos, kind, target, forNanos, otherSide, onlyOneWay, 0, 0, 0, 0, 0, 0, reboot);
+        atNanos, kind, target, forNanos, otherSide, onlyOneWay, 0, 0, 0, 0, 0, 0, reboot, pauses);
   }
 
   public Fault withRollback(long to) {
-    return new Fault(atNanos, kind, target, forNanos, from, false, to, 0, 0, 0, 0, 0, reboot);
+    return new Fault(
+        atNanos, kind, target, forNanos, from, false, to, 0, 0, 0, 0, 0, reboot, pauses);
   }
 
   public Fault withNetwork(double lossShare, long delay) {
     return new Fault(
-        atNanos, kind, target, forNanos, from, false, 0, lossShare, delay, 0, 0, 0, reboot);
+        atNanos, kind, target, forNanos, from, false, 0, lossShare, delay, 0, 0, 0, reboot, pauses);
   }
 
   public Fault withSync(long sync) {
-    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, sync, 0, 0, reboot);
+    return new Fault(
+        atNanos, kind, target, forNanos, from, false, 0, 0, 0, sync, 0, 0, reboot, pauses);
   }
 
   public Fault withDelay(long delay) {
@@ -92,15 +110,34 @@ public record Fault(
 
   public Fault withDrift(long partsPerMillion) {
     return new Fault(
-        atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, partsPerMillion, 0, reboot);
+        atNanos,
+        kind,
+        target,
+        forNanos,
+        from,
+        false,
+        0,
+        0,
+        0,
+        0,
+        partsPerMillion,
+        0,
+        reboot,
+        pauses);
   }
 
   public Fault withJump(long by) {
-    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, 0, by, reboot);
+    return new Fault(
+        atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, 0, by, reboot, pauses);
   }
 
   public Fault withReboot(boolean boots) {
-    return new Fault(atNanos, kind, target, forNanos, from, false, toNanos, 0, 0, 0, 0, 0, boots);
+    return new Fault(
+        atNanos, kind, target, forNanos, from, false, toNanos, 0, 0, 0, 0, 0, boots, pauses);
+  }
+
+  public Fault withPauses(Pauses shape) {
+    return new Fault(atNanos, kind, target, forNanos, from, false, 0, 0, 0, 0, 0, 0, reboot, shape);
   }
 
   /** The values of {@code do}. */
@@ -137,7 +174,9 @@ public record Fault(
     /** A planned restart with a build of the next feature level. */
     UPGRADE,
     /** The same with this build. An operator puts the other one back if it is refused. */
-    DOWNGRADE;
+    DOWNGRADE,
+    /** The process freezes again and again, and runs in between. */
+    REPEATED_PAUSES;
 
     /** The name in a scenario file. */
     @Override

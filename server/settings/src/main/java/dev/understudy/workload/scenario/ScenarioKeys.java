@@ -129,6 +129,12 @@ final class ScenarioKeys {
   static final ScenarioKey<Long> SYNC = new ScenarioKey<>("sync", TIME, 200 * MILLISECOND);
   static final ScenarioKey<Long> PPM = new ScenarioKey<>("ppm", whole(-900_000, 900_000), 500L);
   static final ScenarioKey<Long> BY = new ScenarioKey<>("by", time(-LONGEST_NANOS), -3600 * SECOND);
+  static final ScenarioKey<Long> GAP = new ScenarioKey<>("gap", time(MILLISECOND), 3 * SECOND);
+  static final ScenarioKey<Long> SHORTEST =
+      new ScenarioKey<>("shortest", time(MILLISECOND), 5 * MILLISECOND);
+  static final ScenarioKey<Long> LONGEST =
+      new ScenarioKey<>("longest", time(MILLISECOND), 300 * MILLISECOND);
+  static final ScenarioKey<Boolean> TOGETHER = new ScenarioKey<>("together", FLAG, false);
   static final List<ScenarioKey<?>> FAULT =
       List.of(
           AT,
@@ -144,7 +150,11 @@ final class ScenarioKeys {
           SYNC,
           EACH,
           PPM,
-          BY);
+          BY,
+          GAP,
+          SHORTEST,
+          LONGEST,
+          TOGETHER);
 
   /** The settings that real servers take. Their defaults stay with the code that they configure. */
   static final Map<String, Form<?>> SERVER_SETTINGS =
@@ -191,6 +201,7 @@ final class ScenarioKeys {
           Map.entry("max_events", whole(1, 1L << 50)),
           Map.entry("disk_faults", choice("rule", new String[] {"any", "spare_one", "noticeable"})),
           Map.entry("rare_branches", real(0, 1)),
+          Map.entry("cold_start", TIME),
           Map.entry("cpu_percent", whole(0, 100_000)),
           Map.entry("message_cpu", TIME));
 
@@ -232,6 +243,7 @@ final class ScenarioKeys {
           case SLOW_STORE -> List.of(EACH);
           case CLOCK_DRIFT -> List.of(PPM);
           case CLOCK_JUMP -> List.of(BY);
+          case REPEATED_PAUSES -> List.of(GAP, SHORTEST, LONGEST, TOGETHER);
           default -> List.<ScenarioKey<?>>of();
         });
     return keys;

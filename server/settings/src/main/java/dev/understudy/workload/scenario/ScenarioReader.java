@@ -244,8 +244,20 @@ final class ScenarioReader {
       case SLOW_STORE -> fault.withDelay(table.get(ScenarioKeys.EACH));
       case CLOCK_DRIFT -> fault.withDrift(table.get(ScenarioKeys.PPM));
       case CLOCK_JUMP -> fault.withJump(table.get(ScenarioKeys.BY));
+      case REPEATED_PAUSES -> fault.withPauses(pauses(table));
       default -> fault;
     };
+  }
+
+  private static Pauses pauses(Table table) {
+    long shortest = table.get(ScenarioKeys.SHORTEST);
+    long longest = table.get(ScenarioKeys.LONGEST);
+    table.require(
+        table.has(ScenarioKeys.LONGEST) ? "longest" : "shortest",
+        shortest <= longest,
+        "the shortest pause must be no longer than the longest");
+    return new Pauses(
+        table.get(ScenarioKeys.GAP), shortest, longest, table.get(ScenarioKeys.TOGETHER));
   }
 
   private static List<Target> targets(

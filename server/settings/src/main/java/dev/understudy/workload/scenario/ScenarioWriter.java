@@ -105,6 +105,12 @@ final class ScenarioWriter {
       case SLOW_STORE -> always(ScenarioKeys.EACH, fault.delayNanos());
       case CLOCK_DRIFT -> always(ScenarioKeys.PPM, fault.ppm());
       case CLOCK_JUMP -> always(ScenarioKeys.BY, fault.byNanos());
+      case REPEATED_PAUSES -> {
+        always(ScenarioKeys.GAP, fault.pauses().gapNanos());
+        always(ScenarioKeys.SHORTEST, fault.pauses().shortestNanos());
+        always(ScenarioKeys.LONGEST, fault.pauses().longestNanos());
+        put(ScenarioKeys.TOGETHER, fault.pauses().together());
+      }
       default -> {}
     }
   }

@@ -5,6 +5,7 @@ import dev.understudy.settings.Tuning;
 import dev.understudy.workload.scenario.Fault;
 import dev.understudy.workload.scenario.Fault.Kind;
 import dev.understudy.workload.scenario.Fleet;
+import dev.understudy.workload.scenario.Pauses;
 import dev.understudy.workload.scenario.Scenario;
 import dev.understudy.workload.scenario.Target;
 import java.util.ArrayList;
@@ -312,6 +313,22 @@ final class FaultDraw {
     }
     long lasting = dice.oneIn(3) ? Fault.NEVER : (1 + dice.below(left)) * MILLIS;
     faults.add(Fault.of(at * MILLIS, Kind.REMOVE, node, lasting));
+    faults.sort(Comparator.comparingLong(Fault::atNanos));
+  }
+
+  /** They last through most of the storm, or for good. */
+  static void addRepeatedPauses(Dice dice, List<Fault> faults, long stormMillis) {
+    int at = dice.below((int) stormMillis / 2);
+    long lasting = dice.oneIn(3) ? Fault.NEVER : (stormMillis - at) * MILLIS;
+    List<Target> hit = targets(dice.pick("primary:u0", "backup:u0", "rack:0", "nodes", "all"));
+    Pauses shape =
+        dice.pick(
+            new Pauses(3000 * MILLIS, 5 * MILLIS, 300 * MILLIS, false),
+            new Pauses(30 * MILLIS, 5 * MILLIS, 50 * MILLIS, false),
+            new Pauses(500 * MILLIS, 50 * MILLIS, 200 * MILLIS, dice.oneIn(2)),
+            // About as long as a lease, a grace or a suspicion.
+            new Pauses(1000 * MILLIS, 150 * MILLIS, 900 * MILLIS, false));
+    faults.add(Fault.of(at * MILLIS, Kind.REPEATED_PAUSES, hit, lasting).withPauses(shape));
     faults.sort(Comparator.comparingLong(Fault::atNanos));
   }
 

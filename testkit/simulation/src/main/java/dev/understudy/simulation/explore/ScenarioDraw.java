@@ -25,6 +25,9 @@ final class ScenarioDraw {
   /** Several times what the busiest seeds take. A storm would otherwise exhaust the memory. */
   private static final long MOST_EVENTS = 2_000_000;
 
+  /** Tests and planted bugs rely on what the seeds up to here draw, so new draws begin after it. */
+  private static final long LAST_GUARDED_SEED = 10_000;
+
   private static final double ANY_NUMBER = 1e9;
 
   private final Dice dice;
@@ -170,6 +173,10 @@ final class ScenarioDraw {
     if (base == null && !disaster && drawn.fleet().racks() >= 3 && places.oneIn(6)) {
       drawn = drawn.with("fleet.zones", places.pick(2, 3, 3));
       FaultDraw.addZoneFault(places, faults, stormMillis);
+    }
+    Dice hosts = new Dice(SeededRandom.mix(seed, 240));
+    if (base == null && seed > LAST_GUARDED_SEED && hosts.oneIn(5)) {
+      FaultDraw.addRepeatedPauses(hosts, faults, stormMillis);
     }
     // A file's limits are for its own faults, but for that on actions which are meant to go on.
     Map<String, Double> limits = new HashMap<>(drawn.expect());

@@ -39,6 +39,7 @@ public final class Injector {
   private final DiskHarms harms;
   private final DiskImages diskImages;
   private final RemovalOperator removalOperator;
+  private final Slowdowns slowdowns;
   private final ArrayDeque<Runnable> replacements = new ArrayDeque<>();
   private int fired;
 
@@ -62,7 +63,13 @@ public final class Injector {
   }
 
   public Injector(
-      World world, EmulatedCluster cluster, Targets targets, DiskHarms harms, Listener listener) {
+      World world,
+      EmulatedCluster cluster,
+      Targets targets,
+      DiskHarms harms,
+      Listener listener,
+      Slowdowns slowdowns) {
+    this.slowdowns = slowdowns;
     this.harms = harms;
     diskImages = new DiskImages(world);
     this.world = world;
@@ -145,7 +152,7 @@ public final class Injector {
               if (fault.reboot()) {
                 host.loops.forEach(Machine::reboot);
               }
-              afterAbsence.accept(host, host::release);
+              afterAbsence.accept(host, () -> startAgain(host));
             },
             () -> listener.onSlowToStop(host));
       }
@@ -213,6 +220,14 @@ public final class Injector {
         cluster.join(host);
         yield () -> {};
       }
+      case REPEATED_PAUSES -> {
+        Runnable unmark = mark(fault, host);
+        Runnable end = slowdowns.pauseRepeatedly(fault, host);
+        yield () -> {
+          end.run();
+          unmark.run();
+        };
+      }
       case DRAIN -> drain(host);
       case REMOVE -> removalOperator.remove(host);
       case REPLACE_MANAGER -> {
@@ -263,7 +278,12 @@ public final class Injector {
 
   private Runnable stop(Host host, Consumer<Machine> how) {
     host.hold(how);
-    return host::release;
+    return () -> startAgain(host);
+  }
+
+  private void startAgain(Host host) {
+    host.release();
+    slowdowns.onStarted(host);
   }
 
   private Host damage(Host host) {

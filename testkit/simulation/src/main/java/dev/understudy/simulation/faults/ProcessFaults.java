@@ -10,6 +10,7 @@ final class ProcessFaults {
   private static final long MILLIS = 1_000_000;
   private static final long MILD_SYNC_NANOS = 1000 * MILLIS;
   private static final long MILD_STORE_NANOS = 2 * MILLIS;
+  private static final long MILD_PAUSE_NANOS = 300 * MILLIS;
   private static final long MILD_DELAY_NANOS = 20 * MILLIS;
 
   /** Two such machines lose a fifth of the packets between them. */
@@ -53,6 +54,9 @@ final class ProcessFaults {
   private static boolean isMild(Fault fault) {
     return switch (fault.kind()) {
       case CUT, CLOCK_JUMP, CLOCK_DRIFT -> true;
+      case REPEATED_PAUSES ->
+          fault.pauses().longestNanos()
+              <= Math.min(MILD_PAUSE_NANOS, 2 * fault.pauses().gapNanos());
       case SLOW_DISK -> fault.syncNanos() <= MILD_SYNC_NANOS;
       case SLOW_STORE -> fault.delayNanos() <= MILD_STORE_NANOS;
       case BAD_NETWORK -> fault.loss() <= MILD_LOSS && fault.delayNanos() <= MILD_DELAY_NANOS;
