@@ -85,6 +85,7 @@ One file for each design decision: the problem, the options tried with their num
 - [The gateway's order and speed](gateway.md)
 - [Only the primary runs a write](primary-only.md)
 - [Keeping a bad call from pausing other partitions](call-limits.md)
+- [What a stopped call leaves in static fields](stopped-calls.md)
 - [Scans on the disk store](scan-cache.md)
 - [The disk store's tail](disk-store-tail.md)
 - [After an error in RocksDB's background](rocksdb-background-errors.md)

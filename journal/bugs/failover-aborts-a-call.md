@@ -10,7 +10,7 @@
 
 **Twin.** A revoked call could still send messages, and was charged room that nobody gave back. `send` now refuses it as the rows do.
 
-**Still open** when the call itself breaks a limit (`checks/bugs/upgrades/overrun-leaves-a-static-table-half-filled`). A long fill looks like an endless loop, which must be ended. Loading the classes anew was weighed and not built. Calls that wait at the lock would see the old table all the same, and classes with threads cannot be replaced. A service whose initialiser takes 4 s, before a call of 2 s, would never get past its first call.
+**When the call itself breaks a limit,** its classes are [now replaced](../stopped-calls.md). That was first weighed and not built, for three reasons. Calls that wait at the lock would see the old table all the same, and classes with threads cannot be replaced. A service whose initialiser takes 4 s, before a call of 2 s, would never get past its first call.
 
 **Tests.** `WatchdogTest.aCallThatOutlastsItsPrimaryIsStoppedOnlyAtALimit`, and in `checks/bugs/upgrades` `pause-leaves-a-static-table-half-filled` and `pause-jams-a-static-guava-cache`.
 

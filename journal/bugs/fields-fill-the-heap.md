@@ -12,6 +12,6 @@
 
 **Not covered.** Static fields and a heap service's state only raise the alarm. [Loading the classes anew](initialiser-runs-out-of-room.md) would free static fields, and was not built: any full heap would set it off, and it breaks a healthy service that has a native library.
 
-**Tests.** `SlowCallTest.aHeapThatFillsCostsTheInstancesTheirFieldsAndTheStoreNothing`. `HarmfulCallTest.aCacheInAStaticFieldDoesNotFillTheHeap` is expected to fail.
+**Tests.** `SlowCallTest.aHeapThatFillsCostsTheInstancesTheirFieldsAndTheStoreNothing`.
 
 Static fields have since [been covered](static-fields-fill-the-heap.md).

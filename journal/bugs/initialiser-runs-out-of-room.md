@@ -18,4 +18,6 @@
 
 **Reads of a heap service** kept their broken class at first, since only a failed write had the state loaded anew. Moving the state inside the read would race with later writes if that read were dropped. So a read that meets a class which has been mended since stops its replica (`OutdatedClasses`), which then gets a new instance as any stopped one does, and the client repeats the read. That costs an alarm and a handover.
 
+**Since replaced** by [one rule for all stopped calls](../stopped-calls.md).
+
 **Tests.** `ReloadingServiceTest`, and `HeapReplicasTest.aReadThatNeedsNewClassesIsAnsweredByANewInstance`.

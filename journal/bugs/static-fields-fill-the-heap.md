@@ -10,8 +10,4 @@
 
 A tester showed that my first version harmed healthy services (`checks/bugs/upgrades/reloaded-classes-double-a-bounded-cache`). A timer's thread kept the old classes, so a bounded cache was filled twice, and the node ended. Classes are now left alone if any that is loaded can start a thread, or leave something with one or with the process, or if the fields that do not grow would not easily fit twice.
 
-**Still open** for those services (`HarmfulCallTest.norDoesThatOfAServiceWithThreads`). The test's service starts its thread from a class of its own, so that the first test does not load it. The estimate sees into the JDK's collections, texts and buffers, but not its other objects.
-
-**Test.** `HarmfulCallTest.aCacheInAStaticFieldDoesNotFillTheHeap`, which was expected to fail.
-
-**Cost.** A read of the clock for each call, and a look at the heap every 10 ms. A growing static cache is emptied, as at a failover, and static initialisers run again.
+**Removed** with the other guesses about [static fields](../stopped-calls.md). It never covered services with threads, and cost each call a read of the clock. A cache without a bound is now a stated limit.

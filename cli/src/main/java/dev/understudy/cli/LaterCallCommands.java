@@ -22,7 +22,7 @@ final class LaterCallCommands {
 
     @Option(
         names = "--retry",
-        description = "Have them run again, in the order in which they failed.")
+        description = "Have them run again, in their first order. A sender's messages to a key stop at the first that fails again.")
     private boolean retry;
 
     @Option(names = "--discard", description = "Remove them for good. They are printed first.")
@@ -32,6 +32,9 @@ final class LaterCallCommands {
         names = "--put-off",
         description = "Take the calls that wait for a version, space or a partition instead.")
     private boolean putOff;
+
+    @Option(names = "--first", description = "Only the first message from each sender to each key.")
+    private boolean first;
 
     @Option(names = "--json", description = "End with a count, as JSON.")
     private boolean json;
@@ -44,6 +47,8 @@ final class LaterCallCommands {
         throw new IllegalArgumentException("give either --retry or --discard");
       } else if (retry && putOff) {
         throw new IllegalArgumentException("calls that are put off are retried by themselves");
+      } else if (first && putOff) {
+        throw new IllegalArgumentException("--put-off takes only each sender's first anyway");
       }
       StuckCalls.Remedy remedy =
           retry
@@ -54,7 +59,7 @@ final class LaterCallCommands {
         long found =
             putOff
                 ? stuck.treatPutOff(key, remedy, Failed::print)
-                : stuck.treatFailed(key, remedy, Failed::print);
+                : first ? stuck.treatFirstFailed(key, remedy, Failed::print) : stuck.treatFailed(key, remedy, Failed::print);
         if (json) {
           System.out.println(Json.line(new Count(found, retry ? found : 0, discard ? found : 0)));
         }

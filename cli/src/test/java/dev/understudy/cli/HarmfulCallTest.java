@@ -2,7 +2,6 @@ package dev.understudy.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import dev.understudy.marks.ExpectedToFail;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,6 +48,7 @@ class HarmfulCallTest {
               @Override public String getMessage() { throw new IllegalStateException(); }
             };
             case "hoard" -> { for (int i = 0; i < 300; i++) KEPT.add(new byte[100_000]); }
+            case "kept" -> { return KEPT.size(); }
             case "split" -> { return java.util.regex.Pattern.compile(",").split("a,".repeat(20_000_000)).length; }
             case "tokens" -> { return java.util.Collections.list(new java.util.StringTokenizer("a ".repeat(20_000_000))).size(); }
             case "copies" -> { return java.util.Collections.nCopies(1 << 30, 1).stream().map(String::valueOf).filter(java.util.Objects::nonNull).toList().size(); }
@@ -103,19 +103,14 @@ class HarmfulCallTest {
   }
 
   @Test
-  void aCacheInAStaticFieldDoesNotFillTheHeap() throws Exception {
-    for (int megabytes = 0; megabytes < 600; megabytes += 30) {
-      act("hoard").exits(0);
-    }
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Classes that may start a thread are not loaded anew",
-      with = "OutOfMemoryError|was filling the heap")
-  void norDoesThatOfAServiceWithThreads() throws Exception {
+  void aStoppedCallCostsEvenAServiceWithThreadsItsStaticFields() throws Exception {
     act("thread").exits(0);
-    aCacheInAStaticFieldDoesNotFillTheHeap();
+    act("hoard").exits(0);
+    assertEquals("300", act("kept").exits(0));
+
+    act("copies").refuses(1, "CallDropped");
+
+    assertEquals("0", act("kept").exits(0));
   }
 
   @Test

@@ -182,14 +182,17 @@ class MessagesTest {
       String address = start(directory, Run.compile(scratch, SOURCE), "disk");
       run("call", "--cluster", address, "order", 1, 2);
       run("call", "--cluster", address, "order", 1, 4);
-      awaitOutput("\"calls_failed\":2,", "status", "--cluster", address, "--json");
+      run("call", "--cluster", address, "order", 1, 4);
+      run("call", "--cluster", address, "order", 1, 4);
+      awaitOutput("\"calls_failed\":4,", "status", "--cluster", address, "--json");
       String line = "'key':'2','from':'1','op':'serve','args':[2],'failure':".replace('\'', '"');
       String listed = run("failed", "--cluster", address, "--key=2");
       assertTrue(listed.contains(line) && listed.contains("<busy>"), listed);
       assertEquals(1, listed.lines().count(), listed);
       assertTrue(run("export", "--cluster", address).contains(listed));
 
-      run("failed", "--cluster", address, "--key=4", "--discard");
+      run("failed", "--cluster", address, "--key=4", "--first", "--discard");
+      assertEquals(2, run("failed", "--cluster", address, "--key=4", "--discard").lines().count());
       run("call", "--cluster", address, "stop", 2);
       run("failed", "--cluster", address, "--retry");
       awaitOutput("\"1\"", "call", "--cluster", address, "coins", 2);

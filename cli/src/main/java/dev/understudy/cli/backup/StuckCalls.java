@@ -39,7 +39,12 @@ public final class StuckCalls {
 
   /** Shows the failed calls of one key or of all, before it treats them. Returns their number. */
   public long treatFailed(@Nullable String key, Remedy remedy, Consumer<CallLine> viewer) {
-    return treatAll(this::failedIn, key, remedy, viewer);
+    return treatAll((partition, into) -> failedIn(partition, false, into), key, remedy, viewer);
+  }
+
+  /** The same for only the first message from each sender to each key, at which a retry stops. */
+  public long treatFirstFailed(@Nullable String key, Remedy remedy, Consumer<CallLine> viewer) {
+    return treatAll((partition, into) -> failedIn(partition, true, into), key, remedy, viewer);
   }
 
   /** The same for those that are tried again and again. */
@@ -73,7 +78,7 @@ public final class StuckCalls {
             .sum();
   }
 
-  /** It lists them all first, since a call that fails again goes to the end of the list. */
+  /** It lists them all first, since the pages do not come in their first order. */
   private long treat(
       int partition, Lister calls, @Nullable String key, Remedy remedy, Consumer<CallLine> viewer)
       throws IOException {
@@ -132,7 +137,7 @@ public final class StuckCalls {
    * Ranks them by when they were first due. One sender's messages to a key, which are listed
    * together, keep their order whatever their times say.
    */
-  private void failedIn(int partition, SortedPile into) {
+  private void failedIn(int partition, boolean onlyFirstMessages, SortedPile into) {
     List<ByteBuffer> lastPair = List.of();
     long millis = 0;
     long count = 0;
@@ -150,7 +155,9 @@ public final class StuckCalls {
         lastPair = pair;
         ByteBuffer rank = ByteBuffer.allocate(2 * Long.BYTES);
         rank.putLong(millis ^ Long.MIN_VALUE).putLong(count++);
-        into.add(rank.array(), ListFailed.Failed.CODEC.toBytes(each));
+        if (!onlyFirstMessages || (message != null && !follows)) {
+          into.add(rank.array(), ListFailed.Failed.CODEC.toBytes(each));
+        }
       }
     }
   }

@@ -32,6 +32,16 @@ public record NamedService(Service service, long version, boolean hasArrivedChec
   }
 
   @Override
+  public ClassReloads reloads() {
+    return service.reloads();
+  }
+
+  @Override
+  public Service inGeneration(int generation) {
+    return new NamedService(service.inGeneration(generation), version, hasArrivedChecked);
+  }
+
+  @Override
   public byte[] keyOf(byte[] bytes, int offset, int length) {
     return service.keyOf(bytes, offset, length);
   }

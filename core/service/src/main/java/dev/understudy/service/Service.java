@@ -19,6 +19,15 @@ public interface Service {
   /** Makes a new instance of the service. */
   StateMachine open(Store store);
 
+  default ClassReloads reloads() {
+    return ClassReloads.NONE;
+  }
+
+  /** This service, with all instances in one generation of its classes. */
+  default Service inGeneration(int generation) {
+    return this;
+  }
+
   /** A command's key in UTF-8. It is empty if the command cannot be read. */
   default byte[] keyOf(byte[] bytes, int offset, int length) {
     return new byte[0];

@@ -106,6 +106,18 @@ public final class Versions implements Service {
     return code.apply(first()).open(store);
   }
 
+  /** All versions share their generations. */
+  @Override
+  public ClassReloads reloads() {
+    return own.reloads();
+  }
+
+  @Override
+  public Service inGeneration(int generation) {
+    return new Versions(
+        kept, ownVersion, version -> code.apply(version).inGeneration(generation), onAdmitted);
+  }
+
   @Override
   public byte[] keyOf(byte[] bytes, int offset, int length) {
     return own.keyOf(bytes, offset, length);

@@ -1,6 +1,7 @@
 package dev.understudy.service;
 
 import dev.understudy.api.Store;
+import dev.understudy.service.schema.Schema;
 import java.util.function.Function;
 
 /** A service whose instances are made in another way, so that they can be watched. */
@@ -34,6 +35,11 @@ public record WrappedService(Service service, Function<Store, StateMachine> open
   @Override
   public byte[] schema() {
     return service.schema();
+  }
+
+  @Override
+  public Schema description() {
+    return service.description();
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.understudy.conversion;
 
 import dev.understudy.protocol.Entry;
+import dev.understudy.service.ClassReloads;
 import dev.understudy.service.Versions;
 import dev.understudy.state.machine.Position;
 import dev.understudy.state.snapshot.HeapImage;
@@ -22,6 +23,8 @@ final class Conversion {
   private final Converter converter;
   private final long lastIndex;
   private final Track track = new Track();
+  private final ClassReloads reloads;
+  private final int generation;
   private final Replay replay;
   private boolean hasTurn;
   private volatile boolean isCancelled;
@@ -33,6 +36,8 @@ final class Conversion {
     this.state = state;
     converter = state.converter;
     lastIndex = state.appliedIndex();
+    reloads = converter.host.service().reloads();
+    generation = reloads.generation();
     replay =
         new Replay(Versions.of(converter.host.service()), converter.host.settings(), state.course);
   }
@@ -145,11 +150,24 @@ final class Conversion {
     @Override
     public void finish() {
       Throwable thrown = failure();
-      if (thrown != null) {
+      if (thrown instanceof Retired) {
+        fail(null);
+      } else if (thrown != null) {
         fail(replay.obstacleOf(thrown));
       } else if (!isCancelled) {
         then.run();
       }
+    }
+
+    /** It may have made instances in a later generation than its first. */
+    @Override
+    protected void onStopped() {
+      reloads.onStopped(reloads.generation(), new ClassReloads.Work("a conversion", null));
+    }
+
+    @Override
+    protected boolean isInRetiredClasses() {
+      return reloads.isRetired(generation);
     }
 
     @Override

@@ -13,6 +13,8 @@ import dev.understudy.protocol.NodeIds;
 import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.report.DiskUse;
+import dev.understudy.service.ClassReloads;
+import dev.understudy.service.schema.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.state.DiskStore;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** A node on one loop. */
 public final class NodeRole implements ProcessRole, Observer {
   private final Node node;
+  private final ClassReloads reloads;
   private final String loop;
   private final MethodMeters meters;
   private long copies;
@@ -38,6 +41,7 @@ public final class NodeRole implements ProcessRole, Observer {
       @Nullable Observer observer) {
     loop = Integer.toString(NodeIds.loop(options.node()));
     node = Node.start(env, options, service, store, observer == null ? this : observer);
+    reloads = service.reloads();
     meters = new MethodMeters(Schema.decode(service.schema()));
     node.meterCalls(meters);
     node.describeAs(description);
@@ -76,7 +80,7 @@ public final class NodeRole implements ProcessRole, Observer {
   @Override
   public @Nullable String doom() {
     ProcessDamage processDamage = node.processDamage();
-    return processDamage != null && processDamage.fatal() ? processDamage.reason() : null;
+    return processDamage != null && processDamage.fatal() ? processDamage.reason() : reloads.reasonToExit();
   }
 
   @Override

@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TimerTable {
   private static final int MOST_FAILURE_CHARS = 1000;
+  private static final String BEHIND_A_FAILURE =
+      "was not tried again, since an earlier message of its sender has failed";
 
   private final SystemRows store;
   private final byte[] group;
@@ -60,7 +62,9 @@ public final class TimerTable {
   private boolean staysBehind(byte[] name, TimerRow timer) {
     KeptMessage message = KeptMessage.of(name);
     Queued earlier = message == null ? null : lastBefore(message);
-    if (earlier != null && earlier.timer.dueMillis() > timer.dueMillis()) {
+    if (earlier != null && earlier.timer.hasFailed()) {
+      replace(name, timer, timer.failedWith(BEHIND_A_FAILURE));
+    } else if (earlier != null && earlier.timer.dueMillis() > timer.dueMillis()) {
       replace(name, timer, timer.dueAt(earlier.timer.dueMillis()));
     }
     return earlier != null;
@@ -112,14 +116,15 @@ public final class TimerTable {
         replace(name, failed, null);
       } else {
         // So the index has such calls in their first order, and each counts as put off.
-        move(name, failed, failed.dueAt(failed.atMillis() + 1));
+        replace(name, failed, failed.dueAt(failed.atMillis() + 1));
       }
     }
   }
 
+  /** A message gets a new name only at its first failure. */
   private void move(byte[] name, TimerRow old, TimerRow next) {
     KeptMessage message = KeptMessage.of(name);
-    if (message == null || old.hasFailed() == next.hasFailed()) {
+    if (message == null || message.hasEverFailed() || !next.hasFailed()) {
       replace(name, old, next);
     } else {
       replace(name, old, null);

@@ -53,7 +53,7 @@ public final class KeptVersions {
   }
 
   /** Keeps the node's own version, and runs it too from the copy, which no deployment replaces. */
-  public static Versions open(Path nodeDirectory, BoundService own, List<Path> classpath)
+  public static Versions open(Path nodeDirectory, BoundService own, List<Path> classpath, ClassGenerations generations)
       throws IOException {
     List<Path> all = Classpath.withReferenced(classpath);
     for (Path entry : all) {
@@ -68,12 +68,12 @@ public final class KeptVersions {
     // Static initialisers may do what a process can do only once.
     if (own.implementation().getClassLoader() instanceof LeashedLoader loader
         && loader.isConfinedTo(versions.entriesOf(version))) {
-      versions.loaded.put(version, new ReloadingService(own));
+      versions.loaded.put(version, new ReloadingService(own, generations));
     }
     return new Versions(
         versions.list(version),
         version,
-        wanted -> versions.loaded.computeIfAbsent(wanted, versions::load),
+        wanted -> versions.loaded.computeIfAbsent(wanted, absent -> new ReloadingService(versions.load(absent), generations)),
         () -> versions.onAdmitted(version),
         hasArrivedChecked(nodeDirectory, version));
   }
@@ -96,6 +96,11 @@ public final class KeptVersions {
     }
     KeptVersions versions = new KeptVersions(nodeDirectory, Map.of());
     return LeashedLoader.confinedTo(versions.entriesOf(versions.keep(className, all)));
+  }
+
+  /** Where a node notes which methods of that version have made it exit. */
+  public static Path restartsFile(Path nodeDirectory, long version) {
+    return nodeDirectory.resolve("versions").resolve(Versions.name(version) + ".restarts");
   }
 
   private static boolean liesInside(Path nodeDirectory, Path entry) {
@@ -187,7 +192,7 @@ public final class KeptVersions {
     return HexFormat.fromHexDigitsToLong(name);
   }
 
-  private Service load(long version) {
+  private BoundService load(long version) {
     if (!isIntact(version)) {
       String orFirst =
           version == firstVersion
@@ -201,7 +206,7 @@ public final class KeptVersions {
     try {
       Class<?> type =
           ContextLoader.initialise(classOf(version), LeashedLoader.confinedTo(entriesOf(version)));
-      return new ReloadingService(Services.bindWithThoseItHas(type, settings));
+      return Services.bindWithThoseItHas(type, settings);
     } catch (IOException | ClassNotFoundException failure) {
       throw new IllegalStateException("cannot load " + homeOf(version) + ": " + failure, failure);
     }

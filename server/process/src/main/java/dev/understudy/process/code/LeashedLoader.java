@@ -14,15 +14,15 @@ import java.util.Collections;
 import java.util.Enumeration;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Queue;
 import java.util.Set;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassTooLargeException;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.FieldVisitor;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodTooLargeException;
 import org.objectweb.asm.MethodVisitor;
@@ -36,36 +36,45 @@ import org.objectweb.asm.Type;
  */
 public final class LeashedLoader extends URLClassLoader {
   private static final int MAJOR_VERSION_OFFSET = 6;
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   /** A jar may bundle these, but must see the framework's annotations, and write to its log. */
   private static final Pattern SHARED =
       Pattern.compile("(dev/understudy|org/jspecify|org/slf4j)/.*");
 
-  /** Calls that start a thread, or leave something with one or with the process. */
-  private static final Pattern TYING =
+  /** The types whose values no call can change. A logger belongs to the process. */
+  private static final Pattern CONSTANT =
       Pattern.compile(
-          String.join(
-              "|",
-              "java/lang/Thread\\.(<init>|start.*|of.*|set.*)",
-              "java/lang/(\\w*ThreadLocal\\.|Runtime\\.addShutdownHook|ref/Cleaner|management/).*",
-              "java/util/(Timer\\.|concurrent/\\w*(Executor|Pool)|logging/Logger\\.(add|set)).*",
-              "java/(net/(\\w*Socket|http/)|nio/channels/|sql/DriverManager|security/Security\\.).*",
-              "(javax/management|com/sun)/.*"));
+          "[ZBCSIJFD]|L(java/(lang/String|math/Big\\w+|time/(Duration|Instant)|util/regex/Pattern)|org/slf4j/Logger);");
 
   private final boolean followsManifests;
 
-  /** The classes whose static fields can be read without running their initialisers. */
-  private final Queue<Class<?>> readable = new ConcurrentLinkedQueue<>();
+  /** The names of the classes whose static initialisers have ended well, in any generation. */
+  private final Set<String> everInitialised;
 
-  private volatile boolean isTiedToProcess;
+  /** The names of those whose static initialisers have yet to, in this one. */
+  private final Set<String> uninitialised = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean hasChangeableField;
+  private volatile @Nullable Watcher watcher;
+
+  /** Hears, on any thread, what decides whether classes must and can be loaded anew. */
+  interface Watcher {
+    /** A class is about to be loaded in which a call could leave something for later ones. */
+    void onChangeableField();
+
+    /** A static initialiser that ended well in an earlier generation has thrown. */
+    void onUnrepeatable(String className, Throwable failure);
+  }
 
   public LeashedLoader(List<Path> classpath) {
-    this(urlsOf(classpath), true);
+    this(urlsOf(classpath), true, ConcurrentHashMap.newKeySet());
   }
 
   /** For copies, whose manifests may name the files that they were copied from. */
   static LeashedLoader confinedTo(List<Path> classpath) throws IOException {
-    return new LeashedLoader(plainUrlsOf(classpath), false);
+    return new LeashedLoader(plainUrlsOf(classpath), false, ConcurrentHashMap.newKeySet());
   }
 
   boolean isConfinedTo(List<Path> classpath) throws IOException {
@@ -83,32 +92,49 @@ public final class LeashedLoader extends URLClassLoader {
 
   /** A loader of the same files, which has yet to load any class. */
   LeashedLoader anew() {
-    return new LeashedLoader(getURLs(), followsManifests);
+    return new LeashedLoader(getURLs(), followsManifests, everInitialised);
   }
 
-  /** Whether something may keep its classes for good, or refuse a second copy of them. */
-  boolean isTiedToProcess() {
-    return isTiedToProcess;
+  /** The watcher also hears of the classes that have been loaded so far. */
+  void tell(Watcher given) {
+    watcher = given;
+    if (hasChangeableField) {
+      given.onChangeableField();
+    }
   }
 
-  List<Class<?>> withStaticFields() {
-    return List.copyOf(readable);
+  boolean hasUninitialisedClass() {
+    return !uninitialised.isEmpty();
   }
 
   /** Only rewritten classes call it, at the end of their static initialisers. */
   public static void onInitialised() {
-    Class<?> type =
-        StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE).getCallerClass();
-    ((LeashedLoader) type.getClassLoader()).readable.add(type);
+    Class<?> type = STACK.getCallerClass();
+    LeashedLoader loader = (LeashedLoader) type.getClassLoader();
+    loader.uninitialised.remove(type.getName());
+    loader.everInitialised.add(type.getName());
+  }
+
+  /** The same for one that throws. A lack of stack is the fault of the call that needed it. */
+  public static void onInitialiserFailed(Throwable failure) {
+    Class<?> type = STACK.getCallerClass();
+    LeashedLoader loader = (LeashedLoader) type.getClassLoader();
+    Watcher told = loader.watcher;
+    if (told != null
+        && !(failure instanceof StackOverflowError)
+        && loader.everInitialised.contains(type.getName())) {
+      told.onUnrepeatable(type.getName(), failure);
+    }
   }
 
   private static URL[] urlsOf(List<Path> classpath) {
     return classpath.stream().map(OtherBuild::url).toArray(URL[]::new);
   }
 
-  private LeashedLoader(URL[] entries, boolean followsManifests) {
+  private LeashedLoader(URL[] entries, boolean followsManifests, Set<String> everInitialised) {
     super(entries, LeashedLoader.class.getClassLoader());
     this.followsManifests = followsManifests;
+    this.everInitialised = everInitialised;
   }
 
   /** The service's own libraries come before those that Understudy happens to use too. */
@@ -165,16 +191,8 @@ public final class LeashedLoader extends URLClassLoader {
       }
       byte[] plain = file.readAllBytes();
       byte[] leashed = leashIfItFits(plain);
-      Class<?> type = defineClass(name, leashed, 0, leashed.length);
-      Outline outline = new Outline();
-      new ClassReader(plain).accept(outline, ClassReader.SKIP_DEBUG);
-      if (outline.ties) {
-        isTiedToProcess = true;
-      }
-      if (!outline.hasInitialiser && type.getSuperclass() == Object.class) {
-        readable.add(type);
-      }
-      return type;
+      new ClassReader(plain).accept(new Outline(name), ClassReader.SKIP_CODE);
+      return defineClass(name, leashed, 0, leashed.length);
     } catch (IOException unreadable) {
       throw new ClassNotFoundException(name, unreadable);
     }
@@ -209,12 +227,44 @@ public final class LeashedLoader extends URLClassLoader {
     return writer.toByteArray();
   }
 
-  private static final class Outline extends ClassVisitor {
-    boolean hasInitialiser;
-    boolean ties;
+  /** Notes what a class has that outlasts its instances. */
+  private final class Outline extends ClassVisitor {
+    private final String className;
+    private boolean isEnum;
 
-    Outline() {
+    Outline(String className) {
       super(Opcodes.ASM9);
+      this.className = className;
+    }
+
+    @Override
+    public void visit(
+        int version,
+        int access,
+        String name,
+        @Nullable String signature,
+        @Nullable String parent,
+        String @Nullable [] interfaces) {
+      isEnum = (access & Opcodes.ACC_ENUM) != 0;
+    }
+
+    /** An enum's constants are judged by their own fields. The compiler's tables never change. */
+    @Override
+    public @Nullable FieldVisitor visitField(
+        int access, String name, String type, @Nullable String signature, @Nullable Object value) {
+      boolean isShared = isEnum || (access & Opcodes.ACC_STATIC) != 0;
+      boolean isConstant =
+          (access & Opcodes.ACC_FINAL) != 0
+              && ((access & (Opcodes.ACC_ENUM | Opcodes.ACC_SYNTHETIC)) != 0
+                  || CONSTANT.matcher(type).matches());
+      if (isShared && !isConstant) {
+        hasChangeableField = true;
+        Watcher told = watcher;
+        if (told != null) {
+          told.onChangeableField();
+        }
+      }
+      return null;
     }
 
     @Override
@@ -224,20 +274,17 @@ public final class LeashedLoader extends URLClassLoader {
         String descriptor,
         @Nullable String signature,
         String @Nullable [] exceptions) {
-      hasInitialiser |= name.equals("<clinit>");
-      ties |= (access & Opcodes.ACC_NATIVE) != 0;
-      return new MethodVisitor(Opcodes.ASM9) {
-        @Override
-        public void visitMethodInsn(
-            int opcode, String owner, String method, String shape, boolean isInterface) {
-          ties = ties || TYING.matcher(owner + "." + method).matches();
-        }
-      };
+      if (name.equals("<clinit>")) {
+        uninitialised.add(className);
+      }
+      return null;
     }
   }
 
   /** Tells the leash where a static initialiser begins, and where it returns or throws. */
   private static final class Initialiser extends MethodVisitor {
+    private static final String LOADER = Type.getInternalName(LeashedLoader.class);
+
     private final Label start = new Label();
     private final boolean hasFrames;
 
@@ -256,8 +303,7 @@ public final class LeashedLoader extends URLClassLoader {
     @Override
     public void visitInsn(int opcode) {
       if (opcode == Opcodes.RETURN) {
-        String loader = Type.getInternalName(LeashedLoader.class);
-        super.visitMethodInsn(Opcodes.INVOKESTATIC, loader, "onInitialised", "()V", false);
+        super.visitMethodInsn(Opcodes.INVOKESTATIC, LOADER, "onInitialised", "()V", false);
         tell("leaveInitialiser");
       }
       super.visitInsn(opcode);
@@ -273,6 +319,9 @@ public final class LeashedLoader extends URLClassLoader {
         super.visitFrame(Opcodes.F_FULL, 0, null, 1, new Object[] {"java/lang/Throwable"});
       }
       tell("leaveInitialiser");
+      super.visitInsn(Opcodes.DUP);
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC, LOADER, "onInitialiserFailed", "(Ljava/lang/Throwable;)V", false);
       super.visitInsn(Opcodes.ATHROW);
       super.visitMaxs(maxStack, maxLocals);
     }

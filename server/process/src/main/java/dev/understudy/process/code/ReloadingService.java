@@ -3,6 +3,8 @@ package dev.understudy.process.code;
 import dev.understudy.api.Store;
 import dev.understudy.runtime.Leash;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.ClassReloads;
+import dev.understudy.service.ContextLoader;
 import dev.understudy.service.ReleasedMachine;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
@@ -10,77 +12,40 @@ import dev.understudy.service.StateMachine;
 import dev.understudy.service.saved.StateCheck;
 import dev.understudy.service.schema.Schema;
 import java.util.Arrays;
+import dev.understudy.service.WrappedService;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Loads a service's classes anew once a static initialiser has run out of heap or stack, since the
- * JVM never runs one again, and once their static fields are filling the heap.
- */
+/** A service whose classes are loaded anew for each of the {@link ClassGenerations}. */
 public final class ReloadingService implements Service {
-  /** It doubles, since an initialiser may always fail, and old classes may keep threads. */
-  private static final long FIRST_PAUSE_NANOS = 1_000_000_000;
-
+  private final ClassGenerations generations;
   private volatile Loaded current;
 
-  private static final class Loaded {
-    final BoundService code;
-    final long keptUntilNanos;
-    final long nextPauseNanos;
-    final AtomicBoolean isBroken = new AtomicBoolean();
-    final @Nullable Hoard hoard;
-    private volatile boolean hasRunOut;
-
-    Loaded(BoundService code, long keptNanos, long nextPauseNanos) {
-      this.code = code.checkedBy(Leash::check);
-      keptUntilNanos = System.nanoTime() + keptNanos;
-      this.nextPauseNanos = nextPauseNanos;
-      hoard =
-          code.implementation().getClassLoader() instanceof LeashedLoader own
-              ? new Hoard(own)
-              : null;
-    }
-
-    /** The trace of such an error may be cut short, and then only the next use shows the harm. */
-    void onError(Error error) {
-      if (error instanceof VirtualMachineError) {
-        hasRunOut = true;
-        if (Arrays.stream(error.getStackTrace())
-            .anyMatch(frame -> frame.getMethodName().equals("<clinit>"))) {
-          isBroken.set(true);
-        }
-      } else if (error instanceof NoClassDefFoundError && hasRunOut) {
-        isBroken.set(true);
-      }
-    }
-  }
+  private record Loaded(BoundService code, int generation) {}
 
   /** Takes a service that a {@link LeashedLoader} has loaded. */
-  public ReloadingService(BoundService first) {
-    current = new Loaded(first, 0, FIRST_PAUSE_NANOS);
+  public ReloadingService(BoundService first, ClassGenerations generations) {
+    this.generations = generations;
+    if (first.implementation().getClassLoader() instanceof LeashedLoader loader) {
+      generations.add(loader);
+    }
+    current = new Loaded(first.checkedBy(Leash::check), generations.generation());
   }
 
-  /** No lock is held, as an initialiser may never end. Other calls have the old classes so long. */
-  private Loaded mended() {
-    Loaded old = current;
-    if (old.isBroken.get()
-        && System.nanoTime() - old.keptUntilNanos >= 0
-        && old.isBroken.compareAndSet(true, false)
-        && current == old) {
-      current = new Loaded(reload(old.code), old.nextPauseNanos, 2 * old.nextPauseNanos);
-    } else if (old.hoard != null && old.hoard.isFillingTheHeap() && current == old) {
-      current = new Loaded(reload(old.code), 0, old.nextPauseNanos);
+  /** It is the first call of a generation that loads it, so its limits cover that too. */
+  private synchronized Loaded catchUp(int generation) {
+    if (current.generation < generation) {
+      current = new Loaded(reload(current.code).checkedBy(Leash::check), generation);
     }
     return current;
   }
 
-  private static BoundService reload(BoundService old) {
+  private BoundService reload(BoundService old) {
     Class<?> type = old.implementation();
+    LeashedLoader loader = ((LeashedLoader) type.getClassLoader()).anew();
+    generations.add(loader);
     try {
       return Services.bind(
-          ((LeashedLoader) type.getClassLoader()).anew().loadClass(type.getName()),
+          ContextLoader.initialise(type.getName(), loader),
           old.description().settingValues());
     } catch (ClassNotFoundException missing) {
       throw new LinkageError("cannot load " + type.getName() + " again", missing);
@@ -89,7 +54,30 @@ public final class ReloadingService implements Service {
 
   @Override
   public StateMachine open(Store store) {
-    return new Machine(store);
+    return new Machine(latest(generations.generation()).code.open(store));
+  }
+
+  private Loaded latest(int generation) {
+    Loaded known = current;
+    return known.generation < generation ? catchUp(generation) : known;
+  }
+
+  @Override
+  public ClassReloads reloads() {
+    return generations;
+  }
+
+  @Override
+  public Service inGeneration(int generation) {
+    return new WrappedService(
+        this,
+        store -> {
+          Loaded found = latest(generation);
+          if (found.generation != generation) {
+            throw new LinkageError("the classes in which this call began have been retired");
+          }
+          return new Machine(found.code.open(store));
+        });
   }
 
   @Override
@@ -127,45 +115,16 @@ public final class ReloadingService implements Service {
     return current.code.gate(enabledSchema, partitions);
   }
 
-  private final class Machine implements StateMachine {
-    private final Store store;
-    private Loaded loaded;
-    private StateMachine machine;
-
-    Machine(Store store) {
-      this.store = store;
-      loaded = mended();
-      machine = open(loaded, store);
-    }
-
-    private static StateMachine open(Loaded loaded, Store store) {
-      try {
-        return loaded.code.open(store);
-      } catch (Error error) {
-        loaded.onError(error);
-        throw error;
-      }
+  /** A service may leave its thread's flag set, and the next call there is anybody's. */
+  private record Machine(StateMachine machine) implements StateMachine {
+    private static void forgetInterrupt() {
+      var unused = Thread.interrupted();
     }
 
     @Override
     public void listParts(List<Object> found) {
       found.add(this);
       machine.listParts(found);
-    }
-
-    /** A service may leave its thread's flag set, and the next call there is anybody's. */
-    private static void forgetInterrupt() {
-      var unused = Thread.interrupted();
-    }
-
-    /** An instance whose fields are the state keeps its classes until that is loaded anew. */
-    private StateMachine latest() {
-      Loaded now = usesStore() && !hasKeyState() ? mended() : loaded;
-      if (now != loaded) {
-        machine = open(now, store);
-        loaded = now;
-      }
-      return machine;
     }
 
     @Override
@@ -176,10 +135,7 @@ public final class ReloadingService implements Service {
     @Override
     public byte[] write(byte[] bytes, int offset, int length, long wallMillis, long seed) {
       try {
-        return latest().write(bytes, offset, length, wallMillis, seed);
-      } catch (Error error) {
-        loaded.onError(error);
-        throw error;
+        return machine.write(bytes, offset, length, wallMillis, seed);
       } finally {
         forgetInterrupt();
       }
@@ -188,10 +144,7 @@ public final class ReloadingService implements Service {
     @Override
     public byte[] read(byte[] command) {
       try {
-        return latest().read(command);
-      } catch (Error error) {
-        loaded.onError(error);
-        throw error;
+        return machine.read(command);
       } finally {
         forgetInterrupt();
       }
@@ -199,33 +152,25 @@ public final class ReloadingService implements Service {
 
     @Override
     public byte[] saveState() {
-      return watched(machine::saveState);
+      try {
+        return machine.saveState();
+      } finally {
+        forgetInterrupt();
+      }
     }
 
     @Override
     public void loadState(byte[] saved) {
-      var unused =
-          watched(
-              () -> {
-                machine.loadState(saved);
-                return saved;
-              });
+      try {
+        machine.loadState(saved);
+      } finally {
+        forgetInterrupt();
+      }
     }
 
     @Override
     public StateCheck check() {
       return machine.check();
-    }
-
-    private <T> T watched(Supplier<T> code) {
-      try {
-        return code.get();
-      } catch (Error error) {
-        loaded.onError(error);
-        throw error;
-      } finally {
-        forgetInterrupt();
-      }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.understudy.process.options;
 
 import dev.understudy.inbox.StoredInbox;
+import dev.understudy.process.code.ClassGenerations;
 import dev.understudy.process.code.Classpath;
 import dev.understudy.process.code.JdkChecks;
 import dev.understudy.process.code.KeptVersions;
@@ -109,12 +110,14 @@ public final class ServiceOptions {
           "A call that fills the heap within the JDK will end this node, which cannot put its checks there: "
               + impossible);
     }
-    if (!bound.usesStore()) {
-      return KeptVersions.open(nodeDirectory, bound, entries().toList());
-    }
     long version = Classpath.versionOf(bound.implementation(), entries().toList());
+    ClassGenerations generations =
+        new ClassGenerations(KeptVersions.restartsFile(nodeDirectory, version));
+    if (!bound.usesStore()) {
+      return KeptVersions.open(nodeDirectory, bound, entries().toList(), generations);
+    }
     return new NamedService(
-        new ReloadingService(bound),
+        new ReloadingService(bound, generations),
         version,
         KeptVersions.hasArrivedChecked(nodeDirectory, version));
   }

@@ -10,6 +10,7 @@ import dev.understudy.runtime.RealEnvironment;
 import dev.understudy.runtime.RuntimeOptions;
 import dev.understudy.runtime.Security;
 import dev.understudy.service.BoundService;
+import dev.understudy.service.ClassReloads;
 import dev.understudy.service.Services;
 import java.io.IOException;
 import java.net.URL;
@@ -227,20 +228,28 @@ public class LeashedLoaderTest {
   }
 
   @ParameterizedTest
-  @CsvSource({
-    "new java.util.Timer(true), true",
-    "java.lang.management.ManagementFactory.getPlatformMBeanServer(), true",
-    "new ThreadLocal<Call>(), true",
-    "Thread.currentThread().getName(), false"
-  })
-  void classesThatMayOutliveTheirCallsAreNotToBeLoadedTwice(String expression, boolean isTied)
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "static int count;| true",
+        "static final int[] TABLE = new int[2];| true",
+        "static final java.util.List<String> ALL = new java.util.ArrayList<>();| true",
+        "enum Kind { ONE; int count; } Object kind = Kind.ONE;| true",
+        "int count; static final String NAME = \" n\".trim();| false",
+        "enum Kind { ONE; final int size = 1; } int n = switch (Kind.ONE) { case ONE -> 1; };| false"
+      })
+  void onlyConstantsProveThatAStoppedCallLeftNothing(String members, boolean isChangeable)
       throws Exception {
     Callable<?> call =
         load(
-            "public class Call implements java.util.concurrent.Callable<Object> { public Object call() { return %s; } }"
-                .formatted(expression));
+            "public class Call implements java.util.concurrent.Callable<Object> { %s public Object call() { return 1; } }"
+                .formatted(members));
+    ClassGenerations generations = new ClassGenerations(Path.of("unused"));
+    generations.add((LeashedLoader) call.getClass().getClassLoader());
 
-    assertEquals(isTied, ((LeashedLoader) call.getClass().getClassLoader()).isTiedToProcess());
+    generations.onStopped(0, new ClassReloads.Work("call", null));
+
+    assertEquals(isChangeable, generations.isRetired(0));
   }
 
   interface Shelves {
@@ -266,7 +275,7 @@ public class LeashedLoaderTest {
         };
     byte[] command =
         library.contract().method("count").encode("k", Collections.nCopies(100_000, Set.of()));
-    return new ReloadingService(library).open(unused).read(command).length;
+    return new ReloadingService(library, new ClassGenerations(Path.of("unused"))).open(unused).read(command).length;
   }
 
   @Test

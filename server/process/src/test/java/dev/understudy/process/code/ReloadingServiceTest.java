@@ -17,10 +17,14 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import javax.tools.ToolProvider;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,7 +48,7 @@ public class ReloadingServiceTest {
       import dev.understudy.api.*;
       interface Counts { @Read int count(@Key String key); }
       class Words {
-        static int count = 3;
+        static final int count = Integer.parseInt("3");
         static { Runnable trouble = %1$s.TROUBLE.getAndSet(null); if (trouble != null) trouble.run(); }
       }
       class Base implements Counts { public int count(String key) { return key.isEmpty() ? 0 : Words.count; } }
@@ -59,24 +63,21 @@ public class ReloadingServiceTest {
 
   @TempDir private Path root;
 
-  private TypedMethod count;
+  private final List<HostedCode> nodes = new ArrayList<>();
 
-  private Service host(String className) throws IOException {
-    Path file = Files.writeString(root.resolve("Source.java"), SOURCE);
-    String classes = root.resolve("classes").toString();
-    assertEquals(
-        0,
-        ToolProvider.getSystemJavaCompiler().run(null, null, null, "-d", classes, file.toString()));
-    ServiceOptions options =
-        CommandLine.populateCommand(
-            new ServiceOptions(), "--service=" + className, "--classpath=" + classes);
-    BoundService bound = options.bindCopyIn(root.resolve("node"));
-    count = bound.contract().method("count");
-    return options.host(bound, root.resolve("node"));
+  private HostedCode host(String className) throws IOException {
+    nodes.add(new HostedCode(root, SOURCE, className, Duration.ofDays(1)));
+    return nodes.get(nodes.size() - 1);
   }
 
-  private @Nullable Object count(StateMachine machine, String key) {
-    return count.decode(machine.read(count.encode(key)));
+  @AfterEach
+  void close() {
+    nodes.forEach(HostedCode::close);
+  }
+
+  private static void assertDropped(String cause, HostedCode node) {
+    String answer = node.read(0, "count", "k").toString();
+    assertTrue(answer.contains(cause), answer);
   }
 
   private static void findTheHeapFull() {
@@ -91,84 +92,64 @@ public class ReloadingServiceTest {
   @ParameterizedTest
   @ValueSource(strings = {"Stored", "OnHeap"})
   void aClassOutlivesAFullHeapInItsStaticInitialiser(String className) throws IOException {
-    Service service = host(className);
+    HostedCode node = host(className);
+    assertEquals(0, node.read(1, "count", ""));
     TROUBLE.set(ReloadingServiceTest::findTheHeapFull);
-    assertThrows(OutOfMemoryError.class, () -> count(service.open(UNUSED), "k"));
+    assertDropped("OutOfMemoryError", node);
 
-    assertEquals(3, count(service.open(UNUSED), "k"));
+    assertEquals(3, node.read(1, "count", "k"));
+    assertEquals(3, node.read(0, "count", "k"));
   }
 
   @Test
-  void anErrorThatDoesNotShowTheInitialiserCostsOneMoreCall() throws IOException {
-    Service service = host("Stored");
+  void soDoesItOutliveAFullStack() throws IOException {
+    HostedCode node = host("Stored");
     TROUBLE.set(ReloadingServiceTest::overflow);
-    assertThrows(StackOverflowError.class, () -> count(service.open(UNUSED), "k"));
-    assertThrows(NoClassDefFoundError.class, () -> count(service.open(UNUSED), "k"));
+    assertDropped("overflowed its stack", node);
 
-    assertEquals(3, count(service.open(UNUSED), "k"));
+    assertEquals(3, node.read(0, "count", "k"));
   }
 
   @Test
   void aServiceIsInitialisedOnce() throws IOException {
-    assertEquals(0, count(host("Registered").open(UNUSED), ""));
+    assertEquals(0, host("Registered").read(0, "count", ""));
 
     assertEquals(1, REGISTRATIONS.get());
   }
 
   @Test
   void aHeapServiceIsHostedAgainOnceItsNodeHasBeenAdmitted() throws IOException {
-    ((Versions) host("OnHeap")).onAdmitted();
+    ((Versions) host("OnHeap").service).onAdmitted();
 
-    assertEquals(3, count(host("OnHeap").open(UNUSED), "k"));
+    assertEquals(3, host("OnHeap").read(0, "count", "k"));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", "12ab", "\u00ff\u0000 torn", "0123456789abcdef"})
   void aGarbledNameOfTheFirstVersionIsPointedOut(String garbled) throws IOException {
-    ((Versions) host("OnHeap")).onAdmitted();
+    ((Versions) host("OnHeap").service).onAdmitted();
     Path first = root.resolve("node/versions/first.txt");
     Files.writeString(first, garbled, StandardCharsets.ISO_8859_1);
 
     RuntimeException refusal =
-        assertThrows(RuntimeException.class, () -> count(host("OnHeap").open(UNUSED), "k"));
+        assertThrows(RuntimeException.class, () -> host("OnHeap").service.open(UNUSED));
 
     assertTrue(refusal.toString().contains(first + " is damaged"), refusal.toString());
   }
 
   @Test
-  void aHeapServicesNextInstanceHasNewClasses() throws IOException {
-    Service service = host("OnHeap");
-    StateMachine partition = service.open(UNUSED);
-    TROUBLE.set(ReloadingServiceTest::findTheHeapFull);
-    assertThrows(OutOfMemoryError.class, () -> count(partition, "k"));
-
-    assertEquals(3, count(service.open(UNUSED), "k"));
-  }
-
-  @Test
   void aCallsInterruptDoesNotReachTheNext() throws IOException {
-    StateMachine partition = host("OnHeap").open(UNUSED);
+    HostedCode node = host("OnHeap");
     TROUBLE.set(() -> Thread.currentThread().interrupt());
 
-    count(partition, "k");
+    node.service.open(UNUSED).read(node.bound.contract().method("count").encode("k"));
 
     assertFalse(Thread.interrupted());
   }
 
   @Test
-  void theOtherPartitionsOfAStoreServiceLoseNoCall() throws IOException {
-    Service service = host("Stored");
-    StateMachine other = service.open(UNUSED);
-    assertEquals(0, count(other, ""));
-    TROUBLE.set(ReloadingServiceTest::findTheHeapFull);
-    assertThrows(OutOfMemoryError.class, () -> count(service.open(UNUSED), "k"));
-
-    assertEquals(3, count(other, "k"));
-  }
-
-  @Test
   void aHostedInstanceJudgesItsSavedStatesAsAPlainOneDoes() throws IOException {
-    StateCheck check = host("OnHeap").open(UNUSED).check();
+    StateCheck check = host("OnHeap").service.open(UNUSED).check();
     byte[] zero = {0};
 
     assertEquals("the state", check.change(new byte[] {2}, zero, zero, zero).lostValues());

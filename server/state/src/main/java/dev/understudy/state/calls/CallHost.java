@@ -3,6 +3,7 @@ package dev.understudy.state.calls;
 import dev.understudy.env.Environment;
 import dev.understudy.env.Slots;
 import dev.understudy.protocol.Entry;
+import dev.understudy.service.ClassReloads;
 import dev.understudy.state.engine.Host;
 import dev.understudy.state.work.Turns;
 import dev.understudy.state.work.WorkQueue;
@@ -26,6 +27,7 @@ public final class CallHost {
   public final Host host;
   public final WorkQueue queue;
   final CallLimits limits;
+  final ClassReloads reloads;
   final long tableSeed;
 
   /** Results that have not been sent, and changes that have not been applied. */
@@ -69,6 +71,7 @@ public final class CallHost {
     this.queue = queue;
     this.tableSeed = tableSeed;
     limits = host.settings().calls();
+    reloads = host.service().reloads();
     queue.whenHeapFills(this::onHeapFilling);
     queue.whenOthersFillHeap(this::renewInstances);
   }

@@ -124,7 +124,7 @@ abstract class CallJob extends StoreJob {
       onOutcome(instead);
       return null;
     }
-    Instance instance = by.instance(machine);
+    Instance instance = by.instanceForCall(machine);
     // A call that has missed runs again on a new instance, as the old may be half changed.
     calls.backing.beforeCall(mayMiss() && !instance.isDear);
     call =
@@ -193,7 +193,7 @@ abstract class CallJob extends StoreJob {
         failure == null
             ? ended.effect()
             : by.drop(calls.backing.machine(), ended, request, failure));
-    if (failure != null && !(failure instanceof StoreCall.Crowded)) {
+    if (failure != null && !Runner.isSentBack(failure)) {
       warning = by.warningOf(request, failure);
     }
   }

@@ -65,6 +65,7 @@ final class HeapCall extends RowCall {
   @Override
   void perform() {
     if (!heap.isLoaded()) {
+      requireNotRefused();
       heap.load(enabledVersion, requests.isEmpty());
     }
     long resultBytes = 0;
@@ -73,6 +74,7 @@ final class HeapCall extends RowCall {
         return;
       }
       part = results.size();
+      requireNotRefused();
       byte[] result = instance.run(request);
       requireFits(result);
       if (failure != null) {

@@ -44,7 +44,7 @@ abstract class HeapJob extends StoreJob {
   final @Nullable Invocation begin(PartitionMachine machine) {
     List<Request> requests = by.isAbandoned() ? null : prepare(machine);
     if (requests != null) {
-      call = by.seat(new HeapCall(by, by.instance(machine), requests, enabledVersion));
+      call = by.seat(new HeapCall(by, by.instanceForCall(machine), requests, enabledVersion));
       call.endsBefore = this::endsBefore;
       call.givesWay = this::givesWay;
     }

@@ -33,6 +33,10 @@ final class Instance {
   final Uncommitted rows;
   final Outgoing outgoing = new Outgoing();
   private final CallHost shared;
+
+  /** Of the service's classes. It is never used again once that has been retired. */
+  final int generation;
+
   private final Service service;
   private final GuardedStore store = new GuardedStore(CallRows::new, new Running());
   private @Nullable StateMachine machine;
@@ -47,15 +51,21 @@ final class Instance {
 
   Instance(CallHost shared, Groups applied, Pending pending) {
     this.shared = shared;
-    service = shared.host.service();
+    generation = shared.reloads.generation();
+    service = shared.host.service().inGeneration(generation);
     rows = new Uncommitted(applied, pending, shared.tableSeed, () -> call().changes());
   }
 
   /** Follows one whose call has ended in a miss, and keeps nothing of its service. */
   Instance(Instance missed) {
     shared = missed.shared;
+    generation = missed.generation;
     service = missed.service;
     rows = missed.rows.withoutRunning(() -> call().changes());
+  }
+
+  boolean isRetired() {
+    return shared.reloads.isRetired(generation);
   }
 
   void listParts(List<Object> found) {

@@ -1,6 +1,8 @@
 package dev.understudy.state.calls;
 
 import dev.understudy.env.Environment;
+import dev.understudy.service.ClassReloads;
+import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.Versions;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.Holdbacks;
@@ -95,6 +97,12 @@ final class LoadTrial implements WorkQueue.Task {
       heap.load(version, true);
       part = 1;
       heap.save();
+    }
+
+    @Override
+    protected void onStopped() {
+      shared.reloads.onStopped(
+          shared.reloads.generation(), new ClassReloads.Work("a trial of load", null));
     }
 
     @Override

@@ -2,6 +2,8 @@ package dev.understudy.state.calls;
 
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
+import dev.understudy.service.ClassReloads;
+import dev.understudy.service.call.DroppedResults;
 import dev.understudy.service.Service;
 import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.DiskStore;
@@ -11,6 +13,7 @@ import dev.understudy.state.mail.Marks;
 import dev.understudy.state.mail.Parcel;
 import dev.understudy.state.rows.Changes;
 import dev.understudy.state.work.Invocation;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -54,6 +57,15 @@ abstract class RowCall extends Invocation {
     }
   }
 
+  /** Calls like it keep being stopped, and may be run again later. */
+  static final class Refused extends Breach {
+    private static final long serialVersionUID = 1;
+
+    Refused() {
+      super("was not run, since such calls keep being stopped midway on this node");
+    }
+  }
+
   /** The changes are null for a read. */
   RowCall(Runner runner, Instance instance, @Nullable Changes changes, Growth allowed) {
     growth = allowed == Growth.ANY ? null : new AddedBytes(allowed);
@@ -84,6 +96,9 @@ abstract class RowCall extends Invocation {
   protected final void body() {
     thread = CallingThread.identity();
     try {
+      if (isInRetiredClasses()) {
+        throw new Retired();
+      }
       perform();
       if (growth != null && failure == null) {
         growth.requireNone();
@@ -105,8 +120,38 @@ abstract class RowCall extends Invocation {
     return runner.isAbandoned();
   }
 
-  boolean hasReturned() {
+  @Override
+  protected boolean hasReturned() {
     return returned;
+  }
+
+  @Override
+  protected final void onStopped() {
+    runner.shared.reloads.onStopped(instance.generation, work());
+  }
+
+  @Override
+  protected final boolean isInRetiredClasses() {
+    return instance.isRetired();
+  }
+
+  /** Comes before each part of its work. */
+  final void requireNotRefused() {
+    ClassReloads reloads = runner.shared.reloads;
+    if (reloads.refusesAny() && reloads.refuses(work())) {
+      throw new Refused();
+    }
+  }
+
+  /** Any thread may ask. */
+  private ClassReloads.Work work() {
+    Request running = request();
+    if (running == null) {
+      return new ClassReloads.Work("load or save in partition " + runner.partition, null);
+    }
+    byte[] key =
+        runner.shared.host.service().keyOf(running.bytes(), running.offset(), running.length());
+    return new ClassReloads.Work(runner.methodOf(running), new String(key, StandardCharsets.UTF_8));
   }
 
   boolean isRunningOn(Instance other) {

@@ -192,6 +192,14 @@ final class Runner {
     return instance;
   }
 
+  /** The same between two calls, when one in retired classes can be replaced. */
+  Instance instanceForCall(PartitionMachine machine) {
+    if (instance != null && instance.isRetired()) {
+      forgetInstance();
+    }
+    return instance(machine);
+  }
+
   /** A group's rows as the next call would read them. */
   Rows latestRows(PartitionMachine machine, byte[] group) {
     return instance(machine)
@@ -228,8 +236,13 @@ final class Runner {
     return afterDrop(machine, request, verdictOn(request, failure));
   }
 
+  /** Whether the call is not to blame, and may simply be sent again. */
+  static boolean isSentBack(Throwable failure) {
+    return failure instanceof StoreCall.Crowded || failure instanceof Invocation.Retired;
+  }
+
   Effect verdictOn(Request request, Throwable failure) {
-    if (failure instanceof StoreCall.Crowded) {
+    if (isSentBack(failure)) {
       return NO_ROOM;
     } else if (failure instanceof Outgoing.Stuck) {
       return request.handler() != null
@@ -244,7 +257,7 @@ final class Runner {
   }
 
   /**
-   * Whether a call is to be tried again, since room, a version or a replica can end its failure.
+   * Whether a call is to be tried again, since room, time, a version or a replica can end its failure.
    */
   private boolean mayWait(@Nullable SystemHandler handler, Throwable failure) {
     if (handler == null) {
@@ -256,7 +269,7 @@ final class Runner {
             ? shared.host.events().mayHoldLaterRows()
             : failure instanceof VersionGap || failure instanceof UnreadableState;
     return failure instanceof AddedBytes.Refused
-        || ((needsOtherVersion || failure instanceof RowCall.LostRows) && handler.keepsItsCall());
+        || ((needsOtherVersion || failure instanceof RowCall.LostRows || failure instanceof RowCall.Refused) && handler.keepsItsCall());
   }
 
   /** The write that is about to be kept has changed those groups without the service. */
@@ -416,7 +429,7 @@ final class Runner {
     return nameOf(request) + " was dropped: it " + Invocation.describe(failure);
   }
 
-  private String methodOf(Request request) {
+  String methodOf(Request request) {
     return shared.host.service().methodOf(request.bytes(), request.offset(), request.length());
   }
 }

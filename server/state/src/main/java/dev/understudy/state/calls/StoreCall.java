@@ -47,6 +47,7 @@ final class StoreCall extends RowCall {
   @Override
   void perform() {
     try {
+      requireNotRefused();
       result = instance.run(request);
       requireFits(result);
     } catch (Miss miss) {

@@ -109,6 +109,9 @@ final class UpgradeJob extends HeapJob {
   @Override
   void onFailed(HeapCall ended, Throwable failure) {
     isHeldBack = true;
+    if (failure instanceof Invocation.Retired) {
+      isPostponed = true;
+    }
     if (isPostponed) {
       HeapRows.Saved untaken = ended.instance.heap().beingUpgraded();
       trial = isTooSlow && untaken != null ? new LoadTrial(ended, enabledVersion, untaken) : null;

@@ -170,7 +170,7 @@ final class WriteGroup extends HeapJob {
         ended.isLoading() && request.handler() != null
             ? Runner.BLAMELESS
             : by.verdictOn(request, failure);
-    warning = failure instanceof StoreCall.Crowded ? null : by.warningOf(request, failure);
+    warning = Runner.isSentBack(failure) ? null : by.warningOf(request, failure);
   }
 
   @Override

@@ -43,6 +43,15 @@ public abstract class Invocation {
     }
   }
 
+  /** It may have seen what a stopped call left half done, and is to run again in new classes. */
+  public static final class Retired extends Breach {
+    private static final long serialVersionUID = 1;
+
+    public Retired() {
+      super("ran in classes in which another call was stopped");
+    }
+  }
+
   /** Fails a call whose result stands for one that was too long. */
   public static void requireFits(byte[] result) {
     if (DroppedResults.isOverlong(result)) {
@@ -102,6 +111,22 @@ public abstract class Invocation {
   /** Runs on the loop when the call is left to its thread. */
   protected void onSetAside() {}
 
+  /**
+   * Its code is being ended at a place that it could not foresee: by the watchdog, which tells
+   * first, or by the JVM, for lack of heap or stack. It may come again, and on any thread.
+   */
+  protected void onStopped() {}
+
+  /** Whether its code is known to have ended. It is asked on the loop. */
+  protected boolean hasReturned() {
+    return false;
+  }
+
+  /** Whether a stop has retired the classes in which it runs. */
+  protected boolean isInRetiredClasses() {
+    return false;
+  }
+
   /** Null if the call returned and broke no limit. */
   public final @Nullable Throwable failure() {
     return failure;
@@ -145,12 +170,19 @@ public abstract class Invocation {
   }
 
   final void run() {
+    Throwable thrown = null;
     try {
       body();
-    } catch (Throwable thrown) {
-      if (failure == null) {
-        failure = thrown;
-      }
+    } catch (Throwable any) {
+      thrown = any;
+    }
+    if (thrown instanceof VirtualMachineError) {
+      onStopped();
+    } else if (isInRetiredClasses()) {
+      thrown = new Retired();
+    }
+    if (thrown != null && failure == null) {
+      failure = thrown;
     }
     inState = false;
   }

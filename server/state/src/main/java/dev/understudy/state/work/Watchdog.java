@@ -84,8 +84,8 @@ final class Watchdog {
   private enum Stage {
     RUNNING,
     /**
-     * Nobody waits for it, but it has broken no limit. Its code runs on, since it may be halfway
-     * through a change to static fields.
+     * Nobody waits for it, but it has broken no limit by itself. Its code runs on, since a stop
+     * costs new classes.
      */
     REVOKED,
     /** It has broken one and was asked to end, and may yet return. */
@@ -106,6 +106,10 @@ final class Watchdog {
     int part;
     long allocatedAtStart;
     long ranNanos;
+
+    /** The part of that in which it may have waited for a static initialiser. */
+    long initialiserNanos;
+
     long endingNanos;
     long deafNanos;
     long lockOwner = LeftThread.NOBODY;
@@ -132,6 +136,7 @@ final class Watchdog {
       }
       part = now;
       ranNanos = 0;
+      initialiserNanos = 0;
       allocatedAtStart = thread.allocatedBytes();
       return true;
     }
@@ -140,6 +145,13 @@ final class Watchdog {
       long owner = thread.lockOwner();
       behindOwnerNanos = owner == lockOwner ? behindOwnerNanos + TICK_NANOS : 0;
       lockOwner = owner;
+    }
+
+    /** Comes before anything can end its code, as others must not see what that lays open. */
+    void announceStop() {
+      if (!running.call().hasReturned()) {
+        running.call().onStopped();
+      }
     }
 
     boolean mayRunOn() {
@@ -290,17 +302,24 @@ final class Watchdog {
       watchEnding(each, heapShare);
       return;
     }
-    String why = reasonToEnd(each, heapShare);
+    if (mayWaitForAClass(each)) {
+      each.initialiserNanos += TICK_NANOS;
+    }
+    String why = reasonToEnd(each, each.ranNanos, heapShare);
+    // Stopping it for an initialiser's time would only have new classes take as long again.
+    boolean mustStop = reasonToEnd(each, each.ranNanos - each.initialiserNanos, heapShare) != null;
     // The limits may have been those of the next part, so this is asked after them.
     if (each.hasMovedOn()) {
       return;
+    } else if (mustStop) {
+      each.announceStop();
     }
     if (each.stage == Stage.RUNNING
         && (why != null || call.isAbandoned())
         && call.tryRevoke(Objects.requireNonNullElse(why, "outlasted its primary"))) {
       onRevoked(each);
     }
-    if (each.stage == Stage.REVOKED && why != null) {
+    if (each.stage == Stage.REVOKED && mustStop) {
       each.stage = Stage.ENDING;
       each.thread.askToEnd();
     } else if (each.stage == Stage.RUNNING
@@ -308,6 +327,7 @@ final class Watchdog {
         && call.failure != null
         && !call.inState) {
       // It has caught its store's error. It is waited for, as it may have to run again.
+      each.announceStop();
       each.thread.askToEnd();
     }
   }
@@ -335,7 +355,7 @@ final class Watchdog {
     each.watchLock();
     each.deafNanos = waitsItsTurn(each) ? 0 : each.deafNanos + TICK_NANOS;
     // One that waits in the JDK notices nothing, and may still end within its time.
-    if (each.deafNanos > STRAY_NANOS && isOverdue(each)) {
+    if (each.deafNanos > STRAY_NANOS && isOverdue(each, each.ranNanos)) {
       each.stage = Stage.STRAY;
       env.log(Environment.Level.ALARM, describe(each) + ". Only a restart of this node ends it.");
     }
@@ -343,13 +363,22 @@ final class Watchdog {
 
   /** Each owner of its lock may be a call that has all of its time left. */
   private boolean waitsItsTurn(Aside each) {
-    return each.endingNanos / PATIENCE_WITH_WAITS < limitNanos
-        && (each.thread.mayWaitForAClass()
-            || (each.lockOwner != LeftThread.NOBODY && each.behindOwnerNanos < limitNanos));
+    return mayWaitForAClass(each)
+        || (hasPatience(each)
+            && each.lockOwner != LeftThread.NOBODY
+            && each.behindOwnerNanos < limitNanos);
   }
 
-  private boolean isOverdue(Aside each) {
-    return each.ranNanos / each.running.call().patience() > limitNanos;
+  private boolean mayWaitForAClass(Aside each) {
+    return hasPatience(each) && each.thread.mayWaitForAClass();
+  }
+
+  private boolean hasPatience(Aside each) {
+    return (each.initialiserNanos + each.endingNanos) / PATIENCE_WITH_WAITS < limitNanos;
+  }
+
+  private boolean isOverdue(Aside each, long ranNanos) {
+    return ranNanos / each.running.call().patience() > limitNanos;
   }
 
   private boolean hoards(Aside each, double heapShare) {
@@ -359,11 +388,11 @@ final class Watchdog {
         && call.mayBeBlamedForHeap();
   }
 
-  private @Nullable String reasonToEnd(Aside each, double heapShare) {
+  private @Nullable String reasonToEnd(Aside each, long ranNanos, double heapShare) {
     Invocation call = each.running.call();
     if (!call.isLimited()) {
       return null;
-    } else if (isOverdue(each)) {
+    } else if (isOverdue(each, ranNanos)) {
       return "ran for over " + limitNanos / 1_000_000 * call.patience() + " ms";
     } else if (each.allocatedBytes() > call.memoryBytes()) {
       return "allocated over " + (call.memoryBytes() >> 20) + " MiB (see call_memory)";

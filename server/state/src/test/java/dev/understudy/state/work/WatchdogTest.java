@@ -157,7 +157,8 @@ class WatchdogTest {
     } finally {
       Leash.leaveInitialiser();
     }
-    assertTrue(Objects.requireNonNull(ailmentAfter(120)).fatal());
+    // Each then has its own second, before it is asked to end.
+    assertTrue(Objects.requireNonNull(ailmentAfter(50 + 120)).fatal());
   }
 
   @Test

@@ -1,0 +1,47 @@
+package dev.understudy.service;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Retires a service's classes once a call has been stopped midway in them, since their static
+ * fields may be half changed. Each loading of them is a <i>generation</i>. Any thread may use it.
+ */
+public interface ClassReloads {
+  /** For classes that lie beside Understudy's own, which cannot be loaded again. */
+  ClassReloads NONE = new ClassReloads() {};
+
+  /**
+   * What was stopped, or is about to run.
+   *
+   * @param key null for work that belongs to no key
+   */
+  record Work(String method, @Nullable String key) {}
+
+  /** The one in which new instances are to be made. */
+  default int generation() {
+    return 0;
+  }
+
+  /** If so, nothing that a call has found in those classes may be kept or answered. */
+  default boolean isRetired(int generation) {
+    return false;
+  }
+
+  /** Comes before the work's code is ended, or as soon as the JVM has ended it. */
+  default void onStopped(int generation, Work work) {}
+
+  /** Cheap enough for every call. */
+  default boolean refusesAny() {
+    return false;
+  }
+
+  /** Whether such work has cost new classes too often to be run now. */
+  default boolean refuses(Work work) {
+    return false;
+  }
+
+  /** Null unless the classes have turned out not to load a second time in one process. */
+  default @Nullable String reasonToExit() {
+    return null;
+  }
+}
