@@ -22,7 +22,8 @@ final class LaterCallCommands {
 
     @Option(
         names = "--retry",
-        description = "Have them run again, in their first order. A sender's messages to a key stop at the first that fails again.")
+        description =
+            "Have them run again, in their first order. A sender's messages to a key stop at the first that fails again.")
     private boolean retry;
 
     @Option(names = "--discard", description = "Remove them for good. They are printed first.")
@@ -59,7 +60,9 @@ final class LaterCallCommands {
         long found =
             putOff
                 ? stuck.treatPutOff(key, remedy, Failed::print)
-                : first ? stuck.treatFirstFailed(key, remedy, Failed::print) : stuck.treatFailed(key, remedy, Failed::print);
+                : first
+                    ? stuck.treatFirstFailed(key, remedy, Failed::print)
+                    : stuck.treatFailed(key, remedy, Failed::print);
         if (json) {
           System.out.println(Json.line(new Count(found, retry ? found : 0, discard ? found : 0)));
         }

@@ -1,6 +1,7 @@
 package dev.understudy.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,6 +83,7 @@ class HarmfulCallTest {
                 "--managers=1",
                 "--partitions=1",
                 "--small",
+                "--jvm=-Djava.io.tmpdir=" + Files.createDirectory(scratch.resolve("user=ann")),
                 "--service=Impl",
                 "--classpath=" + classes)
             .exits(0);
@@ -118,6 +120,9 @@ class HarmfulCallTest {
     for (String how : new String[] {"split", "tokens", "copies"}) {
       act(how).refuses(1, "CallDropped");
     }
+    // Since Java 21 the JVM warns of an agent that it was not told to expect.
+    String log = Files.readString(scratch.resolve("cluster/logs/node-0.log"));
+    assertFalse(log.contains("agent"), log);
     assertEquals("1", act("nothing").exits(0));
   }
 

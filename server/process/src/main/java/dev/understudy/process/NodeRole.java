@@ -14,7 +14,6 @@ import dev.understudy.protocol.Observer;
 import dev.understudy.protocol.Standby;
 import dev.understudy.protocol.report.DiskUse;
 import dev.understudy.service.ClassReloads;
-import dev.understudy.service.schema.Schema;
 import dev.understudy.service.Service;
 import dev.understudy.service.schema.Schema;
 import dev.understudy.state.DiskStore;
@@ -80,7 +79,9 @@ public final class NodeRole implements ProcessRole, Observer {
   @Override
   public @Nullable String doom() {
     ProcessDamage processDamage = node.processDamage();
-    return processDamage != null && processDamage.fatal() ? processDamage.reason() : reloads.reasonToExit();
+    return processDamage != null && processDamage.fatal()
+        ? processDamage.reason()
+        : reloads.reasonToExit();
   }
 
   @Override

@@ -81,7 +81,9 @@ public final class ClassGenerations implements ClassReloads, LeashedLoader.Watch
         culprit.method(),
         refusedMillis == 0
             ? ""
-            : ". That keeps happening, so such calls are refused for " + refusedMillis / 1000 + " s");
+            : ". That keeps happening, so such calls are refused for "
+                + refusedMillis / 1000
+                + " s");
   }
 
   @Override

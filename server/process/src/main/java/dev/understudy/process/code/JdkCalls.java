@@ -8,7 +8,10 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Leads through the {@link Leash} those calls of the JDK with which a service could end a node. */
+/**
+ * Leads through the {@link Leash} those calls of the JDK with which a service could end a node, and
+ * through {@link MBeanNames} the one that a second loading of its classes could not repeat.
+ */
 final class JdkCalls extends MethodVisitor {
   private static final String LEASH = Type.getInternalName(Leash.class);
 
@@ -31,6 +34,7 @@ final class JdkCalls extends MethodVisitor {
   private static final Set<String> PARALLEL = Set.of("parallel", "parallelStream");
   private static final String ANY_STREAM = "Ljava/util/stream/BaseStream;";
   private static final String COLLECTION = "Ljava/util/Collection;";
+  private static final String MBEAN_SERVER = "javax/management/MBeanServer";
   private static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
   private static final Set<String> HANDLE_SOURCES =
       Set.of("findStatic", "findVirtual", "unreflect");
@@ -44,6 +48,16 @@ final class JdkCalls extends MethodVisitor {
       int opcode, String owner, String name, String descriptor, boolean isInterface) {
     if (exits(owner, name)) {
       super.visitMethodInsn(Opcodes.INVOKESTATIC, LEASH, "exit", exitDescriptor(owner), false);
+      return;
+    } else if (opcode == Opcodes.INVOKEINTERFACE
+        && owner.equals(MBEAN_SERVER)
+        && name.equals("registerMBean")) {
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC,
+          Type.getInternalName(MBeanNames.class),
+          "register",
+          "(L" + MBEAN_SERVER + ";" + descriptor.substring(1),
+          false);
       return;
     }
     if (owner.equals("java/lang/reflect/Method") && name.equals("invoke")) {

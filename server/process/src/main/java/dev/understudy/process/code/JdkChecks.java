@@ -109,7 +109,11 @@ public final class JdkChecks {
     attributes.put(Attributes.Name.MANIFEST_VERSION, "1.0");
     attributes.putValue("Agent-Class", JdkChecks.class.getName());
     attributes.putValue("Can-Retransform-Classes", "true");
-    Path jar = Files.createTempFile("understudy-agent", ".jar");
+    // The JVM takes all that follows an equals sign for the agent's options, and has no escape.
+    String usual = System.getProperty("java.io.tmpdir");
+    Path jar =
+        Files.createTempFile(
+            Path.of(usual.contains("=") ? "/tmp" : usual), "understudy-agent", ".jar");
     try {
       new JarOutputStream(Files.newOutputStream(jar), manifest).close();
       Object answer =

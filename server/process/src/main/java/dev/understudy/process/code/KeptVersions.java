@@ -53,7 +53,8 @@ public final class KeptVersions {
   }
 
   /** Keeps the node's own version, and runs it too from the copy, which no deployment replaces. */
-  public static Versions open(Path nodeDirectory, BoundService own, List<Path> classpath, ClassGenerations generations)
+  public static Versions open(
+      Path nodeDirectory, BoundService own, List<Path> classpath, ClassGenerations generations)
       throws IOException {
     List<Path> all = Classpath.withReferenced(classpath);
     for (Path entry : all) {
@@ -73,7 +74,11 @@ public final class KeptVersions {
     return new Versions(
         versions.list(version),
         version,
-        wanted -> versions.loaded.computeIfAbsent(wanted, absent -> new ReloadingService(versions.load(absent), generations)),
+        wanted ->
+            versions.loaded.computeIfAbsent(
+                wanted,
+                absent ->
+                    new ReloadingService(versions.load(absent, absent == version), generations)),
         () -> versions.onAdmitted(version),
         hasArrivedChecked(nodeDirectory, version));
   }
@@ -95,7 +100,7 @@ public final class KeptVersions {
       return new LeashedLoader(classpath);
     }
     KeptVersions versions = new KeptVersions(nodeDirectory, Map.of());
-    return LeashedLoader.confinedTo(versions.entriesOf(versions.keep(className, all)));
+    return LeashedLoader.confinedTo(versions.entriesOf(versions.keep(className, all)), true);
   }
 
   /** Where a node notes which methods of that version have made it exit. */
@@ -192,7 +197,7 @@ public final class KeptVersions {
     return HexFormat.fromHexDigitsToLong(name);
   }
 
-  private BoundService load(long version) {
+  private BoundService load(long version, boolean isOwn) {
     if (!isIntact(version)) {
       String orFirst =
           version == firstVersion
@@ -205,7 +210,8 @@ public final class KeptVersions {
     }
     try {
       Class<?> type =
-          ContextLoader.initialise(classOf(version), LeashedLoader.confinedTo(entriesOf(version)));
+          ContextLoader.initialise(
+              classOf(version), LeashedLoader.confinedTo(entriesOf(version), isOwn));
       return Services.bindWithThoseItHas(type, settings);
     } catch (IOException | ClassNotFoundException failure) {
       throw new IllegalStateException("cannot load " + homeOf(version) + ": " + failure, failure);

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -48,6 +49,11 @@ public final class LeashedLoader extends URLClassLoader {
       Pattern.compile(
           "[ZBCSIJFD]|L(java/(lang/String|math/Big\\w+|time/(Duration|Instant)|util/regex/Pattern)|org/slf4j/Logger);");
 
+  private static final AtomicLong LOADERS = new AtomicLong();
+
+  /** It rises with each loader, and is negative for a version that is not the node's own. */
+  final long rank;
+
   private final boolean followsManifests;
 
   /** The names of the classes whose static initialisers have ended well, in any generation. */
@@ -69,12 +75,13 @@ public final class LeashedLoader extends URLClassLoader {
   }
 
   public LeashedLoader(List<Path> classpath) {
-    this(urlsOf(classpath), true, ConcurrentHashMap.newKeySet());
+    this(urlsOf(classpath), true, true, ConcurrentHashMap.newKeySet());
   }
 
   /** For copies, whose manifests may name the files that they were copied from. */
-  static LeashedLoader confinedTo(List<Path> classpath) throws IOException {
-    return new LeashedLoader(plainUrlsOf(classpath), false, ConcurrentHashMap.newKeySet());
+  static LeashedLoader confinedTo(List<Path> classpath, boolean isOwnVersion) throws IOException {
+    return new LeashedLoader(
+        plainUrlsOf(classpath), false, isOwnVersion, ConcurrentHashMap.newKeySet());
   }
 
   boolean isConfinedTo(List<Path> classpath) throws IOException {
@@ -92,7 +99,7 @@ public final class LeashedLoader extends URLClassLoader {
 
   /** A loader of the same files, which has yet to load any class. */
   LeashedLoader anew() {
-    return new LeashedLoader(getURLs(), followsManifests, everInitialised);
+    return new LeashedLoader(getURLs(), followsManifests, rank > 0, everInitialised);
   }
 
   /** The watcher also hears of the classes that have been loaded so far. */
@@ -131,8 +138,10 @@ public final class LeashedLoader extends URLClassLoader {
     return classpath.stream().map(OtherBuild::url).toArray(URL[]::new);
   }
 
-  private LeashedLoader(URL[] entries, boolean followsManifests, Set<String> everInitialised) {
+  private LeashedLoader(
+      URL[] entries, boolean followsManifests, boolean isOwnVersion, Set<String> everInitialised) {
     super(entries, LeashedLoader.class.getClassLoader());
+    rank = (isOwnVersion ? 0 : Long.MIN_VALUE) + LOADERS.incrementAndGet();
     this.followsManifests = followsManifests;
     this.everInitialised = everInitialised;
   }

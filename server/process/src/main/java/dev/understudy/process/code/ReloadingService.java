@@ -9,10 +9,9 @@ import dev.understudy.service.ReleasedMachine;
 import dev.understudy.service.Service;
 import dev.understudy.service.Services;
 import dev.understudy.service.StateMachine;
+import dev.understudy.service.WrappedService;
 import dev.understudy.service.saved.StateCheck;
 import dev.understudy.service.schema.Schema;
-import java.util.Arrays;
-import dev.understudy.service.WrappedService;
 import java.util.List;
 
 /** A service whose classes are loaded anew for each of the {@link ClassGenerations}. */
@@ -45,8 +44,7 @@ public final class ReloadingService implements Service {
     generations.add(loader);
     try {
       return Services.bind(
-          ContextLoader.initialise(type.getName(), loader),
-          old.description().settingValues());
+          ContextLoader.initialise(type.getName(), loader), old.description().settingValues());
     } catch (ClassNotFoundException missing) {
       throw new LinkageError("cannot load " + type.getName() + " again", missing);
     }

@@ -52,7 +52,9 @@ final class HostedCode implements AutoCloseable, Host.Events {
             new ServiceOptions(), "--service=" + className, "--classpath=" + classes);
     bound = options.bindCopyIn(root.resolve("node"));
     service = options.host(bound, root.resolve("node"));
-    env = RealEnvironment.start(RuntimeOptions.client("node", Security.LOOPBACK, Throwable::printStackTrace));
+    env =
+        RealEnvironment.start(
+            RuntimeOptions.client("node", Security.LOOPBACK, Throwable::printStackTrace));
     Host host = new Host(env, service, StateSettings.DEFAULTS, Observer.NONE, this);
     shared = new CallHost(host, new WorkQueue(env, callTime.toNanos(), () -> () -> {}), 1);
   }

@@ -275,7 +275,10 @@ public class LeashedLoaderTest {
         };
     byte[] command =
         library.contract().method("count").encode("k", Collections.nCopies(100_000, Set.of()));
-    return new ReloadingService(library, new ClassGenerations(Path.of("unused"))).open(unused).read(command).length;
+    return new ReloadingService(library, new ClassGenerations(Path.of("unused")))
+        .open(unused)
+        .read(command)
+        .length;
   }
 
   @Test

@@ -6,12 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import dev.understudy.api.Store;
-import dev.understudy.process.options.ServiceOptions;
-import dev.understudy.service.BoundService;
-import dev.understudy.service.Service;
-import dev.understudy.service.StateMachine;
 import dev.understudy.service.Versions;
-import dev.understudy.service.call.TypedMethod;
 import dev.understudy.service.saved.StateCheck;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -22,14 +17,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
-import javax.tools.ToolProvider;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import picocli.CommandLine;
 
 /** A node's service outlives a static initialiser that fails for a passing reason. */
 public class ReloadingServiceTest {

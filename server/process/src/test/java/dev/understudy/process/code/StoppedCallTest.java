@@ -185,7 +185,8 @@ public class StoppedCallTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"Stored", "Registered"})
-  void classesThatLoadOnlyOnceEndTheNodeButOneMethodCannotKeepDoingSo(String className) throws IOException {
+  void classesThatLoadOnlyOnceEndTheNodeButOneMethodCannotKeepDoingSo(String className)
+      throws IOException {
     for (int start = 0; start < 2; start++) {
       HostedCode node = host(className, NO_LIMIT);
       assertEquals(1, node.read(0, "meet", "k", "once"));

@@ -2,7 +2,6 @@ package dev.understudy.state.calls;
 
 import dev.understudy.env.Environment;
 import dev.understudy.service.ClassReloads;
-import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.service.Versions;
 import dev.understudy.service.rows.SystemGroups;
 import dev.understudy.state.Holdbacks;

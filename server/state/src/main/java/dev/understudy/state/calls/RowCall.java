@@ -3,7 +3,6 @@ package dev.understudy.state.calls;
 import dev.understudy.api.Rows;
 import dev.understudy.protocol.Effect;
 import dev.understudy.service.ClassReloads;
-import dev.understudy.service.call.DroppedResults;
 import dev.understudy.service.Service;
 import dev.understudy.service.call.DroppedResults;
 import dev.understudy.state.DiskStore;

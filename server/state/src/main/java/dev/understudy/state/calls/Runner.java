@@ -257,7 +257,8 @@ final class Runner {
   }
 
   /**
-   * Whether a call is to be tried again, since room, time, a version or a replica can end its failure.
+   * Whether a call is to be tried again, since room, time, a version or a replica can end its
+   * failure.
    */
   private boolean mayWait(@Nullable SystemHandler handler, Throwable failure) {
     if (handler == null) {
@@ -269,7 +270,10 @@ final class Runner {
             ? shared.host.events().mayHoldLaterRows()
             : failure instanceof VersionGap || failure instanceof UnreadableState;
     return failure instanceof AddedBytes.Refused
-        || ((needsOtherVersion || failure instanceof RowCall.LostRows || failure instanceof RowCall.Refused) && handler.keepsItsCall());
+        || ((needsOtherVersion
+                || failure instanceof RowCall.LostRows
+                || failure instanceof RowCall.Refused)
+            && handler.keepsItsCall());
   }
 
   /** The write that is about to be kept has changed those groups without the service. */

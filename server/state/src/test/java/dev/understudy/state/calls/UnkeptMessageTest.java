@@ -72,7 +72,8 @@ class UnkeptMessageTest implements StoreCalls.Backing, Host.Events {
   @ValueSource(classes = {Stored.class, OnHeap.class})
   void aMessageThatCouldNotBeKeptIsKeptWhenItComesAgain(Class<?> kind) {
     BoundService box = Services.bind(kind);
-    Parcel.Message message = new Parcel.Message(TO, TO, box.contract().method("take").encode("bob"));
+    Parcel.Message message =
+        new Parcel.Message(TO, TO, box.contract().method("take").encode("bob"));
     byte[] command = new Deliver(1, 1, Stamp.NONE, new Stamp(0, 1, 1, 0), message).encode();
     try (World world = new World(1)) {
       Environment env = world.add("node").start();
