@@ -6,7 +6,7 @@ On release 0.6 a clean death cost writes 0.35 s, and a machine that was merely s
 
 Nine mechanisms find or relieve a slow node, and each rests when something else is wrong: beside a learner, a dead member, cold peers or a costly key. They run on the leading manager, on reports that come seconds apart, and they count requests. Patches that only made detection or relief quicker made the tail worse.
 
-So the options were first priced in [a queueing model](../checks/queues/README.md). Every figure here is modelled, and is the range over three seeds, as p99 / longest wait in ms.
+So the options were first priced in [a queueing model](../checks/queues/README.md). Its figures are modelled, and each is the range over three seeds, as p99 / longest wait in ms.
 
 ## The chosen rule
 
@@ -80,12 +80,32 @@ Two guesses were wrong. A herd of givers was expected to swamp one receiver, but
 | 192, and only who leads | 175-208 / 484-517 | 2.8-3.5; 0 |
 | 3 nodes | 108-154 / 337-439 | 0.4-0.8; 1.9-2.9 |
 | 48 nodes | 119-121 / 434-586 | 0.5; 2.8-3.1 |
+| 4,002 nodes, for 20 s | 120-122 / 552-651 | 0.5; 2.9-3 |
 
 A node's work follows its own slices and peers. The managers' does not stay small: 4,000 nodes that all have this noise would commit about 2,000 moves and 12,000 member changes a second, even with streams. At 7.6 us a decision that is a tenth of a core, but the routes that clients follow change as often. Moves were also priced at a pause of 40 ms in place of 15, which gave 112-148 / 363-589.
 
 ## What it cannot do
 
 On one seed all four hot slices had the same three holders, and no choice of primaries could carry them. That takes a copy, so the managers must go on moving replicas for load. A hot partition must also be able to leave its stream.
+
+Among 4,002 nodes, `zone+noise` gave 158-162 / **1,346-4,729**, where 48 nodes gave 141-150 / 453-558. That was not traced. Among so many, probably both survivors of some copyset are slow at once.
+
+## The same cases in the emulator
+
+`scenarios/waits/` has them for the real code, with calls priced so that an overloaded primary's queue shows. The emulator gives the worker a core of its own, so a zone's loss adds half to the busiest thread, against an eighth in the model. It cannot price one key higher than another. These are the rules of release 0.6, on seeds 1 and 2:
+
+| Scenario | p99 | Longest | Reconfigurations |
+|---|---|---|---|
+| `quiet` | 40, 41 | 52, 55 | 0 |
+| `noise` | 260, 232 | 707, 473 | 514, 492 |
+| `zone-and-noise` | 381, 2,523 | 707, 2,774 | 5,566, 5,696 |
+| `slow-syncs` | 128, 129 | 151, 150 | 0 |
+| `packet-loss` | 459, 528 | 883, 989 | 1,379, 376 |
+| `pauses` | 176, 216 | 312, 378 | 140, 956 |
+| `restarts` | 35, 36 | 81, 83 | 6,535, 6,180, with 84 full copies |
+| `power-loss` | 82, 73 | 503, 487 | 1,854, 1,641 |
+| `three-nodes` | 13,697, 13,828 | 13,930, 14,103 | 4,325, 4,249 |
+| `hot-keys` | 79, 82 | 118, 185 | 126 |
 
 ## What it replaces, and in which order
 
